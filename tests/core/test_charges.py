@@ -105,6 +105,6 @@ def test_every_step_is_kept_while_steering_is_under_its_target(marsh):
 
 
 def test_every_second_step_is_kept_once_it_is_at_its_target(marsh):
-    marsh.agent_s = 0.025 * STEP_S
+    marsh.agent_s = 0.019 * STEP_S
     _, charged, kept = marsh.measure()
     assert charged < 0.05 and 0.49 < kept < 0.7

@@ -123,7 +123,7 @@ def test_a_command_applies_within_two_steps_and_the_gap_between_ballots_wherever
 def test_each_period_is_settled_with_its_own_steps(run, periods, step_s, trials):
     for _ in range(300):
         run.advance(step_s, trials)
-    assert len(periods) >= 10
+    assert len(periods) >= 8
     for reading in periods[3:]:
         assert round(reading.elapsed_s / step_s - sum(reading.spent) / step_s) == pytest.approx(reading.steps, rel=0.03)
 

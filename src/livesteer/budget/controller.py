@@ -44,11 +44,15 @@ def shares_of(spent: Spent, elapsed_s: float) -> Spent:
 
 
 class Controller:
-    """`recent` has the shares of step time that steering has lately added."""
+    """`recent` has the shares of step time that steering has lately added.
+
+    `pressure` is 1 when upkeep, frames and quick queries have just taken all that is theirs, in the last second or so.
+    """
 
     def __init__(self, budget: float) -> None:
         self.allowance = Allowance(0, budget, RESTING_RATE * budget, Spent().shown, pace=TARGET * budget)
         self.recent = Spent()
+        self.pressure = 0.0
         self._recent_spent = Spent()
         self._recent_s = 0.0
 
@@ -74,6 +78,8 @@ class Controller:
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
         quick_load = reading.spent.quick / own_s / quick_aim
         background_load = (reading.spent.background / own_s + recent.copies) / background_rate
+        pressure = (fixed + quick_load * quick_aim) / (target - left + quick_aim)
+        self.pressure += (min(pressure, _FALL_MAX) - self.pressure) * min(elapsed_s / RESPONSE_S, 0.5)
         scale = budget / before.budget
         self.allowance = Allowance(
             period=before.period + 1,

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import math
 
-from livesteer.budget.controller import RECENT_S, TARGET, Controller
+from livesteer.budget.controller import RECENT_S, Controller
 from livesteer.budget.reading import Reading
 
 PERIOD_S = 0.25  # the ranks compare their readings this often, and at most once a ballot
@@ -26,7 +26,9 @@ _BALLOT_GAP_S_MAX = 0.02  # unless steering is at its target
 _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
-_STEPS_MAX = 200  # that are skipped, or that one ballot spans
+_RELAXED = 0.65  # the pressure under which there is room to answer at every step again
+_SKIPPED_MAX = 200
+_SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
 
 
@@ -37,8 +39,11 @@ class Rhythm:
         self.span_steps = 0  # with no `agree`: a ballot is counted this many steps after it is cast
         self.regular = True  # fresh frames are kept, so agents answer; otherwise the ranks do
         self.frame_steps = 1  # how many steps apart fresh frames are
+        self.answer_steps = 1  # how many steps apart the ranks answer, at least
         self.copy_due = True  # the next boundary keeps a lasting frame
-        self.frugal = False  # steering is at its target, so steps shorter than FRESH_S share a ballot and a frame
+        # Steering is at its target. Much of a boundary's cost is the same however many requests it serves, so short
+        # steps share one: replies get slower before any is refused.
+        self.frugal = False
         self.overdrawn = False  # commands have taken far more than their rate
         self._handed_over = False  # the agents take too much of the ranks' cores
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
@@ -60,8 +65,8 @@ class Rhythm:
         self._follow_steps(reading)
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
-        load = allowance.share / (TARGET * allowance.budget)
-        self.frugal = load > (0.5 if self.frugal else 0.95)
+        self.frugal = controller.pressure > (_RELAXED if self.frugal else 1.0)
+        self.answer_steps = 2 if self.frugal and step_s < PERIOD_S else 1
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
         self._choose_lane(reading, controller)
@@ -85,7 +90,7 @@ class Rhythm:
     def _plan_ballots(self, reading: Reading, budget: float, step_s: float) -> None:
         share = BALLOTS_SHARE * budget
         gap_s = FRESH_S if self.frugal else min(reading.ballot_s / share, _BALLOT_GAP_S_MAX)
-        self.skipped_steps = min(max(int(gap_s / step_s) - 1, 0), _STEPS_MAX)
+        self.skipped_steps = min(max(int(gap_s / step_s) - 1, 0), _SKIPPED_MAX)
         span = self.span_steps
         if reading.drift > share and reading.drift_s_max > share * reading.elapsed_s:
             span += 1 + span // 2
@@ -94,7 +99,7 @@ class Rhythm:
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
         if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:
             span = min(span, self.span_steps - (reading.drift < share))
-        self.span_steps = max(min(span, _STEPS_MAX), 0)
+        self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
 
     def _choose_lane(self, reading: Reading, controller: Controller) -> None:
         budget, recent = controller.allowance.budget, controller.recent
@@ -114,7 +119,10 @@ class Rhythm:
         self._unwanted_s = 0.0 if reading.signals.wanted else self._unwanted_s + reading.elapsed_s
         affordable_s = (FOLLOWED_SHARE if reading.signals.followed else FRAMES_SHARE) * budget * step_s
         every = reading.frame_s <= affordable_s and step_s >= _FRAME_GAP_S and self._unwanted_s >= 1.0
-        self.frame_steps = 1 if every and not self.frugal else math.ceil(FRESH_S / step_s)
+        if self.frugal and self.skipped_steps:
+            self.frame_steps = self.skipped_steps + 1
+        else:
+            self.frame_steps = 1 if every and not self.frugal else math.ceil(FRESH_S / step_s)
 
     def _plan_copies(self, reading: Reading, budget: float, rate: float) -> None:
         """A copy that is asked for is made as soon as the earlier ones have been paid for."""

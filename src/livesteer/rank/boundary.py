@@ -30,7 +30,7 @@ from livesteer.rank.accounts import Accounts
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Timed
 from livesteer.rank.commands import NOTHING, Commands
-from livesteer.rank.due import Frame, Standing, choose_frame, choose_last
+from livesteer.rank.due import Frame, Standing, decide
 from livesteer.rank.effects import Effects
 from livesteer.rank.node import Node
 from livesteer.rank.opening import AttemptStart
@@ -48,11 +48,12 @@ class Boundary:
     """`looking` says whether the next `apply` or `publish` may use the objects. It is the same on all ranks."""
 
     __slots__ = (
-        *("_agreed", "_announced", "_answering", "_attempt", "_binding_clock", "_binding_s", "_bindings", "_comm"),
-        *("_commanding", "_commands", "_effects", "_frame", "_gateways", "_keeping", "_kept", "_lane", "_last"),
-        *("_ledger", "_minimum", "_node", "_objects", "_ordinal", "_passed", "_passed_before", "_publisher"),
-        *("_regular_from", "_reopened", "_rhythm", "_sensor", "_settled", "_shown", "_skips", "_unfinished"),
-        *("_unframed_steps", "_voted", "_voter", "_words", "_writer", "accounts", "excused", "looking"),
+        *("_agreed", "_announced", "_answered_at", "_answering", "_asked", "_attempt", "_binding_clock", "_binding_s"),
+        *("_bindings", "_comm", "_commanding", "_commands", "_effects", "_frame", "_framed_at", "_gateways"),
+        *("_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects", "_ordinal", "_passed"),
+        *("_passed_before", "_publisher", "_regular_from", "_reopened", "_rhythm", "_sensor", "_settled", "_shown"),
+        *("_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter", "_words", "_writer", "accounts"),
+        *("_bound_s", "excused", "lazy", "looking"),
     )
 
     def __init__(
@@ -65,7 +66,7 @@ class Boundary:
         objects: Objects,
     ) -> None:
         self._comm = comm
-        self._minimum = comm.untimed.minimum  # the solver would have waited in its own reduction as well
+        self._untimed = comm.untimed  # the solver would have waited in its own reduction as well
         self._writer = writer
         self._publisher = publisher
         self._bindings = publisher.bindings
@@ -88,6 +89,7 @@ class Boundary:
 
         # What the solver has been told since the last `apply`.
         self.looking = True
+        self.lazy = False  # it asks, so what it binds is for the sake of whatever is due
         self.excused = False  # that nothing is looking
         self._reopened = False  # one `agree` has found that nothing is looking, and a later one that something is
         self._agreed = False
@@ -96,6 +98,7 @@ class Boundary:
         # What is due, as the last ballot settled.
         self._last = self._ledger.applied
         self._frame = _NONE
+        self._asked = False  # there are questions to answer
         self._commanding = True  # `apply` has commands, schedules or declarations to see to
         self._settled = False  # the accounts have been settled, and not yet shown
         self._skips = 0  # boundaries until the next with a ballot
@@ -103,6 +106,7 @@ class Boundary:
         # This boundary's work, from `apply` to `publish`.
         self._keeping = _NONE
         self._answering = False
+        self._bound_s = 0.0  # that the solver has spent on binding for its sake
 
         # The last two quiet boundaries, each as a step and a time, until the rest of the rank is told of them.
         self._passed: tuple[int, float | None] | None = None
@@ -113,7 +117,8 @@ class Boundary:
         self._shown = 0  # the commands' changes, as the last frame had them
         self._regular_from = 0  # the serial from which frames have been fresh
         self._announced = 0
-        self._unframed_steps = 0
+        # How many boundaries there have been, and had been at the last frame and the last answers.
+        self._steps = self._framed_at = self._answered_at = 0
         self._unfinished = 0  # batches in a row that have ended with entries left over
         self._join_node()
 
@@ -129,7 +134,7 @@ class Boundary:
         self._take_outside_time()
         voter.cast(value, step, began)
         sensor.add_quick(began)
-        self._minimum(voter.votes)
+        self._untimed.minimum(voter.votes)
         sensor.left_at = began = clock.now_s()
         value = voter.count()
         self._decide()
@@ -147,10 +152,10 @@ class Boundary:
         elif self._voted:
             self._skips = self._rhythm.skipped_steps
         self._sensor.steps += 1
-        self._unframed_steps += 1
+        self._steps += 1
         self.looking = True
         self.excused = self._agreed = self._voted = False
-        if self._commanding or self._settled or self._lane.due or self._frame is not _NONE:
+        if self._commanding or self._settled or self._asked or self._frame is not _NONE:
             effects = self._begin_work(step, time, waits, began)
         else:
             effects = NOTHING
@@ -238,7 +243,7 @@ class Boundary:
         began = clock.now_s()
         votes = self._voter.cast_short(value, began)
         self._sensor.add_quick(began)
-        self._minimum(votes)
+        self._untimed.minimum(votes)
         began = clock.now_s()
         value, overdue = self._voter.count_short()
         if overdue:  # steps have grown longer, so the last frame is no longer fresh
@@ -254,7 +259,8 @@ class Boundary:
         if self._voter.vote_alone(step):
             self._decide()
             return True
-        if self._voter.in_step and self._rhythm.regular and self._unframed_steps + 1 >= self._rhythm.frame_steps:
+        rhythm = self._rhythm
+        if self._voter.in_step and rhythm.regular and self._steps + 1 - self._framed_at >= rhythm.frame_steps:
             self._frame = self._frame or _FRESH
         return False
 
@@ -266,17 +272,25 @@ class Boundary:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
         frontier = voter.ballot.frontier
-        if not (rhythm.regular or rhythm.copy_due or frontier > applied):
+        if not (self._lane.due or rhythm.regular or rhythm.copy_due or frontier > applied):
             return
-        unframed_commands = self._commands.changes != self._shown
-        standing = Standing(applied, frontier, self._unfinished, self._unframed_steps, unframed_commands)
-        self._last = choose_last(standing, rhythm)
+        standing = Standing(
+            applied,
+            frontier,
+            self._unfinished,
+            self._steps - self._framed_at,
+            self._steps - self._answered_at,
+            self._lane.due,
+            self._commands.changes != self._shown,
+        )
+        self._last, answers, frame = decide(standing, rhythm)
         self._commanding |= self._last > applied
-        if (frame := choose_frame(standing, rhythm)) is not _LASTING or self._gateways:
+        self._asked |= answers
+        if frame is not _LASTING or self._gateways:
             self._frame = frame or self._frame
 
     def _look(self) -> None:
-        due = self._lane.due or self._frame is not _NONE
+        due = self._asked or self._frame is not _NONE
         if self._commanding and not due:
             due = self._last > self._ledger.applied or self._commands.may_use_objects
         if due and not self.looking:
@@ -291,18 +305,24 @@ class Boundary:
         self.looking = self.looking and not votes[0]
         return bool(votes[0])
 
-    def _take_outside_time(self) -> None:
+    def _take_outside_time(self, cause: int = UPKEEP) -> None:
         """What the solver's calls to bind, borrow and edit arrays have taken since the last boundary."""
         publisher = self._publisher
         if publisher.binding_s or publisher.lending_s:
-            spent_s = publisher.take_binding_s() + publisher.take_lending_s()
+            binding_s, lending_s = publisher.take_binding_s(), publisher.take_lending_s()
             if not self._binding_clock:
-                self._sensor.add(UPKEEP, spent_s)
+                self._sensor.add(cause if self.lazy else UPKEEP, binding_s)
+                self._bound_s += binding_s * self.lazy
+                self._sensor.add(UPKEEP, lending_s)
             if editing_s := publisher.take_editing_s():
                 self._sensor.add(FRAMES, editing_s)
         if self._binding_clock:
             before, self._binding_s = self._binding_s, self._binding_clock()
             self._sensor.add(UPKEEP, self._binding_s - before)
+
+    def _cause(self, otherwise: int) -> int:
+        """Why this boundary looks at the solver's objects."""
+        return ANSWERS if self._answering else (otherwise, FRAMES, COPIES)[self._keeping]
 
     def _forget_outside_time(self) -> None:
         """Such calls from a handler or a binding's function are part of the time of whatever has called that."""
@@ -314,19 +334,18 @@ class Boundary:
         """The part of a working boundary that is in `apply`. If it `waits`, the work stays due."""
         self.catch_up()
         self._keeping = _NONE if waits else self._frame
-        self._answering = self._lane.due and not waits
+        self._answering = self._asked and not waits
         if self._answering:
             self._lane.begin()
         self._commands.reach(step, time)
         self._sensor.add_quick(began)
         effects = self._apply_commands(self._ledger.applied if waits else self._last) if self._commanding else NOTHING
-        if effects or self._settled:
-            self._effects.begin(bool(effects))
+        self._effects.begin(bool(effects), sampled=self._settled)
         return effects
 
     def _apply_commands(self, last: int) -> frozenset[str]:
         commands, sensor, budget = self._commands, self._sensor, self.accounts.controller.allowance.budget
-        self._take_outside_time()
+        self._take_outside_time(self._cause(COMMANDS if last > self._ledger.applied else UPKEEP))
         sensor.begin()
         if self._voter.compare_due:
             self._voter.compare_due = False
@@ -353,7 +372,7 @@ class Boundary:
         sensor, objects = self._sensor, self._objects
         self._words[ANSWERING] = 0
         effects_s = self._effects.end()
-        self._take_outside_time()
+        self._take_outside_time(self._cause(UPKEEP))
         sensor.begin()
         cause = UPKEEP
         if news := self._commands.publish(time, effects_s):
@@ -379,12 +398,15 @@ class Boundary:
             self._note_frame(spent_s, aside_s)
         self._settled = self._answering = False
         self._keeping = _NONE
+        self._bound_s = 0.0
 
     def _answer(self, step: int, time: float) -> None:
         self._show_state(step, time)  # so that every gateway hears of a step that a client may have seen
         self._words[ANSWERING] = _AT_QUERIES
         self._lane.answer(self._node, int(step), time, self._ledger.applied, self._ordinal)
         self._words[ANSWERING] = 0
+        self._answered_at = self._steps
+        self._asked = self._lane.due  # a later ballot has come before this `publish`
 
     def _announce(self, step: int, time: float, news: bool, listed: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
@@ -433,7 +455,7 @@ class Boundary:
         self._kept = voter.published if kept else self._kept
         self._shown = self._commands.changes
         self._frame = _NONE
-        self._unframed_steps = 0
+        self._framed_at = self._steps
         if lasting:
             self.accounts.note_copy()
         if not self._node:
@@ -445,11 +467,11 @@ class Boundary:
         sensor, objects = self._sensor, self._objects.own.values()
         early = self._voter.published <= _FIRST_FRAMES
         if early or (self._keeping is _LASTING and not self._rhythm.regular):
-            sensor.note_frame(self._publisher.estimate_s(objects), afresh=early)
+            sensor.note_frame(self._publisher.estimate_s(objects) + self._bound_s * (not early), afresh=early)
         elif self._keeping is _FRESH:
-            sensor.note_frame(spent_s - aside_s)
+            sensor.note_frame(spent_s - aside_s + self._bound_s)
         if self._keeping is _LASTING:
-            sensor.copy_s = self._publisher.estimate_s(objects, lasting=True) if early else spent_s
+            sensor.copy_s = self._publisher.estimate_s(objects, lasting=True) if early else spent_s + self._bound_s
 
     def _join_node(self) -> None:
         writer, comm = self._writer, self._comm

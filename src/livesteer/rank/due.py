@@ -23,19 +23,28 @@ class Standing(NamedTuple):
     frontier: int  # the last entry that every rank holds
     unfinished: int  # how many batches in a row have ended with entries left over
     unframed_steps: int  # since the last frame
+    unanswered_steps: int  # since the ranks last answered
+    asked: bool  # there are questions that every node holds
     unframed_commands: bool  # some have run since the last frame
 
 
-def choose_last(standing: Standing, rhythm: Rhythm) -> int:
-    """The last entry to apply. Entries wait only behind a backlog of dear ones, and never behind a single one."""
-    return standing.applied if rhythm.overdrawn and standing.unfinished > 1 else standing.frontier
+class Due(NamedTuple):
+    last: int  # the last entry to apply
+    answers: bool
+    frame: Frame
 
 
-def choose_frame(standing: Standing, rhythm: Rhythm) -> Frame:
-    """A command's result is shown at once, unless the budget is short."""
+def decide(standing: Standing, rhythm: Rhythm) -> Due:
+    # Entries wait only behind a backlog of dear ones, and never behind a single one.
+    held = rhythm.overdrawn and standing.unfinished > 1
+    last = standing.applied if held else standing.frontier
+    answers = standing.asked and standing.unanswered_steps + 1 >= rhythm.answer_steps
+    # A command's result is shown at once, unless the budget is short.
+    commanded = (standing.unframed_commands or last > standing.applied) and not rhythm.frugal
     if rhythm.copy_due:
-        return Frame.LASTING
-    commanded = standing.unframed_commands or standing.frontier > standing.applied
-    if rhythm.regular and (standing.unframed_steps + 1 >= rhythm.frame_steps or (commanded and not rhythm.frugal)):
-        return Frame.FRESH
-    return Frame.NONE
+        frame = Frame.LASTING
+    elif rhythm.regular and (commanded or standing.unframed_steps + 1 >= rhythm.frame_steps):
+        frame = Frame.FRESH
+    else:
+        frame = Frame.NONE
+    return Due(last, answers, frame)

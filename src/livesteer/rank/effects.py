@@ -20,9 +20,9 @@ class Effects:
         self._usual_s = 0.0
         self._surplus_s = 0.0  # how much less than usual the solver has lately taken after commands
 
-    def begin(self, commanded: bool) -> None:
-        """As `apply` returns: after commands, and now and then without."""
-        self._began = clock.held_s(), clock.cpu_s()
+    def begin(self, commanded: bool, sampled: bool) -> None:
+        """As `apply` returns. Only some boundaries with no commands are `sampled`."""
+        self._began = (clock.held_s(), clock.cpu_s()) if commanded or sampled else None
         self._commanded = commanded
 
     def end(self) -> float:

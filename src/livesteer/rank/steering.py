@@ -117,6 +117,7 @@ class Steering:
         It is the same on all ranks. The last boundary always uses them, so write `if last or steering.looking`.
         """
         self._boundary.excused |= not self._boundary.looking
+        self._boundary.lazy = True
         return self._boundary.looking
 
     def mesh(

@@ -227,7 +227,7 @@ class Voter:
             self.start_next(step)
             return False
         else:
-            self._steps_left = 0
+            self._steps_left = self._accounts.rhythm.span_steps
             self._sensor.begin()
             self.cast(0.0, step, clock.now_s())
             self._comm.minimum(self.votes)
