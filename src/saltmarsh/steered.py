@@ -24,7 +24,8 @@ from saltmarsh.stencil import VELOCITY_MAX
 from saltmarsh.turns import FOR_EVER, Timetable
 
 CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
-REFINES_PER_STEP = 3  # each takes a regrid, which the budget doesn't count
+REFINES_PER_STEP = 3  # each may take a regrid
+RIDE_STEPS_MAX = 8  # with regrids this close together, a small refine waits for the next and costs none of its own
 
 _SPACE: dict[str, Any] = {"domain": DOMAIN, "unit": "m", "time_unit": "s"}
 _VELOCITY: dict[str, Any] = {"low": -VELOCITY_MAX, "high": VELOCITY_MAX, "effects": ("dt",)}
@@ -163,9 +164,16 @@ class Steered:
             region: Region,
             levels: Annotated[int, Param(low=1, high=FINEST)] = 1,
             hold_steps: Annotated[int | None, Param(unit="steps", low=1, high=10**12)] = None,
+            now: bool = False,
         ) -> int:
-            """Make a region finer, and keep it so until `hold_steps` have passed or it is released."""
-            self._refinements.append((region, levels, hold_steps))
+            """Make a region finer, and keep it so until `hold_steps` have passed or it is released.
+
+            One level is left to the next regular regrid if that is only a few steps away, unless it is wanted `now`.
+            """
+            apart = model.options.regrid_every
+            rides = levels == 1 and apart <= RIDE_STEPS_MAX and (hold_steps is None or hold_steps > apart)
+            if now or not rides or self._steering.log_format < 4:  # earlier releases always regridded at once
+                self._refinements.append((region, levels, hold_steps))
             return model.hold(region, hold_steps)
 
         @self._water.command
@@ -220,6 +228,8 @@ class Steered:
                 return model.gauges.delete(id)
 
     def _refine(self) -> None:
+        if not self._refinements:
+            return
         with self._changing():
             while self._refinements:
                 self._model.deepen(*self._refinements.pop(0))
