@@ -101,3 +101,19 @@ def test_a_closed_tab_holds_nobody_up_and_its_command_cannot_come_later(cluster,
     )
     assert "withdrawn" in answer.json()["message"]
     assert inflows(cluster) == [200]
+
+
+def test_both_tabs_say_which_command_was_withdrawn_and_why(cluster, page):
+    first, second = Console(page).open(cluster), Console(page.context.new_page()).open(cluster)
+    cluster.hold("gateway0")
+    first.shows("#state", "reconnecting")
+    send(first, 100, "Still trying")
+    page.goto("about:blank")  # A reload ends at the browser's error page.
+    send(second, 200, "Still trying")
+    cluster.release("gateway0")
+    second.shows("#fate", "#1 applied")
+    words = "Withdrawn: breach.set inflow=100, since its tab was closed, reloading"
+    second.shows("#earlier", words)
+    page.goto(cluster.urls[0])
+    first.shows("#fate", words)
+    assert inflows(cluster) == [200]

@@ -246,3 +246,12 @@ def test_numbers_are_exact_in_browsers_that_give_no_access_to_the_text_of_json(s
     given = {"id": ocean.LARGE + 1, "whole": [1, -2], "floats": [[1.0]], "text": f'"1.0\\" {ocean.LARGE}', "x": 1e-7}
     text, *had_floats = page.evaluate(script, json.dumps(given))
     assert (json.loads(text), had_floats) == (given, [False, True])
+
+
+@pytest.mark.parametrize(("axis", "middle"), [("z", "4.125"), ("x", "16.125")])
+def test_the_csv_of_a_slice_says_where_it_was_cut(show, page, axis, middle):
+    console = show("ocean")
+    page.select_option("#axis", axis)
+    console.shows("#shown", f"{axis} = {middle}")
+    rows = console.table("#saving")
+    assert {"x (m)", "y (m)", "z (m)"} < set(rows[0]) and {row[f"{axis} (m)"] for row in rows} == {middle}

@@ -82,6 +82,7 @@ class Agent:
         self._uplink.close()
         self._loop.remove_reader(self.folder.doorbell)
         self._listener.close()
+        self._reporter.deaths.close()
         self._bulk.close()
         self._box.close()
         self._ranks.close()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from livesteer.agent.deaths import Deaths
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
 from livesteer.agent.outcomes import ReceiptReader
@@ -19,6 +20,8 @@ class Reporter:
 
     def __init__(self, node: str, frames: NodeFrames, ranks: NodeRanks, meter: Meter, stager: Stager) -> None:
         self.receipts = ReceiptReader(frames)
+        self.deaths = Deaths()
+        self._dead: tuple[tree.Death, ...] = ()
         self.bulk_address = self.stall = ""
         self.reported = 0  # the serial of the newest frame
         self._node, self._frames, self._ranks, self._meter, self._stager = node, frames, ranks, meter, stager
@@ -37,6 +40,7 @@ class Reporter:
         frames = self._frames
         ballots, ended = frames.least(control.BALLOTS), frames.least(control.ENDED)
         self._problem = frames.problem() or own_problem
+        self.deaths.follow(frames.attempt, frames.readers)
         if not frames.readers or ballots != self._ballots or ended:
             self._ballots, self._moved_at, self.stall = ballots, now, ""
         elif now - self._moved_at > tree.stall_s(self._ranks.state().step_s):
@@ -44,6 +48,7 @@ class Reporter:
             self.stall = next(
                 it for it in ("dead", "stopped", "answering", "commanded", "working", "waiting") if it in states
             )
+        self._dead = self.deaths.among(frames.readers) if self.stall == "dead" else ()
         self._meter.free = bool(ended) or self.stall not in ("", "answering", "commanded", "working")
 
     def report(self, uplink: Uplink, in_full: bool = False) -> bool:
@@ -62,9 +67,11 @@ class Reporter:
         self.reported, first, before = newest, frames.readers[0], self._vitals
         if (catalogue := self._ranks.catalogue()) == Catalogue() or not self._ranks.board:
             catalogue = frames.declared()
-        if (roster := (placed, self.stall, self._problem, catalogue)) != self._roster:
+        if (roster := (placed, self.stall, self._problem, self._dead, catalogue)) != self._roster:
             self._roster = roster
-            member = tree.Member(self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem)
+            member = tree.Member(
+                self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem, dead=self._dead
+            )
             uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
         receipts, news = self.receipts.take(), (applied, bool(ended), state.regular_from)
         urgent = summaries or receipts or not before or news != (before.applied, before.ended, before.regular_from)

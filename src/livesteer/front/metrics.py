@@ -42,6 +42,7 @@ class _Figures(Collector):
             ("budget_ratio", "The share of step time that steering may take", status.budget),
             ("ranks", "Ranks in the run", status.ranks),
             ("ranks_reachable", "Ranks that this gateway can reach", status.ranks_reachable),
+            ("ranks_dead", "Ranks that have died", len(status.dead_ranks)),
             ("commands_logged", "The index of the newest logged command", status.logged),
             ("commands_applied", "The index of the newest applied command", status.applied),
             ("problems", "Problems that `livesteer status` lists", len(status.problems)),
@@ -56,6 +57,7 @@ class _Figures(Collector):
         yield _family(gauge, "run_info", "The run that this gateway serves", "run_id", {status.run_id: 1})
         yield _family(gauge, "state", "1 for the run's present state", "state", states)
         yield _family(gauge, "overhead_part_ratio", "What the overhead is made of", "part", status.shares)
+        yield _family(gauge, "held_back_seconds", "The wait for a user's next dear request", "user", status.held_back)
         lanes = {lane: int(lane == status.lane) for lane in ("frames", "boundary")}
         yield _family(gauge, "lane", "1 for the way in which meshes are read now", "lane", lanes)
         yield _family(gauge, "nodes", "Nodes in each state", "state", nodes)

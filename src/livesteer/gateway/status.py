@@ -13,7 +13,7 @@ from livesteer.gateway.run_state import RunState
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.tree.children import Children
-from livesteer.wire import api
+from livesteer.wire import api, tree
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -69,6 +69,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         for name in cluster.nodes
     ]
     state, (pieces, pieces_step) = _state(run_state), run_state.counts()
+    deaths = [death for it in members.values() for death in it.dead] if state == "dead" else []
     problems = [
         gateway.recorder.broken,
         log.problem,
@@ -116,7 +117,15 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         _advice(gateway),
         pieces_step,
         gateway.held_back(),
+        sorted(it.rank for it in deaths),
+        _first(deaths),
     )
+
+
+def _first(deaths: list[tree.Death]) -> int | None:
+    """None if the order is not known."""
+    timed = [(it.at, it.rank) for it in deaths if it.at is not None]
+    return min(timed)[1] if timed and len(timed) == len(deaths) else None
 
 
 def _advice(gateway: Source) -> str:

@@ -275,6 +275,8 @@ class Status(Message):
     advice: str = ""  # while the budget is short
     pieces_step: int | None = None  # at which `pieces` were counted: the newest that is kept and known whole
     held_back: dict[str, float] = {}  # users whose next dear request has to wait, and for how many seconds at least
+    dead_ranks: list[int] = []  # `ranks_reachable` counts these too, since their last kept step can be read
+    first_dead: int | None = None  # the rank that was seen to die first, by the nodes' clocks
 
 
 class SetBudget(Message):

@@ -45,6 +45,11 @@ class Beat(Message):
     orphaned: bool = False  # this station reaches no gateway
 
 
+class Death(Struct, frozen=True, array_like=True):
+    rank: int
+    at: float | None  # This is Unix time, if the agent saw the rank end.
+
+
 class Member(Struct, frozen=True, array_like=True):
     node: str
     ranks: bytes
@@ -54,6 +59,7 @@ class Member(Struct, frozen=True, array_like=True):
     covers: dict[int, dict[str, bytes]] = {}  # of its last two frames, by serial, unless it is ok
     serial: int = 0  # of the last frame that was heard from it, unless it is ok
     problem: str = ""  # what its ranks want clients to be told
+    dead: tuple[Death, ...] = ()
 
 
 class Roster(Message):

@@ -8,8 +8,7 @@ import { limits, number, quantity, ticks } from "./format.js";
  * `series` is {pairs, across, unit, colour}, where `across` is {name, unit, whole}. A value that isn't finite breaks
  * the line, and so does a gap between whole numbers. Returns the pair under the pointer, which is a pixel's x or null.
  */
-export function paintChart(canvas, { pairs: exact, across, unit, colour }, pointer = null) {
-  const pairs = exact.map((pair) => pair.map(Number));
+export function paintChart(canvas, { pairs, across, unit, colour }, pointer = null) {
   const { pen, width, height } = surface(canvas);
   if (!pairs.length) return null;
   const [left, right, top, bottom] = [48, width - 14, unit ? 20 : 8, height - 30];
@@ -27,25 +26,36 @@ export function paintChart(canvas, { pairs: exact, across, unit, colour }, point
   for (const [place, text] of ticks(first, last, Math.min(12, (right - left) / 40), across.whole ? 1 : 0))
     write(text, [Math.min(x(place), width - pen.measureText(text).width / 2), bottom + 10], "center");
   write(across.unit ? `${across.name} (${across.unit})` : across.name, [(left + right) / 2, bottom + 23], "center");
-  const picked = pointer === null ? null : (exact.findLast(([place]) => x(place) <= pointer) ?? exact[0]);
+  const picked = pointer === null ? null : (pairs.findLast(([place]) => x(place) <= pointer) ?? pairs[0]);
   if (picked) {
     const place = `${across.name} ${across.whole ? picked[0] : number(picked[0])}`;
     write(`${place}: ${quantity(picked[1], unit, 5)}`, [0, 6], "left", width);
     pen.fillRect(x(picked[0]), top, 1, bottom - top);
   } else write(unit ?? "", [Math.max(0, left - 5 - pen.measureText(unit).width), 6], "left");
   Object.assign(pen, { strokeStyle: colour, fillStyle: colour, lineWidth: 1.5, lineJoin: "round" });
-  paintLine(pen, pairs, across.whole, ([place, value]) => [x(place), y(value)]);
+  paintLine(pen, pairs, across.whole, ([place, value]) => [x(place), y(Number(value))]);
   return picked;
 }
 
+/** A long series has hundreds of samples to a pixel, so those that fall on what is already drawn are passed over. */
 function paintLine(pen, pairs, whole, toPixel) {
-  const joins = (a, b) => Number.isFinite(a?.[1]) && Number.isFinite(b?.[1]) && (!whole || a[0] + 1 === b[0]);
+  const isFinite = (pair) => pair !== undefined && Number.isFinite(Number(pair[1]));
+  const joins = (a, b) => isFinite(a) && isFinite(b) && (!whole || a[0] + 1 === b[0]);
+  let drawn = null; // The part of one column of pixels that the line has covered.
   pen.beginPath();
   pairs.forEach((pair, i) => {
     const [x, y] = toPixel(pair);
-    if (joins(pairs[i - 1], pair)) return pen.lineTo(x, y);
-    pen.moveTo(x, y);
-    if (!joins(pair, pairs[i + 1])) pen.fillRect(x - 1.25, y - 1.25, 2.5, 2.5);
+    const column = Math.floor(x);
+    const goesOn = joins(pair, pairs[i + 1]);
+    if (!joins(pairs[i - 1], pair)) {
+      drawn = null;
+      return goesOn ? pen.moveTo(x, y) : pen.fillRect(x - 1.25, y - 1.25, 2.5, 2.5);
+    }
+    if (drawn?.column !== column) drawn = { column, top: y, bottom: y };
+    else if (y < drawn.top) drawn.top = y;
+    else if (y > drawn.bottom) drawn.bottom = y;
+    else if (goesOn && Math.floor(toPixel(pairs[i + 1])[0]) === column) return;
+    pen.lineTo(x, y);
   });
   pen.stroke();
 }

@@ -20,6 +20,19 @@ export class Fates {
     say(byId("fate"), text, tone);
   }
 
+  /** A line about another tab's command, which stays until the next one is sent. */
+  note(text) {
+    const line = make("p");
+    say(line, text, "bad");
+    byId("earlier").append(line);
+    this.#earlier.push({ line, isLast: true });
+  }
+
+  /** Clears the form's own words, and leaves a command's. */
+  forgetOwn() {
+    if (!this.#current) this.say("");
+  }
+
   /** Returns the function by which a command tells its fate. */
   begin(name) {
     this.say("");

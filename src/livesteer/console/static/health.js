@@ -9,7 +9,7 @@ const toneOf = (state) => TONES[state] ?? "bad";
 
 export function showState(state) {
   byId("state").textContent = byId("state").dataset.state = state;
-  document.body.classList.toggle("offline", state === "reconnecting");
+  document.body.classList.toggle("offline", ["reconnecting", "not answering"].includes(state));
 }
 
 export function showStatus(status, objects) {
@@ -30,9 +30,10 @@ export function showStatus(status, objects) {
     `${whole ? "" : "≥ "}${count(status.pieces[name], ...NOUNS[kind])}`,
   ]);
   describe(byId("vitals"), [...progress, ...(attempt > 1 ? [["attempt", String(attempt)]] : []), ...sizes]);
-  const reach = `${status.ranks_reachable} of ${count(status.ranks, "rank")} reachable`;
+  const dead = status.dead_ranks.length;
+  const reach = `${dead || status.ranks_reachable} of ${count(status.ranks, "rank")} ${dead ? "dead" : "reachable"}`;
   byId("health").replaceChildren(
-    make("h2", {}, "Health", make("span", { className: whole ? "quiet" : "bad" }, reach)),
+    make("h2", {}, "Health", make("span", { className: whole && !dead ? "quiet" : "bad" }, reach)),
     make(
       "p",
       { className: overhead > budget ? "warn" : "" },
@@ -40,33 +41,47 @@ export function showStatus(status, objects) {
     ),
     make("meter", { max: budget, high: 0.9 * budget, value: overhead, ariaLabel: "Overhead" }),
     ...(status.advice ? [make("p", { className: "warn" }, status.advice)] : []),
+    ...Object.entries(status.held_back).map(([user, seconds]) =>
+      make("p", { className: "warn" }, `The next costly request of ${user} waits ${number(seconds, 2)} s or more`),
+    ),
     tree(status),
     ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
   );
 }
 
 /** A row for each station, or for the gateway if there is none, with a square for each of its nodes. */
-function tree({ stations, nodes, holding_up }) {
+function tree({ stations, nodes, holding_up, dead_ranks }) {
+  const dead = new Set(dead_ranks);
   const cells = Map.groupBy(nodes, (node) => node.station);
   const others = [...cells.keys()].filter((name) => !(name in stations)).map((name) => [name, name ? "ok" : "lost"]);
   const rows = [...Object.entries(stations), ...others].flatMap(([name, state]) => {
     const squares = (cells.get(name) ?? []).map((node) => {
       const tone = holding_up.includes(node.name) ? "bad" : toneOf(node.state);
-      return make("span", { className: `node ${tone}`, title: `${node.name}: ${node.state}, ${rankList(node.ranks)}` });
+      const lost = node.ranks.filter((rank) => dead.has(rank));
+      const words = lost.length ? `${rankList(lost)} dead` : `${node.state}, ${rankList(node.ranks)}`;
+      return make("span", { className: `node ${tone}`, title: `${node.name}: ${words}` });
     });
     return [make("dt", { className: toneOf(state) }, name ?? "out of touch"), make("dd", {}, ...squares)];
   });
   return make("dl", { className: "cells" }, ...rows);
 }
 
-function troubles({ stations, nodes, holding_up, problems }) {
+function deaths({ nodes, dead_ranks, first_dead }) {
+  const node = nodes.find(({ ranks }) => ranks.includes(first_dead));
+  const first = node && `Rank ${first_dead}, on ${node.name}, died${dead_ranks.length > 1 ? " first" : ""}.`;
+  return [first, (!first || dead_ranks.length > 1) && `Dead: ${rankList(dead_ranks)}.`].filter(Boolean).join(" ");
+}
+
+function troubles(status) {
+  const { stations, nodes, holding_up, problems, dead_ranks } = status;
   const members = [...Object.entries(stations), ...nodes.map((node) => [node.name, node.state])];
   const unwell = Map.groupBy(
     members.filter(([, state]) => state !== "ok"),
     ([, state]) => state,
   );
   return [
-    ...(holding_up.length ? [`Holding up the step: ${holding_up.join(", ")}`] : []),
+    ...(dead_ranks.length ? [deaths(status)] : []),
+    ...(holding_up.length && !dead_ranks.length ? [`Holding up the step: ${holding_up.join(", ")}`] : []),
     ...[...unwell].map(([state, group]) => `${state}: ${group.map(([name]) => name).join(", ")}`),
     ...problems,
   ].map((text) => clip(text, 300));

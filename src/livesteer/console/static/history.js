@@ -6,16 +6,18 @@ import { EVERY_DIGIT, brief, count, quantity, rankList } from "./format.js";
 const RECORDS_MAX = 100;
 const REVISIONS_MS = 3000; // a resumed run can revise an outcome, and the status doesn't show that
 const TONES = { applied: "good", scheduled: "warn", cancelled: "quiet" };
-const WORDS = { partial: "applied only in part", missed: "touched nothing", not_applied: "not applied" };
+const WORDS = { missed: "touched nothing", partial: "applied in part", not_applied: "not applied" };
 
 export function fate(outcome, timeUnit) {
   if (!outcome) return { text: "waiting", clock: "", tone: "warn", detail: "" };
-  const { status, step, time, pieces, part, ranks, error } = outcome;
-  const isGroupsMiss = status === "missed" && (pieces || part); // its other commands have applied
+  const { status, step, time, pieces, ranks, error, part, changed } = outcome;
+  const isGroupsMiss = status === "missed" && (pieces || part); // Its other commands have applied.
   const text = `${isGroupsMiss ? "ran with a miss" : (WORDS[status] ?? status)}${step === null ? "" : ` at step ${step}`}`;
   const [clock, tone] = [time === null ? "" : `time ${quantity(time, timeUnit, 6)}`, TONES[status] ?? "bad"];
   if (tone !== "bad") return { text, clock, tone, detail: pieces ? count(pieces, "piece") : "" };
-  return { text, clock, tone, detail: `${error}${ranks.length ? ` (${rankList(ranks)})` : ""}` };
+  const where = ranks.length ? ` (${rankList(ranks)})` : "";
+  const left = changed?.length ? `. It left changes in ${changed.join(", ")}` : "";
+  return { text, clock, tone, detail: `${error}${where}${left}` };
 }
 
 export class History {

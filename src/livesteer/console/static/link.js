@@ -20,7 +20,7 @@ export class Failure extends Error {
 
 const lost = () => new Failure({ code: "unavailable", message: "the gateway can't be reached" });
 
-/** Events: "up" once logged in, "down", and "refused" with the reason as its detail. */
+/** Events: "up" once logged in, "down", "resumed" at a new attempt, and "refused" with the reason as its detail. */
 export class Link extends EventTarget {
   session = null;
   isSignedOut = false; // until the user gives a link or token that is accepted

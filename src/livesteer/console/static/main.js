@@ -11,19 +11,30 @@ import { poll } from "./poll.js";
 import { Steer } from "./steer.js";
 import { encode } from "./wire.js";
 
+const SILENCE_MS = 1500;
+
 const link = new Link();
 const log = new History(link);
 const map = new MapView(link);
 const plots = new Plots(link, map);
 const steer = new Steer(link, map, () => (status.wake(), map.poller.wake()));
 let declared = [];
+let newest = null; // The last status.
 
-const status = poll(link, 700, async () => {
-  const answer = await link.ask("Inspect");
+const showSilence = () => link.up && showState("not answering");
+const status = poll(link, 700, readStatus, showSilence);
+
+async function readStatus() {
+  const silence = setTimeout(showSilence, SILENCE_MS);
+  const answer = await link.ask("Inspect").finally(() => clearTimeout(silence));
   link.stepS = answer.step_s;
-  showStatus(answer, declared);
-  await log.follow(answer, declared[0]?.time_unit);
-});
+  if (newest && answer.attempt > newest.attempt) link.dispatchEvent(new Event("resumed"));
+  showStatus((newest = answer), declared);
+  records.wake();
+}
+
+// The log may hang by itself, and must not hold up the status.
+const records = poll(link, 3000, async () => void (newest && (await log.follow(newest, declared[0]?.time_unit))));
 
 const catalogue = poll(link, 3000, async () => {
   const { objects } = await link.ask("Describe", { timeout_s: 5 });

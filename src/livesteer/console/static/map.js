@@ -20,15 +20,26 @@ const OVERLAYS_MAX = 4;
 
 const gridOf = ({ domain, cells, levels, ratio }) => [domain, cells, levels, ratio].join("/");
 
-/** An end of the colour scale, or NaN if it is blank or is marked as unclear. */
-function limit(id) {
-  const control = Object.assign(byId(id), { ariaInvalid: false, title: "" });
-  try {
-    return control.value.trim() ? Number(readNumber("A limit", control.value)) : NaN;
-  } catch (error) {
-    Object.assign(control, { ariaInvalid: true, title: error.message });
-    return NaN;
+/** The colour scale's low and high ends, where NaN follows the data. What is wrong with them is shown, and not used. */
+function colourLimits() {
+  const controls = [byId("low"), byId("high")];
+  const problems = ["", ""];
+  const ends = controls.map(({ value }, i) => {
+    try {
+      return value.trim() ? Number(readNumber("A limit", value)) : NaN;
+    } catch (error) {
+      problems[i] = error.message;
+      return NaN;
+    }
+  });
+  if (ends[0] >= ends[1]) {
+    problems.fill("The low limit must be below the high one");
+    ends.fill(NaN);
   }
+  controls.forEach((control, i) => Object.assign(control, { ariaInvalid: Boolean(problems[i]), title: problems[i] }));
+  const problem = problems.find(Boolean);
+  say(byId("colour-problem"), problem ? `${problem}. The colours follow the data.` : "");
+  return ends;
 }
 
 export class MapView {
@@ -173,7 +184,7 @@ export class MapView {
   #recolour() {
     if (!this.#scene) return;
     const { main, window } = this.#scene;
-    const scale = main.values && new Scale(byId("palette").value, limit("low"), limit("high"), main.values, main.mask);
+    const scale = main.values && new Scale(byId("palette").value, ...colourLimits(), main.values, main.mask);
     this.#colours = { scale, picture: window && scale.picture(window.value, window.mask) };
     byId("key").replaceChildren(...caption.key(this.#scene, byId("outlines").value));
     this.redraw();

@@ -4,6 +4,8 @@
 // whose transactions exclude each other across tabs. A record is {place, run_id, user, request, touched}.
 
 const STORE = "commands";
+const OVERTAKEN = "overtaken";
+const OVERTAKEN_MAX = 100;
 let opened;
 
 const resultOf = (request) =>
@@ -48,6 +50,15 @@ export function update(client, change) {
 }
 
 export const remove = (client) => update(client, () => false);
+
+const overtaken = () => JSON.parse(localStorage.getItem(OVERTAKEN)) ?? [];
+
+/** This outlasts the record, so that the command's own tab can say why it was withdrawn. */
+export function noteOvertaken(client) {
+  localStorage.setItem(OVERTAKEN, JSON.stringify([...new Set(overtaken()).add(client)].slice(-OVERTAKEN_MAX)));
+}
+
+export const wasOvertaken = (client) => overtaken().includes(client);
 
 export function forgetOtherRuns(run_id) {
   return transact((records, store) => records.forEach((each) => each.run_id === run_id || store.delete(each.place)));

@@ -1,7 +1,7 @@
 // Live plots: a value against the step, or a profile against the distance along a line.
 //
 // A point set that declares a view `series(id)` keeps every step itself. Anything else is sampled by the console,
-// and drawn as dots, because what happened between them is unknown.
+// and drawn as dots, because what happened between them is unknown. Only the user closes a plot.
 
 import { paintChart } from "./chart.js";
 import { ACCENT } from "./colours.js";
@@ -13,8 +13,8 @@ import { saveButtons, stamped } from "./save.js";
 import { magnitudeName, magnitudes } from "./scene.js";
 import { encode } from "./wire.js";
 
-const COLOURS = [ACCENT, "#c2570c", "#17753f", "#8e3bb5"];
-const SAMPLES_MAX = 4000;
+const COLOURS = [ACCENT, "#c2570c", "#17753f", "#8e3bb5", "#0b7a85", "#a3285f", "#7a6400", "#4a5568"];
+const SAMPLES_MAX = 500_000; // Past this, a plot drops its oldest tenth, and says so.
 const REST_MS = 400;
 
 export class Plots {
@@ -31,7 +31,7 @@ export class Plots {
   async setObjects(objects) {
     for (const plot of this.#plots) {
       const { name, incarnation } = plot.curve.spec;
-      if (!objects.some((spec) => spec.name === name && spec.incarnation === incarnation)) this.#remove(plot);
+      if (!objects.some((spec) => spec.name === name && spec.incarnation === incarnation)) plot.freeze();
     }
     const spec = objects.find((each) => each.kind === "points" && keepsSeries(each));
     if (this.#begun || !spec) return;
@@ -43,18 +43,21 @@ export class Plots {
   /** `source` is {spec, id, field?} for a point, {spec, field, at} for a place, or {spec, line} with its arguments. */
   add(source) {
     const curve = source.line ? new Profile(source) : new Trace(source);
-    if (!curve.name || this.#plots.some((plot) => plot.curve.key === curve.key)) return;
-    if (this.#plots.length === COLOURS.length) this.#remove(this.#plots[0]);
+    if (!curve.name || this.#plots.some((plot) => !plot.isFrozen && plot.curve.key === curve.key)) return;
+    if (this.#plots.length === COLOURS.length)
+      return say(byId("plots-problem"), `There is room for ${COLOURS.length} plots. Close one to add another.`);
     const colour = COLOURS.find((each) => !this.#plots.some((plot) => plot.colour === each));
     const plot = new Plot(this.link, this.map, curve, colour, () => this.#remove(plot));
     this.#plots.push(plot);
     byId("plots").append(plot.element);
+    byId("plots").scrollLeft = byId("plots").scrollWidth;
     this.map.redraw();
   }
 
   #remove(plot) {
     this.#plots = this.#plots.filter((other) => other !== plot);
     plot.close();
+    say(byId("plots-problem"), "");
     this.map.redraw();
   }
 }
@@ -71,6 +74,9 @@ class Trace {
   pairs = [];
   reply = null;
   restMs = REST_MS;
+  #earlier = []; // The samples of earlier attempts, as [step, value, attempt].
+  #dropped = 0;
+  #isSuccessor = false;
   #columns = 1;
   #hasMoved = false;
   #wasGone = false;
@@ -91,17 +97,44 @@ class Trace {
   /** Resolves to the words for the newest value, or to null if there is none. */
   async update(link) {
     const { reply, at, pairs } = await this.#read(link);
-    if (reply.attempt !== this.reply?.attempt) this.pairs = []; // A resumed run takes its steps again.
-    if (this.#isAnother(at, pairs)) [this.pairs, this.#hasMoved] = [[], false];
+    if (reply.attempt !== this.reply?.attempt) {
+      // A resumed run takes its steps again.
+      for (const pair of this.pairs) this.#earlier.push([...pair, this.reply.attempt]);
+      this.pairs = [];
+    }
+    if (this.#isAnother(at, pairs)) {
+      this.pairs = [];
+      this.#earlier = [];
+      this.#dropped = 0;
+      this.#hasMoved = false;
+      this.#isSuccessor = true;
+    }
     const last = this.pairs.at(-1)?.[0] ?? -1;
     const fresh = pairs.filter(([step]) => step > last);
     // A series holds only so many steps, so a fast run must be asked more often.
     const hurry = pairs.length > 1 && fresh.length > pairs.length / 2;
     this.restMs = Math.max(REST_MS / 8, Math.min(REST_MS, this.restMs * (hurry ? 0.5 : 1.1)));
-    this.pairs = [...this.pairs, ...fresh].slice(-SAMPLES_MAX);
+    for (const pair of fresh) this.pairs.push(pair);
+    const count = this.#earlier.length + this.pairs.length;
+    if (count > SAMPLES_MAX) this.#drop(count - 0.9 * SAMPLES_MAX);
     [this.reply, this.at] = [reply, at ?? this.at];
     if (at?.length) this.#lastAt = at;
     return pairs.length ? quantity(pairs.at(-1)[1], reply.result.unit) : null;
+  }
+
+  #drop(count) {
+    this.pairs.splice(0, count - this.#earlier.splice(0, count).length);
+    this.#dropped += count;
+  }
+
+  /** What the plot doesn't show. */
+  get note() {
+    const notes = [
+      this.#isSuccessor && "Begun again, for a new point with this id.",
+      this.#dropped && `The oldest ${this.#dropped} samples were dropped.`,
+      this.#earlier.length && "Earlier attempts are in the CSV.",
+    ];
+    return notes.filter(Boolean).join(" ");
   }
 
   /**
@@ -121,7 +154,13 @@ class Trace {
 
   get table() {
     const headings = ["step", withUnit(magnitudeName(this.field ?? "value", this.#columns), this.reply.result.unit)];
-    return { headings, length: this.pairs.length, row: (i) => this.pairs[i] };
+    const earlier = this.#earlier;
+    const attempt = earlier.length ? [this.reply.attempt] : [];
+    const dropped = this.#dropped ? [this.#dropped] : [];
+    if (attempt.length) headings.push("attempt");
+    if (dropped.length) headings.push("earlier samples dropped");
+    const row = (i) => [...(earlier[i] ?? [...this.pairs[i - earlier.length], ...attempt]), ...dropped];
+    return { headings, length: earlier.length + this.pairs.length, row };
   }
 
   paths() {
@@ -151,6 +190,7 @@ class Trace {
 
 /** A field along a line, at the newest step. */
 class Profile {
+  note = "";
   pairs = [];
   reply = null;
   restMs = REST_MS;
@@ -185,11 +225,13 @@ class Profile {
 }
 
 class Plot {
+  isFrozen = false;
   #pointer = null;
   #picked = null;
 
   constructor(link, map, curve, colour, onClose) {
     Object.assign(this, { link, curve, colour, canvas: make("canvas"), latest: make("output") });
+    this.note = make("small", { hidden: true });
     const heading = (this.heading = make("b", { className: curve.line ? "wide" : "" }, curve.name));
     heading.style.color = colour;
     const close = make("button", { onclick: onClose, ariaLabel: `Close the plot of ${curve.name}` }, "×");
@@ -200,18 +242,29 @@ class Plot {
         const { name, reply, spec } = curve;
         const canvas = sheet();
         paintChart(canvas, this.#series);
-        return { rows: [[name], [`${moment(reply, spec)}. ${shortfall(reply.missing)}`]], canvas };
+        return { rows: [[name], [`${moment(reply, spec)}. ${shortfall(reply.missing)} ${curve.note}`]], canvas };
       },
     });
-    const caption = make("figcaption", {}, heading, close, this.latest, make("span", {}, ...saves));
+    const caption = make("figcaption", {}, heading, close, this.latest, make("span", {}, ...saves), this.note);
     this.element = make("figure", {}, caption, this.canvas);
     const point = (x) => ((this.#pointer = x), this.#paint(), map.redraw());
     this.canvas.onpointermove = (event) => point(event.offsetX);
     this.canvas.onpointerleave = () => point(null);
-    const onFailure = (error) => (say(this.latest, "not updating", "bad"), (this.latest.title = error.message));
+    const onFailure = (error) => {
+      if (this.isFrozen) return;
+      say(this.latest, "not updating", "bad");
+      this.latest.title = error.message;
+    };
     this.poller = poll(link, REST_MS, () => this.#update(), onFailure);
     this.watcher = new ResizeObserver(() => this.#paint());
     this.watcher.observe(this.canvas);
+  }
+
+  /** Its object has gone. What it has gathered can still be read and saved. */
+  freeze() {
+    this.isFrozen = true;
+    this.poller.stop();
+    say(this.latest, `${this.curve.spec.name} was deleted`, "bad");
   }
 
   close() {
@@ -221,12 +274,14 @@ class Plot {
   }
 
   shapes(plane) {
-    const paths = plane.suits(this.curve.spec) ? this.curve.paths(this.#picked?.[0]) : [];
+    const paths = !this.isFrozen && plane.suits(this.curve.spec) ? this.curve.paths(this.#picked?.[0]) : [];
     return paths.map((path) => ({ points: path.map((point) => plane.flatPoint(point)), colour: this.colour }));
   }
 
   async #update() {
     const words = await this.curve.update(this.link);
+    if (this.isFrozen) return REST_MS;
+    say(this.note, this.curve.note, "warn");
     const { missing, ended } = this.curve.reply;
     const hasGap = missing.length && this.curve.pairs.some(([, value]) => Number.isNaN(value));
     if (words) say(this.latest, hasGap ? `${words}, partly missing` : words, hasGap ? "bad" : "");

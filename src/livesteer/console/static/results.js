@@ -94,12 +94,16 @@ export function tableOf(answer) {
   const axes = (names) => [...names].map((name) => withUnit(name, spec.unit));
   if (isWindow(result)) {
     const [[rows, columns], [u0, v0, u1, v1]] = [result.value.shape, result.extent];
+    const plane = new Plane(args.axis);
+    const cut = dimOf(spec) === 3 && typeof result.offset === "number" ? [result.offset] : [];
+    const names = [...plane.names, ...cut.map(() => "xyz"[plane.through])];
     const row = (i) => [
       u0 + ((i % columns) + 0.5) * ((u1 - u0) / columns),
       v0 + (Math.floor(i / columns) + 0.5) * ((v1 - v0) / rows),
+      ...cut,
       sample(i),
     ];
-    return { headings: [...axes(new Plane(args.axis).names), valueHeading], length: rows * columns, row };
+    return { headings: [...axes(names), valueHeading], length: rows * columns, row };
   }
   if (isLine(result)) {
     const [pairs, path] = [profileOf(result), pathOf(result)];

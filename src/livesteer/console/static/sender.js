@@ -3,6 +3,7 @@
 // Until then the tab's storage holds it, so that a reload or a duplicate of the tab carries on. The outbox alone says
 // whether it may be sent: not before the browser's earlier commands are settled, and not once it has been withdrawn.
 
+import { brief } from "./format.js";
 import { fate } from "./history.js";
 import { Failure, sleep } from "./link.js";
 import * as outbox from "./outbox.js";
@@ -13,12 +14,18 @@ const STORED = "unsent";
 const ENDED_REST_MS = 2000;
 const TOUCH_MS = 1000;
 const ABANDONED_MS = 10_000; // without a touch, after which a command's tab counts as closed or signed out
+const OVERTAKEN = "its tab was closed, reloading, asleep or signed out for 10 s while another tab had a later command";
 
 const newName = () => [...crypto.getRandomValues(new Uint32Array(4))].map((it) => it.toString(16)).join("-");
 const nameOf = ({ object, command }) => `${object}.${command}`;
+const inFull = (request) =>
+  [nameOf(request), ...Object.entries(request.args).map(([name, value]) => `${name}=${brief(value)}`)].join(" ");
 const contentOf = ({ object, command, args }) => encode([object, command, args]);
 
-/** `on` has begun(name), which returns the command's own tell(text, tone, isLast); changed(); and settled(). */
+/**
+ * `on` has begun(name), which returns the command's own tell(text, tone, isLast); noted(text); changed(); and
+ * settled().
+ */
 export class Sender {
   delayed = false;
   #unsent = null; // {run_id, user, request, timeUnit, inDoubt, position}
@@ -93,7 +100,10 @@ export class Sender {
 
   async #repeat(unsent, tell) {
     const { client } = unsent.request;
-    const withdrawn = new Error("Withdrawn. It will never apply.");
+    const withdrawn = () => {
+      const why = outbox.wasOvertaken(client) ? OVERTAKEN : "you pressed Withdraw";
+      return new Error(`Withdrawn: ${inFull(unsent.request)}, since ${why}. It will never apply.`);
+    };
     for (;;) {
       let request = unsent.request;
       try {
@@ -101,7 +111,7 @@ export class Sender {
         // With no record, another tab has settled it. Only the log can say how.
         request = record?.request ?? { ...request, born: unsent.position, void: true };
         if (request.born === undefined) {
-          if (request.void) throw withdrawn; // No copy has left any tab, and now none can.
+          if (request.void) throw withdrawn(); // No copy has left any tab, and now none can.
           if (ahead) await this.#waitFor(ahead);
           else await this.#christen(client);
           continue;
@@ -109,7 +119,7 @@ export class Sender {
         return (await this.link.ask("Submit", request)).index;
       } catch (error) {
         if (!(error instanceof Failure)) throw error;
-        if (error.final) throw request.void ? withdrawn : error;
+        if (error.final) throw request.void ? withdrawn() : error;
         if (!PASSING.includes(error.code)) {
           if (unsent.inDoubt) error.message += ". An earlier copy may have been logged: see the history";
           throw error;
@@ -134,25 +144,33 @@ export class Sender {
   async #waitFor({ request, touched }) {
     const message = `another tab is still sending ${nameOf(request)}`;
     if (Math.abs(Date.now() - touched) < ABANDONED_MS) throw new Failure({ code: "unavailable", message });
+    if (!request.void) outbox.noteOvertaken(request.client);
     const { record } = await outbox.update(request.client, (record) => void (record.request.void = true));
+    let ack = null;
     try {
-      if (record?.request.born !== undefined) await this.link.ask("Submit", record.request);
+      if (record?.request.born !== undefined) ack = await this.link.ask("Submit", record.request);
     } catch (error) {
       if (!error.final && PASSING.includes(error.code)) throw error;
+      if (!error.final) return outbox.remove(request.client);
     }
+    if (record && !ack && outbox.wasOvertaken(request.client))
+      this.on.noted(`Withdrawn: ${inFull(request)}, since ${OVERTAKEN}. It will never apply.`);
     await outbox.remove(request.client);
   }
 
   /** Waits for as long as it takes. Afterwards, the link's queries show the effect. */
   async #follow(index, { request, timeUnit }, tell) {
     this.#awaited.set(index, contentOf(request));
-    tell(`#${index} logged`, "quiet");
+    const waiting = () => tell(`#${index} logged`, "quiet");
+    waiting();
+    this.link.addEventListener("resumed", waiting); // What was said of the run's end no longer holds.
     try {
       const outcome = await this.#outcome(index, request, tell);
       if (outcome.step !== null && outcome.status !== "skipped") this.link.noteApplied(index);
       const { text, clock, tone, detail } = fate(outcome, timeUnit);
       tell(`#${index} ${text}${clock && `, ${clock}`}${detail && `: ${detail}`}`, tone, true);
     } finally {
+      this.link.removeEventListener("resumed", waiting);
       this.#awaited.delete(index);
     }
     this.on.settled();

@@ -24,9 +24,11 @@ export class Steer {
     Object.assign(this, { link, map, answer: new Answer(map) });
     this.sender = new Sender(link, {
       begun: (name) => this.#fates.begin(name),
+      noted: (text) => this.#fates.note(text),
       changed: () => this.#enable(),
       settled: () => (this.poller.wake(), onApplied()),
     });
+    link.addEventListener("resumed", () => byId("fate").className === "bad" && this.#fates.forgetOwn());
     byId("target").onchange = () => (this.#offerActions(), this.#build());
     byId("action").onchange = () => this.#build();
     byId("arguments").oninput = () => this.#edited();

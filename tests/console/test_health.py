@@ -1,0 +1,99 @@
+"""What the console says when things go wrong, and once they are right again."""
+
+from __future__ import annotations
+
+import re
+import sys
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.console import mortal
+from tests.console.support import SALTMARSH, Console
+from tests.support import wait_until
+
+
+@pytest.fixture
+def command(tmp_path):
+    return [sys.executable, mortal.__file__, tmp_path / "checkpoint"]
+
+
+@pytest.fixture
+def cluster(start_cluster, command):
+    return start_cluster(nodes=1, ranks=1, command=command)
+
+
+@pytest.fixture
+def console(cluster, page):
+    return Console(page, (32, 16)).open(cluster)
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_health_names_the_rank_that_died_first(start_cluster, page, victim):
+    cluster = start_cluster(nodes=1, ranks=2, saltmarsh=SALTMARSH)
+    console = Console(page).open(cluster)
+    console.shows("#health", "2 of 2 ranks reachable")
+    with cluster.connect(timeout=60) as run:
+        step = run.status().step
+        wait_until(lambda: run.status().step > step + 3 / run.status().step_s)  # The agent has looked at its ranks.
+    cluster.kill(f"rank{victim}")
+    console.shows("#health", "2 of 2 ranks dead")
+    console.shows("#health", f"Rank {victim}, on node0, died first")
+    expect(page.locator("#health")).not_to_contain_text("reachable")
+    expect(page.locator("#health .node.bad")).to_have_count(1)
+
+
+def test_a_frozen_gateway_is_not_called_running(cluster, console, page):
+    console.shows("#state", "running")
+    cluster.stop("gateway0")
+    try:
+        console.shows("#state", "not answering")  # The link would say "reconnecting" only once it had given up.
+        expect(page.locator("body")).to_have_class("offline")
+    finally:
+        cluster.cont("gateway0")
+    console.shows("#state", "running")
+
+
+def test_after_a_resume_nothing_says_that_the_run_has_stopped(cluster, command, console, page):
+    console.click((4, 4))
+    console.shows("figure output", "1 m")
+    with cluster.connect(timeout=60) as run:
+        wait_until(lambda: run.status().step > 150)  # The command will wait for the resumed run to get this far.
+    cluster.kill("simulation")
+    console.shows("#state", "dead")
+    console.form("job", "set", gain=2)
+    console.send("the run has stopped")
+    cluster.start_command(command)
+    wait_until(lambda: page.inner_text("#state") == "running")
+    assert "stopped" not in page.inner_text("#fate")
+    console.shows("#fate", "#1 applied")
+    console.shows("figure small", "Earlier attempts are in the CSV")
+    assert {row["attempt"] for row in console.table("figure")} == {"1", "2"}
+
+
+def test_a_plot_outlasts_its_object(console):
+    console.click((4, 4))
+    console.shows("figure output", "1 m")
+    with_pond = console.table("figure")
+    console.form("job", "set", has_pond="false")
+    console.send("applied")
+    console.shows("figure output", "pond was deleted")
+    assert console.table("figure")[: len(with_pond)] == with_pond
+
+
+def test_a_write_that_stops_at_a_limit_is_not_called_applied(console, page):
+    console.form("pond", "add", field="depth", value=9.5)
+    console.send(re.compile(r"#1 applied in part at step \d+.*stopped at the field's limit"))
+    expect(page.locator("#fate")).to_have_class("bad")
+    console.shows("#history", "applied in part")
+
+
+def test_colour_limits_in_the_wrong_order_are_refused(console, page):
+    plain = console.colours((4, 4))
+    page.fill("#low", "2")
+    page.fill("#high", "1")
+    console.shows("#colour-problem", "low limit must be below")
+    wait_until(lambda: console.colours((4, 4)) == plain)
+    page.fill("#high", "3")
+    expect(page.locator("#colour-problem")).to_be_hidden()
+    wait_until(lambda: console.colours((4, 4)) != plain)
