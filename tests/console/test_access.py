@@ -2,8 +2,14 @@
 
 from __future__ import annotations
 
+import json
+import os
+import pty
+import re
+import subprocess
 import sys
 import threading
+from contextlib import suppress
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
@@ -12,8 +18,11 @@ from playwright.sync_api import expect
 
 from livesteer.front import tokens
 from tests.console import cloud
-from tests.console.support import Console
+from tests.console.support import SALTMARSH, Console
 from tests.support import wait_until
+from tests.system.support import LIVESTEER
+
+CLOUD = [sys.executable, cloud.__file__, "--no-mesh"]
 
 # Each of the ways in which a script can send a command. It resolves to whether each seemed to be let in.
 SEND = """async ([url, token]) => {
@@ -37,7 +46,7 @@ SEND = """async ([url, token]) => {
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(nodes=1, ranks=1, command=[sys.executable, cloud.__file__, "--no-mesh"])
+    return start_cluster(nodes=1, ranks=1, command=CLOUD)
 
 
 @pytest.fixture
@@ -80,3 +89,24 @@ def test_a_watcher_signs_in_looks_and_is_signed_out_when_revoked(cluster, page):
     tokens.revoke(cluster.folder, "visitor")
     console.shows("#login-problem", "revoked")
     expect(page.locator("main")).to_be_hidden()
+
+
+@pytest.mark.parametrize("words", [("demo", "--nodes", "1", "--ranks", "1", "--", *SALTMARSH), ("run", "--", *CLOUD)])
+def test_the_link_that_is_printed_to_a_terminal_opens_the_console(tmp_path, page, words):
+    screen, terminal = pty.openpty()
+    with subprocess.Popen([*LIVESTEER, *words], cwd=tmp_path, stdin=terminal, stdout=terminal, stderr=terminal) as job:
+        os.close(terminal)
+        try:
+            printed = ""
+            while "Output" not in printed:
+                printed += os.read(screen, 4096).decode()
+            assert json.loads((tmp_path / "run/connection.json").read_text())["token"] not in printed
+            page.goto(re.search(r"Console +(http\S+)", printed)[1])
+            Console(page).drawn().shows("#user", "owner")
+            assert "#" not in page.url
+        finally:
+            job.terminate()
+            with suppress(OSError):  # The terminal is read until the job has let go of it.
+                while os.read(screen, 4096):
+                    pass
+            os.close(screen)

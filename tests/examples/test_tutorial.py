@@ -67,7 +67,8 @@ def test_the_tutorial_runs_as_written(tmp_path):
             wait_until(lambda: run["plate"].max("temperature", region=(1, 0, 2, 1)).value > 25)
             hottest = run["plate"].max("temperature", region=(1, 0, 2, 1))
             assert np.allclose(hottest.position, (1.5, 0.5), atol=0.003)
-        with urllib.request.urlopen(re.search(r"Console +(\S+)", screen.read_text())[1]) as page:
+        asking = re.search(r"Console .*(livesteer console.*)", screen.read_text())[1]
+        with urllib.request.urlopen(output_of(*shlex.split(asking), cwd=tmp_path).strip()) as page:
             assert b"Livesteer" in page.read()
 
 

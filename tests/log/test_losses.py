@@ -346,16 +346,8 @@ async def test_a_log_may_be_a_symbolic_link(tmp_path):
     await log.close()
 
 
-HIDDEN = pytest.mark.xfail(
-    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="bug 328: 3.11 may hide SQLite's functions"
-)
-
-
-@pytest.mark.parametrize("hidden", [False, pytest.param(True, marks=HIDDEN)])
-async def test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error(tmp_path, monkeypatch, hidden):
+async def test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error(tmp_path, monkeypatch):
     """A pause and a takeover could fall inside that call, and the file would then be the next owner's."""
-    if hidden:
-        monkeypatch.setattr(sqlite, "ctypes", Mock(**{"CDLL.return_value": object()}))
     log, path = await open_log(CLUSTER, tmp_path), log_path(CLUSTER, tmp_path)
     await fill(log, 3)
     with open(f"{path}-wal", "rb") as journal, monkeypatch.context() as patch:
@@ -366,3 +358,35 @@ async def test_sqlite_never_deletes_the_wal_file_by_its_name_after_a_disk_error(
     assert await log.submit(command("b", 1)) == 4
     await log.close()
     assert not Path(f"{path}-wal").exists()
+
+
+@pytest.mark.parametrize("host", ["here", "elsewhere"])
+async def test_a_live_gateway_that_could_delete_the_wal_file_is_not_taken_over(tmp_path, monkeypatch, host):
+    monkeypatch.setattr(sqlite, "_can_keep_wal", lambda: False)
+    monkeypatch.setattr(sqlite_files, "try_lock", lambda _: host == "elsewhere")  # Each machine has locks of its own.
+    first, path = await open_log(CLUSTER, tmp_path), log_path(CLUSTER, tmp_path)
+    await fill(first, 3)
+    if host == "elsewhere":
+        monkeypatch.setattr(sqlite_files.socket, "gethostname", lambda: "elsewhere")
+    with pytest.raises(Unavailable, match=f"process {os.getpid()} .* delete {path}-owner"):
+        await open_log(CLUSTER, tmp_path)
+    assert await first.submit(command("b", 1)) == 4
+    await first.close()
+    second = await open_log(CLUSTER, tmp_path)
+    assert second.head == 4
+    await second.close()
+
+
+@pytest.mark.parametrize("proof", ["lock", "process id", "the user's word"])
+async def test_such_a_gateway_is_taken_over_once_it_is_known_to_have_ended(tmp_path, monkeypatch, proof):
+    monkeypatch.setattr(sqlite, "_can_keep_wal", lambda: False)
+    crash_after(3, tmp_path)
+    owner = sqlite_files.owner_path(log_path(CLUSTER, tmp_path))
+    assert b"must-end" in owner.read_bytes()
+    monkeypatch.setattr(sqlite_files, "try_lock", lambda _: proof == "lock")
+    if proof == "the user's word":
+        monkeypatch.setattr(sqlite_files.socket, "gethostname", lambda: "elsewhere")
+        owner.unlink()
+    log = await open_log(CLUSTER, tmp_path)
+    assert await log.submit(command("b", 1)) == 4
+    await log.close()

@@ -131,7 +131,7 @@ class SqliteStore(Store):
         expected = marks_of(self.path, self._marks)
         if not self._ownership and self.path.is_file() and self.path.stat().st_size > _PAGE_BYTES:  # it has tables
             check_not_parted(self.path, self._marks)
-        ownership = self._ownership = self._ownership or Ownership(self.path, expected)
+        ownership = self._ownership = self._ownership or Ownership(self.path, expected, _can_keep_wal())
         with suppress(FileExistsError):  # SQLite gives its side files the same mode
             os.close(os.open(self.path, os.O_CREAT | os.O_EXCL, 0o600))
         uri = f"{self.path.as_uri()}?vfs={'unix' if ownership.locks else 'unix-none'}"
@@ -268,15 +268,22 @@ class SqliteStore(Store):
         self._opened.close()
 
 
+def _can_keep_wal() -> bool:
+    """A Python 3.11 that has SQLite built in may hide its functions."""
+    return sys.version_info >= (3, 12) or hasattr(_sqlite_library(), "sqlite3_db_config")
+
+
 def _keep_wal_on_close(database: sqlite3.Connection) -> None:
     """SQLite would delete it by its name, which after a pause may be the next owner's."""
     if sys.version_info >= (3, 12):
         database.setconfig(_NO_CKPT_ON_CLOSE)
-        return
-    handle = ctypes.c_void_p.from_address(id(database) + object.__basicsize__)  # in 3.11, the first field
-    with suppress(AttributeError):  # a Python that has SQLite built in may hide its functions
-        library = ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
-        library.sqlite3_db_config(handle, _NO_CKPT_ON_CLOSE, 1, None)
+    elif _can_keep_wal():
+        handle = ctypes.c_void_p.from_address(id(database) + object.__basicsize__)  # in 3.11, the first field
+        _sqlite_library().sqlite3_db_config(handle, _NO_CKPT_ON_CLOSE, 1, None)
+
+
+def _sqlite_library() -> ctypes.CDLL:
+    return ctypes.CDLL(getattr(sys.modules["_sqlite3"], "__file__", None))
 
 
 def _count_fold(database: sqlite3.Connection) -> None:

@@ -5,6 +5,8 @@
 - The gateway names itself in an `-owner` file. One that takes over from another machine changes that name first, and
   then moves the log to a new file, where no late write of the old gateway can reach. It then signs a second time,
   so that a takeover which was cut short is done again. A gateway that closes the log moves it in the same way.
+- A gateway that can't keep SQLite from deleting the `-wal` file by its name says so in the `-owner` file. Nobody
+  takes over from it until it is known to have ended.
 - SQLite takes a damaged `-wal` file for a shorter one. So nothing is changed until the marked records are found.
 """
 
@@ -23,11 +25,13 @@ from pathlib import Path
 from livesteer.log import marks
 from livesteer.log.disk import sync_folder, try_lock
 from livesteer.log.records import Damaged
+from livesteer.model.errors import Unavailable
 
 _SIDES = ("-wal", "-journal")
 HEADER_BYTES = 100  # the log's holds its user_version, and the -wal file's a number that is new after each fold
 _COPY_TRIES = 50
 _NAME_BYTES = 512
+_MUST_END = b"-must-end-"  # In an owner's name, this comes before its process id.
 _MODE_AT, _CLOSED, _IN_USE = 18, b"\1\1", b"\2\2"  # in the log's header; SQLite changes it before it makes a -wal file
 
 
@@ -121,13 +125,15 @@ def owner_path(path: Path) -> Path:
 class Ownership:
     """The right to write a log. `locks` is whether its file system has any."""
 
-    def __init__(self, path: Path, expected: dict[Path, marks.Mark]) -> None:
+    def __init__(self, path: Path, expected: dict[Path, marks.Mark], can_keep_wal: bool = True) -> None:
         self._path = str(owner_path(path))
-        self._name = f"{secrets.token_hex(8)} {socket.gethostname()}".encode()
+        caution = b"" if can_keep_wal else b"%s%d" % (_MUST_END, os.getpid())
+        self._name = b"%s%s %s" % (secrets.token_hex(8).encode(), caution, socket.gethostname().encode())
         self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
         try:
             self.locks = try_lock(self._fd)
             earlier, settled = (os.pread(self._fd, _NAME_BYTES, at).strip() for at in (0, _NAME_BYTES))
+            self._check_may_follow(earlier)
             name = self._name.ljust(_NAME_BYTES)
             os.pwrite(self._fd, name, 0)  # in place: NFS clients may remember what a name led to
             os.fsync(self._fd)
@@ -141,6 +147,19 @@ class Ownership:
         except BaseException:
             os.close(self._fd)
             raise
+
+    def _check_may_follow(self, earlier: bytes) -> None:
+        name, _, host = earlier.partition(b" ")
+        pid = name.partition(_MUST_END)[2]
+        if not pid.isdigit():
+            return
+        if host == socket.gethostname().encode() and (self.locks or not os.path.exists(b"/proc/" + pid)):
+            return
+        raise Unavailable(
+            f"the command log was last used by process {pid.decode()} on {host.decode(errors='replace')}, whose Python "
+            f"can't give it up safely while it lives. Make sure that it has ended, and delete {self._path}. "
+            "Python 3.12 needs no such step"
+        )
 
     @property
     def taken(self) -> bool:
