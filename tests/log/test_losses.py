@@ -41,8 +41,8 @@ asyncio.run(main())
 """
 
 
-def crash_after(count, folder):
-    subprocess.run([sys.executable, "-c", CRASH, folder, str(count)], check=True)
+def crash_after(count, folder, prelude=""):
+    subprocess.run([sys.executable, "-c", prelude + CRASH, folder, str(count)], check=True)
     return log_path(CLUSTER, folder), Path(f"{log_path(CLUSTER, folder)}-wal")
 
 
@@ -379,8 +379,7 @@ async def test_a_live_gateway_that_could_delete_the_wal_file_is_not_taken_over(t
 
 @pytest.mark.parametrize("proof", ["lock", "process id", "the user's word"])
 async def test_such_a_gateway_is_taken_over_once_it_is_known_to_have_ended(tmp_path, monkeypatch, proof):
-    monkeypatch.setattr(sqlite, "_can_keep_wal", lambda: False)
-    crash_after(3, tmp_path)
+    crash_after(3, tmp_path, "from livesteer.log import sqlite; sqlite._can_keep_wal = lambda: False\n")
     owner = sqlite_files.owner_path(log_path(CLUSTER, tmp_path))
     assert b"must-end" in owner.read_bytes()
     monkeypatch.setattr(sqlite_files, "try_lock", lambda _: proof == "lock")

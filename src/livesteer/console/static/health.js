@@ -34,6 +34,7 @@ export function showStatus(status, objects) {
   const reach = `${dead || status.ranks_reachable} of ${count(status.ranks, "rank")} ${dead ? "dead" : "reachable"}`;
   byId("health").replaceChildren(
     make("h2", {}, "Health", make("span", { className: whole && !dead ? "quiet" : "bad" }, reach)),
+    ...(dead ? [make("p", { className: "bad" }, deaths(status))] : []),
     make(
       "p",
       { className: overhead > budget ? "warn" : "" },
@@ -72,15 +73,13 @@ function deaths({ nodes, dead_ranks, first_dead }) {
   return [first, (!first || dead_ranks.length > 1) && `Dead: ${rankList(dead_ranks)}.`].filter(Boolean).join(" ");
 }
 
-function troubles(status) {
-  const { stations, nodes, holding_up, problems, dead_ranks } = status;
+function troubles({ stations, nodes, holding_up, problems, dead_ranks }) {
   const members = [...Object.entries(stations), ...nodes.map((node) => [node.name, node.state])];
   const unwell = Map.groupBy(
     members.filter(([, state]) => state !== "ok"),
     ([, state]) => state,
   );
   return [
-    ...(dead_ranks.length ? [deaths(status)] : []),
     ...(holding_up.length && !dead_ranks.length ? [`Holding up the step: ${holding_up.join(", ")}`] : []),
     ...[...unwell].map(([state, group]) => `${state}: ${group.map(([name]) => name).join(", ")}`),
     ...problems,

@@ -228,6 +228,7 @@ class Plot {
   isFrozen = false;
   #pointer = null;
   #picked = null;
+  #paintAgainAt = 0; // A long series is painted less often than it is read.
 
   constructor(link, map, curve, colour, onClose) {
     Object.assign(this, { link, curve, colour, canvas: make("canvas"), latest: make("output") });
@@ -264,6 +265,7 @@ class Plot {
   freeze() {
     this.isFrozen = true;
     this.poller.stop();
+    this.#paint();
     say(this.latest, `${this.curve.spec.name} was deleted`, "bad");
   }
 
@@ -288,7 +290,7 @@ class Plot {
     else say(this.latest, missing.length ? "missing" : "nothing there", "bad");
     this.latest.title = shortfall(missing);
     if (this.heading.textContent !== this.curve.name) this.heading.textContent = this.curve.name;
-    this.#paint();
+    if (ended || performance.now() >= this.#paintAgainAt) this.#paint();
     return ended ? 10 * REST_MS : this.curve.restMs;
   }
 
@@ -298,6 +300,8 @@ class Plot {
   }
 
   #paint() {
+    const began = performance.now();
     this.#picked = paintChart(this.canvas, this.#series, this.#pointer);
+    this.#paintAgainAt = began + 20 * (performance.now() - began);
   }
 }
