@@ -75,6 +75,8 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 
 ## Links and clients
 
+- [Secrets that die with their issuer](console-sessions.md)
+- [What the console says when it lacks something](console-truth.md)
 - [Every HTTP command has a name](command-names.md)
 - [Proving both ends of a link](links-security.md)
 - [Several connections for a station's uplink](links-stripes.md)

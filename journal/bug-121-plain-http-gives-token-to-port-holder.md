@@ -1,6 +1,8 @@
 # Bug 121: Plain HTTP gave a token to whoever held the port, or to the network
 
-State: partly fixed
+State: fixed
+
+[Links and browsers now hold only secrets that die with the port's holder](console-sessions.md). A token that its user sends to `http://` is a stated limit. The rest of this page is from before that.
 
 Found by a model, reading the project's own records. While a gateway was down, another user could take its port, and an open console
 would reconnect and log in there by itself.

@@ -1,6 +1,10 @@
 # Bug 328: without shared locks, a gateway that paused as it closed deleted the next owner's `-wal` file
 
-State: partly fixed
+State: fixed
+
+A gateway that can't keep SQLite from deleting the file now says so in the `-owner` file, and nobody takes over from it until it is known to have ended:
+by its lock or its process id on the same machine, or else by the user's deleting that file. Refusing to open the log where there are no locks was weighed. It would stop runs that never
+fail over, and miss Lustre's `localflock`, whose locks succeed but aren't shared. The last two tests of `tests/log/test_losses.py` patch the function away; no such build was run. The rest of this page is from before that.
 
 A model noted it while reading, and another reproduced it. An acked command was lost, and the marks then refused the log.
 

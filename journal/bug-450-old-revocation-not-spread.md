@@ -1,6 +1,8 @@
 # Bug 450: a token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again
 
-State: partly fixed
+State: fixed
+
+[An earlier release's token now counts only where the original folder vouches for it](console-sessions.md#tokens-of-earlier-releases). The rest of this page is from before that.
 
 Found by a model, testing upgrades. It is what [bug 88](bug-88-revoked-token-still-steers.md) left behind.
 

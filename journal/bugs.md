@@ -16,7 +16,6 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [69](bug-69-unannounced-writes-found-late.md) | partly fixed | Unannounced writes gave wrong replies for longer than the manual says |
 | [71](bug-71-failed-group-half-applied.md) | partly fixed | A group whose handler raised was half applied |
 | [74](bug-74-overlaps-unnoticed.md) | partly fixed | Overlapping patches went unnoticed |
-| [121](bug-121-plain-http-gives-token-to-port-holder.md) | partly fixed | Plain HTTP gave a token to whoever held the port, or to the network |
 | [140](bug-140-nested-windows-and-reductions-refused.md) | partly fixed | Nested windows within the limits failed, and reductions are refused at 50,000 boxes |
 | [148](bug-148-set-up-fails-among-many-starts.md) | shown to be impossible | With many clusters starting at once, a test's set-up failed twice |
 | [153](bug-153-schedules-ignore-budget.md) | shown to be impossible | Schedules added 41 to 74%, and their debt blocked `cancel` |
@@ -35,7 +34,6 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [287](bug-287-in-place-array-taken-for-swapped.md) | partly fixed | An array that was only updated in place was refused for good |
 | [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
 | [310](bug-310-first-delete-is-ambiguous.md) | shown to be impossible | A resumed solver's first `delete` was ignored, so new parameters got the old ones' values |
-| [328](bug-328-closing-deletes-next-owners-journal.md) | partly fixed | Without shared locks, a gateway that paused as it closed deleted the next owner's `-wal` file |
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
 | [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
 | [341](bug-341-start-up-delete-loses-values.md) | shown to be impossible | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
@@ -43,7 +41,6 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
-| [450](bug-450-old-revocation-not-spread.md) | partly fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
 | [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
 | [459](bug-459-resume-forgets-fetches.md) | partly fixed | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
 | [464](bug-464-stored-array-never-arrives.md) | partly fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
@@ -181,6 +178,7 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [118](bug-118-console-mislabels-values.md) | fixed | The console's tables and plots had wrong units, unmarked magnitudes and stale values |
 | [119](bug-119-console-cannot-send-1e20.md) | fixed | The console couldn't send numbers near 1e20, and a typed `via` broke the map |
 | [120](bug-120-console-smaller-faults.md) | fixed | The console's smaller faults |
+| [121](bug-121-plain-http-gives-token-to-port-holder.md) | fixed | Plain HTTP gave a token to whoever held the port, or to the network |
 | [122](bug-122-subscription-spins-gateway.md) | fixed | When a rank died, one subscription hung the gateway for ever |
 | [123](bug-123-scatter-between-machines-spins-agents.md) | fixed | Between machines, one scatter stalled commands and left agents spinning |
 | [124](bug-124-ctrl-c-kills-the-solver.md) | fixed | Ctrl-C killed the solver unsaved under `sh -c`, or behind `tee` |
@@ -369,6 +367,7 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [325](bug-325-replay-after-chdir.md) | fixed | A replay lost its large arrays when the solver changed its folder |
 | [326](bug-326-first-steps-skip-overload.md) | fixed | Schedules that applied as an attempt began skipped the check for overload |
 | [327](bug-327-crowd-refuses-newcomer.md) | fixed | A crowd's overload left nothing for a newcomer |
+| [328](bug-328-closing-deletes-next-owners-journal.md) | fixed | Without shared locks, a gateway that paused as it closed deleted the next owner's `-wal` file |
 | [329](bug-329-skipped-step-hides-closing.md) | fixed | A skipped command's old step could hide from a resume the commands that its checkpoint lacked |
 | [330](bug-330-slow-view-stops-queries.md) | fixed | One slow view stopped everybody's queries for 14 s |
 | [331](bug-331-watching-a-rhythm-costs-too-much.md) | fixed | Watching compiled fields that change at every fourth step added 13 to 16% |
@@ -483,6 +482,7 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [447](bug-447-pint-powers-refused.md) | fixed | A Pint quantity in the right unit was refused if the unit had a power |
 | [448](bug-448-console-drops-line-breaks.md) | fixed | The console dropped the line breaks of a text argument's default |
 | [449](bug-449-group-said-to-touch-nothing.md) | fixed | A group that changed the run was headed 'touched nothing' |
+| [450](bug-450-old-revocation-not-spread.md) | fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
 | [451](bug-451-gateway-opens-a-parted-log.md) | fixed | A gateway opened a log that had been copied without its `-wal` file and its marks |
 | [453](bug-453-subscription-outlives-a-full-memory.md) | fixed | Subscriptions never ended if shared memory was full at the last step |
 | [454](bug-454-save-to-a-pipe-cut.md) | fixed | Under a Python driver, a save to a pipe is cut short after SIGTERM |

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import subprocess
 import sys
 
 import pytest
@@ -11,6 +12,7 @@ from playwright.sync_api import expect
 from tests.console import mortal
 from tests.console.support import SALTMARSH, Console
 from tests.support import wait_until
+from tests.system.support import LIVESTEER
 
 
 @pytest.fixture
@@ -41,6 +43,10 @@ def test_health_names_the_rank_that_died_first(start_cluster, page, victim):
     console.shows("#health", f"Rank {victim}, on node0, died first")
     expect(page.locator("#health")).not_to_contain_text("reachable")
     expect(page.locator("#health .node.bad")).to_have_count(1)
+    said = subprocess.check_output([*LIVESTEER, "status", "--dir", cluster.folder], text=True)
+    assert f"rank {victim} died first" in said
+    metrics = page.request.get(f"{cluster.urls[0]}/metrics", headers={"Authorization": f"Bearer {cluster.token}"})
+    assert "livesteer_ranks_dead 2" in metrics.text()
 
 
 def test_a_frozen_gateway_is_not_called_running(cluster, console, page):
@@ -83,9 +89,9 @@ def test_a_plot_outlasts_its_object(console):
 
 def test_a_write_that_stops_at_a_limit_is_not_called_applied(console, page):
     console.form("pond", "add", field="depth", value=9.5)
-    console.send(re.compile(r"#1 applied in part at step \d+.*stopped at the field's limit"))
+    console.send(re.compile(r"#1 applied only in part at step \d+.*stopped at the field's limit"))
     expect(page.locator("#fate")).to_have_class("bad")
-    console.shows("#history", "applied in part")
+    console.shows("#history", "applied only in part")
 
 
 def test_colour_limits_in_the_wrong_order_are_refused(console, page):

@@ -47,6 +47,7 @@ def test_a_resume_keeps_the_outcome_of_a_format_1_write_that_touched_nothing(tmp
         solver.wait(90)
         site.end(*roles)
 
+        site.must("livesteer", "token", "adopt", "--dir", site.folder)
         site.roles()
         site.start("again", sys.executable, "particles.py", site.summary()["step"], env=folder).wait(120)
         assert site.summary("again") == site.summary()

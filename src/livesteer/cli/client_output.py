@@ -74,7 +74,7 @@ def show_status(status: api.Status, nodes: bool) -> None:
         ("overhead", f"{status.overhead:.1%} of step time; the budget is {status.budget:.1%}"),
         ("made of", ", ".join(f"{name} {share:.1%}" for name, share in status.shares.items())),
         ("answered", _LANES.get(status.lane, "")),
-        ("ranks", f"{status.ranks_reachable} of {status.ranks} reachable"),
+        ("ranks", _ranks(status)),
         ("nodes", _tally({node.name: node.state for node in status.nodes})),
         ("stations", _tally(status.stations)),
         ("pieces", _pieces(status)),
@@ -87,6 +87,13 @@ def show_status(status: api.Status, nodes: bool) -> None:
         click.echo()
         listed = [(n.name, n.state, n.station or "-", spans(n.ranks), _arguments(n.detail)) for n in status.nodes]
         table(listed, ("node", "state", "station", "ranks", "figures"))
+
+
+def _ranks(status: api.Status) -> str:
+    if not status.dead_ranks:
+        return f"{status.ranks_reachable} of {status.ranks} reachable"
+    first = "" if status.first_dead is None else f"; rank {status.first_dead} died first"
+    return f"{len(status.dead_ranks)} of {status.ranks} dead ({spans(status.dead_ranks)}){first}"
 
 
 def show_objects(specs: Sequence[ObjectSpec], in_full: bool) -> None:

@@ -6,7 +6,7 @@ import { EVERY_DIGIT, brief, count, quantity, rankList } from "./format.js";
 const RECORDS_MAX = 100;
 const REVISIONS_MS = 3000; // a resumed run can revise an outcome, and the status doesn't show that
 const TONES = { applied: "good", scheduled: "warn", cancelled: "quiet" };
-const WORDS = { missed: "touched nothing", partial: "applied in part", not_applied: "not applied" };
+const WORDS = { missed: "touched nothing", partial: "applied only in part", not_applied: "not applied" };
 
 export function fate(outcome, timeUnit) {
   if (!outcome) return { text: "waiting", clock: "", tone: "warn", detail: "" };
