@@ -123,13 +123,14 @@ class Lines(Generic[_Item]):
     def shed(self, now: float, since: float, slack_s: float) -> list[_Item]:
         """Take out what a growing backlog loses. Call it several times in PATIENCE_S.
 
-        Waits count from `since` at the earliest, unless their user was losing requests already. They may be `slack_s`
-        longer, if room comes only that often.
+        Once it has lost some, it goes on doing so until its waits are short. Until then waits count from `since` at
+        the earliest. They may be `slack_s` longer, if room comes only that often.
         """
         self._slack_s = slack_s
         pressing = {user: own for user, own in self._users.items() if not own.patient}
         backlog = sum([sum(map(len, own.lines.values())) for own in pressing.values()])
-        if not self._is_growing(now) or backlog <= BACKLOG:
+        is_growing = self._is_growing(now)
+        if backlog <= BACKLOG:
             return []
         shed = []
         for user, own in pressing.items():
@@ -138,7 +139,7 @@ class Lines(Generic[_Item]):
             for connection, line in list(own.lines.items()):
                 own_at = own.latest.get(connection, line[-1][0])
                 before = max(max(own_at, crowd_at) - PATIENCE_S, now - PATIENCE_S_MAX) - slack_s
-                if line[0][0] < before and (since < before or own.is_limited(connection, now)):
+                if line[0][0] < before and ((is_growing and since < before) or own.is_limited(connection, now)):
                     own.limited_until[None if crowd_at > now - PATIENCE_S else connection] = now + PATIENCE_S
                     while line and line[0][0] < before:
                         shed.append(self._take(user, connection))
