@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from livesteer.agent.answers import Answerer
 from livesteer.agent.frames import NodeFrame
 from livesteer.agent.meter import Meter
+from livesteer.budget import clock
 from livesteer.model.view import Abort, blame
 from livesteer.tree.fanout import send_up
 from livesteer.views import batch as batches
@@ -101,7 +102,7 @@ class SlowViews:
             if frame.reads.reused():
                 raise Abort
 
-        answer, charge = None, self._meter.charge_view
+        answer, charge, began_s = None, self._meter.charge_view, clock.cpu_s()
         try:
             charge()
             try:
@@ -118,17 +119,22 @@ class SlowViews:
                 b"".join([batches.record(it, None, error=text) for it in batches.numbers(batch.questions)]),
                 frame.ranks,
             )
-        self._loop.call_soon_threadsafe(self._finish, worker, link, batch, answer)
+        self._loop.call_soon_threadsafe(self._finish, worker, link, batch, answer, clock.cpu_s() - began_s)
 
-    def _finish(self, worker: Worker, link: Link, batch: tree.Batch, answer: tuple[bytes, bytes] | None) -> None:
+    def _finish(
+        self, worker: Worker, link: Link, batch: tree.Batch, answer: tuple[bytes, bytes] | None, cpu_s: float
+    ) -> None:
         assert worker.timer
         worker.timer.cancel()
         self._idle.append(worker)
-        self._send(link, batch, answer)
+        self._send(link, batch, answer, cpu_s)
         self._start_next()
 
-    def _send(self, link: Link, batch: tree.Batch, answer: tuple[bytes, bytes] | None) -> None:
+    def _send(self, link: Link, batch: tree.Batch, answer: tuple[bytes, bytes] | None, cpu_s: float = 0.0) -> None:
+        """A view that was given up still says what it took, so that its gateway can charge whoever asked."""
         for message in self._answerer.messages(batch, answer):
+            if answer is None and cpu_s:
+                message.records = [memoryview(batches.record(batches.numbers(batch.questions)[0], None, cost_s=cpu_s))]
             send_up(link, message)
 
 
