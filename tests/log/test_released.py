@@ -1,4 +1,4 @@
-"""Runs saved by releases 61162b4 and 8e7a9b2, with attempts and skips, must open whole, resume, export and replay."""
+"""Runs saved by releases 61162b4, 8e7a9b2 and 8e48277 must open whole, resume, export and replay as they ran."""
 
 from __future__ import annotations
 
@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from livesteer.log import export_run
-from tests.log.released import solver, strided
+from tests.log.released import solver, strided, varied
 from tests.ports import free_ports
 from tests.support import wait_until
 
@@ -118,3 +118,55 @@ def test_a_run_of_format_2_resumes_with_its_whole_history(tmp_path, start_cluste
         records = run.history(after=0)[:-1]
         assert [[it.index, it.command.name, it.outcome.status, it.outcome.step] for it in records] == history
     replay_to(read(saved / f"closed{attempt}.json"), cluster.log_path)
+
+
+def replay_format_3(last: dict, log: Path, checkpoint: dict | None = None) -> varied.Solver:
+    replayed = varied.Solver(checkpoint, replay=log)
+    while replayed.steering.step < last["step"]:
+        replayed.advance()
+    replayed.steering.close()
+    assert replayed.state() == {key: last[key] for key in varied.STATE}
+    return replayed
+
+
+@pytest.mark.parametrize("checkpoint", [None, "middle1.json", "published2.json"])
+@pytest.mark.parametrize("exported", [False, True])
+def test_a_replay_of_format_3_ends_in_the_state_that_the_run_ended_in(tmp_path, checkpoint, exported):
+    """So a group is taken back as its words say, a scatter samples, and a clipped sum or unknown id is no fault."""
+    saved = unpack("format3.tar.gz", tmp_path) / "whole"
+    log = next(saved.glob("run/runs/*/gateway0/log-*.sqlite"))
+    if exported:
+        asyncio.run(export_run(saved / "run", log := saved / "commands.sqlite"))
+    replayed = replay_format_3(read(saved / "closed3.json"), log, checkpoint and read(saved / checkpoint))
+    assert replayed.river["number"] != 1  # The action saw the last entry's index, and not its schedule's.
+
+
+def test_a_timed_action_that_waits_in_a_checkpoint_of_format_3_still_runs_in_publish(tmp_path):
+    saved = unpack("format3.tar.gz", tmp_path) / "whole"
+    resumed = varied.Solver(last := read(saved / "closed3.json"), unsteered=True)
+    while resumed.advance() < 600:
+        assert resumed.river["inflow"] == 6
+    assert resumed.river["inflow"] == 3 and resumed.drained == last["drained"] + 6 * (600 - last["step"])
+
+
+@pytest.mark.parametrize("checkpoint", ["closed3.json", "published3.json", "middle1.json"])
+def test_a_run_of_format_3_resumes_with_its_whole_history(tmp_path, start_cluster, checkpoint):
+    saved = unpack("format3.tar.gz", tmp_path) / "whole"
+    history, last = read(saved / "history.json"), read(saved / "closed3.json")
+    assert {it[2] for it in history} == {"applied", "missed", "rejected", "failed", "skipped", "scheduled"}
+    if checkpoint == "published3.json":  # It lacks what closing applied, so that moves to the next step.
+        history[-1][3:6] = last["step"] + 1, True, True
+    command = [sys.executable, varied.__file__, saved, checkpoint]
+    cluster = start_cluster(saved / "run", nodes=1, ranks=1, command=command, resume=True, budget=1.0)
+    with cluster.connect() as run:
+        wait_until(lambda: (run.status().step or 0) > last["step"] + 1)
+        assert run["river"].values().value == last["river"]
+        assert run["water"].add("level", 64.0).wait().status == "partial"
+        (saved / "stop").touch()
+        wait_until((saved / "published4.json").exists)
+        (saved / "stop").unlink()
+        cluster.wait_simulation()
+        ends = [(it.command.name, it.outcome) for it in run.history(after=0)[:-1]]
+    assert [[it.index, name, it.status, it.step, it.revised, it.moved, it.error] for name, it in ends] == history
+    # No replay can repeat a closing of format 3 exactly if the run went on from it, so that one starts after it.
+    replay_format_3(read(saved / "closed4.json"), cluster.log_path, last if checkpoint == "closed3.json" else None)
