@@ -67,7 +67,7 @@ def main(*wanted: str) -> None:
     commands = {"parameter": Command("knobs#0", "set", {"gain": 1.0}, stock=True, after_step=0, **NEWEST)}
     for name in ("add", "set"):
         for label, box in BOXES.items():
-            args = {"field": "level", "value": 1.0, "region": list(map(float, box))}
+            args = {"field": "level", "value": 2.0, "region": list(map(float, box))}
             commands[f"{name} {label}"] = Command("water#0", name, args, stock=True, after_step=0, **NEWEST)
     for label in wanted or commands:
         with tempfile.TemporaryDirectory(dir="/dev/shm") as one, tempfile.TemporaryDirectory(dir="/dev/shm") as other:

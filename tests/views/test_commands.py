@@ -25,10 +25,20 @@ class Target(dict):
     def __init__(self, spec, part):
         self.spec, self._part, self.edited = spec, part, []
 
+    @property
+    def layout(self):
+        return self._part.layout
+
+    def array(self, field):
+        return self._part.fields[field]
+
     def part(self):
         return self._part
 
-    def edit(self, field, rows):
+    def announce(self, field, rows):
+        pass
+
+    def edit(self, field, rows, announced):
         self.edited += rows.tolist()
         return self._part.fields[field]
 

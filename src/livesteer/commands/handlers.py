@@ -2,7 +2,7 @@
 
 A cell's new value depends only on its old one and its place, so results are the same for any placement. Arguments
 have passed `prepare`. A handler changes nothing: it finds out what the write will do on this rank, and returns that
-with the function that writes. Its docstring is what clients are shown.
+with the function that writes. It announces the edit before it reads any value. Its docstring is what clients are shown.
 """
 
 from __future__ import annotations
@@ -30,6 +30,13 @@ class Staged(NamedTuple):
     shortfall: Shortfall | None
     commit: Callable[[], None]
 
+    @property
+    def writes(self) -> bool:
+        return self.commit is not UNTOUCHED.commit
+
+
+UNTOUCHED = Staged(0, None, lambda: None)
+
 
 def _stage_cells(
     target: Target,
@@ -39,10 +46,13 @@ def _stage_cells(
     values: Callable[[PatchCells], Any],
     shortfall: Shortfall | None = None,
 ) -> Staged:
-    rows = [row for block in found for row in block.rows]
+    if not found:
+        return UNTOUCHED._replace(shortfall=shortfall) if shortfall else UNTOUCHED
+    rows = np.array([row for block in found for row in block.rows])
+    target.announce(field, rows)
 
     def commit() -> None:
-        storage = target.edit(field, np.array(rows)) if rows else None
+        storage = target.edit(field, rows, announced=True)
         for block in found:
             if change is put and block.mask is True and len(block.rows) > 1:
                 block.write(storage, values(block))  # with no need to read them
@@ -56,9 +66,8 @@ def _stage_cells(
 
 def _locate(target: Target, field: str) -> tuple[Any, Any, bool]:
     """The layout, the field's storage, and whether that is one array."""
-    part = target.part()
-    storage = part.fields.get(field)
-    return part.layout, storage, isinstance(storage, np.ndarray)
+    storage = target.array(field) if len(target.layout.level) else None
+    return target.layout, storage, isinstance(storage, np.ndarray)
 
 
 def set_cells(target: Target, field: str, value: float, region: Region) -> Staged:
@@ -69,12 +78,14 @@ def set_cells(target: Target, field: str, value: float, region: Region) -> Stage
 
 def add_to_cells(target: Target, field: str, value: float, region: Region) -> Staged:
     """Add to a field in a region, stopping at the field's limits."""
-    layout, storage, stacked = _locate(target, field)
+    layout, _, stacked = _locate(target, field)
     found, shortfall = blocks(target.spec, layout, region, stacked), None
+    staged = _stage_cells(target, field, found, add, lambda block: value)
+    storage = target.array(field) if found else None  # Announcing the edit may have changed it.
     for block in found:
         if short := shortfall_of_add(target.spec.fields[field], block.read(storage), value, block.mask):
             shortfall += short
-    return _stage_cells(target, field, found, add, lambda block: value, shortfall)
+    return staged._replace(shortfall=shortfall) if shortfall else staged
 
 
 def scatter_cells(
@@ -127,7 +138,8 @@ def check_components(field: str, values: Any, stored: np.ndarray) -> None:
 def _stage_points(target: Target, field: str, rows: np.ndarray, change: Change, values: Any) -> Staged:
     """Ghost rows are written too, so that they go on agreeing with their owners, but only owned ones count."""
     if not len(rows):
-        return Staged(0, None, lambda: None)
+        return UNTOUCHED
+    target.announce(field, rows)
     part, declared = target.part(), target.spec.fields[field]
     stored, owned = part.fields[field], rows[~part.rows.ghost[rows]]
     check_components(field, values, stored)
@@ -135,7 +147,7 @@ def _stage_points(target: Target, field: str, rows: np.ndarray, change: Change, 
     def commit() -> None:
         new = stored[rows]
         change(declared, new.T, np.transpose(values) if np.ndim(values) else values, True)
-        target.edit(field, rows)[rows] = new
+        target.edit(field, rows, announced=True)[rows] = new
 
     shortfall = shortfall_of_add(declared, stored[owned], values, True) if change is add and len(owned) else None
     return Staged(len(owned), shortfall, commit)

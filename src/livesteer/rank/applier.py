@@ -3,8 +3,9 @@
 Whatever the library knows can go wrong is decided on all ranks before the first write. Only the solver's own functions
 can still fail after that. A rank may lack a command's object, so no collective depends on what kind of object it is.
 
-A stock write is staged before that vote, so the same reduction decides its fate. Later writes to the same field in the
-batch need no vote, and their fates are compared together at its end.
+A stock write is staged before that vote, so the same reduction decides its fate. A rank that holds nothing of its box
+just votes. In a batch of several, later writes to the same field need no vote, and their fates are compared together
+at its end.
 
 A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
@@ -12,19 +13,22 @@ A command keeps the rules of the log format that it was logged in, so that an ol
 from __future__ import annotations
 
 import logging
+import struct
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from contextlib import nullcontext
 from itertools import islice
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer.commands import reach, stage
-from livesteer.commands.handlers import Staged, check_components
+from livesteer.commands.cells import blocks
+from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
 from livesteer.model.entries import FORMAT, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
+from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of
@@ -40,9 +44,10 @@ from livesteer.rank.verdicts import Result, Verdicts, refusal
 from livesteer.wire import codec
 
 VETTED_FORMAT = 3  # the first whose stock commands were checked on all ranks before any wrote
-_PARTIAL_FORMAT = 4  # the first whose writes could end as partial
+_STAGED_FORMAT = 4  # the first whose writes were staged before the vote, and could end as partial
 _FORMS_MAX = 1 << 16
-_FIT, _ABSENT = Result("applied"), Result("deleted")
+_ONE_PART = struct.Struct("5d")  # its votes
+_FIT, _ABSENT, _MISSED = Result("applied"), Result("deleted"), Result("missed")
 logger = logging.getLogger(__name__)
 Arrays = Sequence[np.ndarray]  # one for each of a command's `uploads`
 
@@ -77,12 +82,16 @@ class Applier:
         self._writable: set[tuple[str, Any]] = set()  # The fields that all ranks have found fit for a stock write.
         self._watched: set[tuple[str, Any]] = set()  # The fields whose stock writes run the solver's code on some rank.
         self._reacted = False  # True if a reaction has run in this group.
-        self._edited: tuple[set[str], set[str]] = (set(), set())  # In this command: by the solver, and by stock writes.
+        self._memory = bytearray(_ONE_PART.size)
+        self._votes = np.frombuffer(self._memory)
+        self._several = False  # True if this batch may have more than one command.
+        self._by_stock: set[str] = set()  # What this group's stock commands have edited.
 
     def run(self, command: Command, arrays: Arrays, rules: int = FORMAT, firm: Outcome | None = None) -> Result:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
         self.rules = rules
-        self._edited = (set(), set())
+        self._bindings.edited.clear()
+        self._by_stock.clear()
         owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < VETTED_FORMAT else []
         try:
             for owner in owners:
@@ -93,9 +102,13 @@ class Applier:
                 owner.old_rules = False
         if result.fate != "failed" or not result.decided:
             return result
-        by_solver, by_stock = self._edited
-        changed = self.verdicts.gather(by_solver if result.undone else by_solver | by_stock)
-        return result._replace(changed=changed, error=end_with(result.error, _sequel(command, result, changed)))
+        changed = self.verdicts.gather(self._bindings.edited | self._by_stock)
+        return replace(result, changed=changed, error=end_with(result.error, _sequel(command, result, changed)))
+
+    def begin_batch(self, several: bool) -> None:
+        """`several` is the same on all ranks."""
+        self._several = several
+        self._writable.clear()
 
     def doubt_bindings(self) -> None:
         """Call it on all ranks when the solver has had control."""
@@ -111,16 +124,30 @@ class Applier:
         return self._vote(parts, findings)[0]
 
     def _run_one(self, command: Command, arrays: Arrays) -> Result:
-        if not (command.stock and self.rules >= VETTED_FORMAT and self._is_in_doubt(command)):
+        if not (command.stock and self.rules >= _STAGED_FORMAT and self._is_in_doubt(command)):
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
         target = self.targets.get(command.key)
-        found = self._find_ghosts(target, command)
-        finding, staged = self._examine(command, arrays, False, found)
+        staged: Staged | None
+        if not self._several and self._passes_by(target, command):
+            found: dict[str, Any] = {}
+            finding, staged = _MISSED, UNTOUCHED
+        else:
+            found = self._find_ghosts(target, command)
+            finding, staged = self._examine(command, arrays, False, found)
         refused, agreed = self._vote([command], [finding], [arrays], staged)
         if refused:
             return refused
-        self._writable.add(_field_of(command))
-        return self._perform(command, arrays, staged=staged, agreed=agreed, found=found)
+        if self._several:
+            self._writable.add(_field_of(command))
+        return self._perform(command, arrays, staged, agreed, found)
+
+    def _passes_by(self, target: Steerable | None, command: Command) -> bool:
+        """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
+        if not isinstance(target, Mesh) or command.name == "scatter" or "ids" in command.args:
+            return False
+        if type(box := command.args.get("region")) is not list or self._form_of(command) not in self._found:
+            return False
+        return not blocks(target.spec, target.layout, Region(tuple(box)), stacked=True)
 
     def _admit(self, command: Command, arrays: Arrays, checking: bool) -> Result | None:
         """Vet one command, unless the ranks know already that it can run."""
@@ -143,7 +170,7 @@ class Applier:
             return True
         if not command.stock:
             return False
-        if command.surveyed or command.blob:
+        if command.surveyed or command.blob or (not self._writable and isinstance(command.args.get("field"), str)):
             return True
         if any([isinstance(it, np.ndarray) for name, it in command.args.items() if name != "ids"]):
             return True
@@ -177,12 +204,18 @@ class Applier:
                 if checking:
                     check(target, **arguments)
             elif command.stock and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT:
-                _check_write(target, arguments)
-                if found is not None:
-                    staged = self._stage(target, command, arguments | found)
-                    return self._result_of(staged), staged
+                # Staging calls `on_edit`, which shouldn't hear of a write that a survey may yet reject.
+                if found is None or (command.surveyed and target.on_edit):
+                    _check_write(target, arguments)
+                    return _FIT, None
+                if isinstance(target, Points):
+                    _check_write(target, arguments)
+                cause = Cause.HANDLER if target.on_edit else cause
+                staged = self._stage(target, command, arguments | found)
+                _check_write(target, arguments, announced=staged.writes)
+                return self._result_of(staged), staged
         except Exception as failure:
-            of_binding = cause is Cause.INPUT and isinstance(failure, UsageError)
+            of_binding = cause is not Cause.CHECK and isinstance(failure, UsageError)
             return refusal(Cause.BINDING if of_binding else cause, describe(failure)), None
         return _FIT, None
 
@@ -200,18 +233,30 @@ class Applier:
         rank, cast = self._comm.rank, []
         for part, finding in zip(parts, findings, strict=True):
             target = self.targets.get(part.key)
-            watched = _runs_solvers_code(target, part)
-            is_passed_by = staged is not None and not staged.pieces and isinstance(target, Mesh)
-            kinds = (target is None, isinstance(target, Parameters), watched, watched and not is_passed_by)
-            cast += [vote_for(finding.fate, rank), *[-it for it in kinds]]
-        surveys = {
-            place: reach.survey(None if findings[place].error else self.targets.get(part.key), part, own)
-            for place, (part, own) in enumerate(zip(parts, arrays, strict=False))
-            if part.surveyed
-        }
-        votes = np.concatenate([cast, *surveys.values()]) if surveys else np.array(cast, np.float64)
-        self._comm.minimum(votes)
-        counted, start, agreed = votes[: len(cast)].tolist(), len(cast), None
+            unproved = watched = False
+            if part.stock and isinstance(target, Fielded):
+                binding = target.bound.get(part.args.get("field", ""))
+                unproved = binding is not None and binding.writes_may_fail
+                watched = unproved or target.on_edit is not None
+            may_fail = unproved and staged.writes if staged else watched
+            cast += [
+                vote_for(finding.fate, rank),
+                -(target is None),
+                -isinstance(target, Parameters),
+                -watched,
+                -may_fail,
+            ]
+        start, agreed, surveys = len(cast), None, {}
+        for place, own in enumerate(arrays):
+            if (part := parts[place]).surveyed:
+                surveys[place] = reach.survey(None if findings[place].error else self.targets.get(part.key), part, own)
+        if len(parts) == 1 and not surveys:  # With cold caches, to make an array costs as much as the rest of the vote.
+            _ONE_PART.pack_into(self._memory, 0, *cast)
+            self._comm.minimum(votes := self._votes)
+            counted = _ONE_PART.unpack(self._memory)
+        else:
+            self._comm.minimum(votes := np.concatenate([cast, *surveys.values()], dtype=np.float64))
+            counted = tuple(votes[:start].tolist())
         for place, part in enumerate(parts):
             vote, lacked, of_parameters, watched, may_fail = counted[5 * place : 5 * place + 5]
             fate, first = read_vote(vote)
@@ -245,7 +290,7 @@ class Applier:
         rest, stops = iter(uploaded), self.rules >= VETTED_FORMAT
         arrays = [list(islice(rest, len(part.uploads))) for part in parts]
         if refused := self._vet(parts, arrays, checking=True):
-            return refused._replace(part=refused.part or 1)
+            return replace(refused, part=refused.part or 1)
         results: list[Result] = []
         first_own = _first_own(parts)
         may_undo = stops and any([self._may_fail(it) for it in parts[1 : first_own + 1]])
@@ -256,14 +301,21 @@ class Applier:
             refused = self._admit(part, arrays[place], checking=False) if place else None
             if refused and (stops or refused.fate == "rejected"):
                 cause = refused.cause or Cause.DECLARATION
-                results.append(refused._replace(fate="failed", decided=True, cause=cause, everywhere=True))
+                results.append(replace(refused, fate="failed", decided=True, cause=cause, everywhere=True))
                 break
-            results.append(refused or self._perform(part, arrays[place], undo if place <= first_own else None))
+            results.append(refused or self._perform(part, arrays[place], undo=undo if place <= first_own else None))
+            if part.stock and place < first_own:
+                self._by_stock.update(self._bindings.edited)
+                self._bindings.edited.clear()
             if stops and results[-1].decided and results[-1].fate == "failed":
                 break
         result = self._sum_up(parts, results)
         if result.fate == "failed" and undo and 1 < len(results) <= first_own + 1:
-            return result._replace(undone=self._take_back(undo, firm if firm and firm.part == result.part else None))
+            by_solver = set(self._bindings.edited)
+            if self._take_back(undo, firm if firm and firm.part == result.part else None):
+                self._bindings.edited &= by_solver
+                self._by_stock.clear()
+                return replace(result, undone=True)
         return result
 
     def _may_fail(self, command: Command) -> bool:
@@ -301,7 +353,7 @@ class Applier:
         for place, ((fate, rank), own) in enumerate(zip(decided, results, strict=True)):
             if fate == "failed":
                 failure = own if own.decided else self.verdicts.explain(own, fate, rank)
-                return _at(parts, place, failure)._replace(pieces=pieces, part=place + 1)
+                return replace(_at(parts, place, failure), pieces=pieces, part=place + 1)
         if short := [place for place, (fate, _) in enumerate(decided, 1) if fate == "partial"]:
             shortfall = sum([it.shortfall for it in results if it.shortfall], Shortfall())
             return Result("partial", True, pieces, part=short[0], shortfall=shortfall)
@@ -314,19 +366,21 @@ class Applier:
         self,
         command: Command,
         arrays: Arrays,
-        undo: Undo | None = None,
         staged: Staged | None = None,
         agreed: Fate | None = None,
         found: dict[str, Any] | None = None,
+        undo: Undo | None = None,
     ) -> Result:
-        edited = self._bindings.edited
-        edited.clear()
-        with undo.recording(command) if undo else nullcontext():
+        if staged is UNTOUCHED:
+            result = _MISSED
+        elif undo:
+            with undo.recording(command):
+                result = self._handle(command, arrays, staged, found, is_promised=False)
+        else:
             result = self._handle(command, arrays, staged, found, is_promised=agreed is not None)
-        self._edited[command.stock].update(edited)
         self._bindings.end_bounds()
         if agreed:
-            result = result._replace(fate=agreed, decided=True)
+            result = replace(result, fate=agreed, decided=True)
         elif self._may_fail(command):
             result = self.verdicts.conclude(result)
         if not command.stock:
@@ -379,7 +433,7 @@ class Applier:
     def _stage(self, target: Fielded, command: Command, arguments: dict[str, Any]) -> Staged:
         with np.errstate(all="ignore"):
             staged = stage(target, command.name, **arguments)
-        return staged if self.rules >= _PARTIAL_FORMAT else staged._replace(shortfall=None)
+        return staged if self.rules >= _STAGED_FORMAT or not staged.shortfall else staged._replace(shortfall=None)
 
     def _result_of(self, staged: Staged) -> Result:
         fate: Fate = "partial" if staged.shortfall else "applied" if staged.pieces else "missed"
@@ -432,25 +486,19 @@ def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:
     return refusal(Cause.DECLARATION, f"{spec.name} {problem}")
 
 
-def _check_write(target: Fielded, arguments: dict[str, Any]) -> None:
+def _check_write(target: Fielded, arguments: dict[str, Any], announced: bool = False) -> None:
     """Raise unless a stock write would reach the solver, at the right cells."""
     if target.is_empty:
         return
     target.check_writable(field := arguments["field"])
     array = target.array(field)
     used = [array] if isinstance(array, np.ndarray) else [array[row] for row in target.owned_rows().tolist()]
-    if not (target.on_edit or all([it.flags.writeable for it in used])):  # `on_edit` may bind a copy
+    if not (
+        (target.on_edit and not announced) or all([it.flags.writeable for it in used])
+    ):  # `on_edit` may bind a copy
         raise target.misfit(field, "is bound to a read-only array; declare the field with writable=False")
     if isinstance(target, Points) and "values" in arguments:
         check_components(field, arguments["values"], array)
-
-
-def _runs_solvers_code(target: Steerable | None, command: Command) -> bool:
-    """Whether a stock write could still fail on this rank after its checks."""
-    if not (command.stock and isinstance(target, Fielded)):
-        return False
-    binding = target.bound.get(command.args.get("field", ""))
-    return target.on_edit is not None or (binding is not None and binding.writes_may_fail)
 
 
 def _field_of(command: Command) -> tuple[str, Any]:
@@ -466,7 +514,7 @@ def _at(parts: Sequence[Command], place: int, result: Result) -> Result:
     """The result of one part, as that of the whole."""
     if len(parts) == 1:
         return result
-    return result._replace(error=f"command {place + 1} of {len(parts)}: {result.error}", part=place + 1)
+    return replace(result, error=f"command {place + 1} of {len(parts)}: {result.error}", part=place + 1)
 
 
 def _sequel(command: Command, result: Result, changed: tuple[str, ...]) -> str:

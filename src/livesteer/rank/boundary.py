@@ -361,7 +361,7 @@ class Boundary:
             self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied)
         self._commanding = self._has_commands()
         self._forget_outside_time()
-        sensor.end(COMMANDS if commands.changes != changes else UPKEEP)
+        commands.note_cost(sensor.end(COMMANDS if commands.changes != changes else UPKEEP))
         return effects
 
     def _has_commands(self) -> bool:

@@ -19,10 +19,9 @@ from time import perf_counter
 from typing import Any, NoReturn
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from livesteer import _native
-from livesteer.budget import clock
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
     CANCEL,
@@ -199,6 +198,11 @@ class Commands:
             self._revise_actions(self._step + (not self.untimed_call))
         return self.take_effects()
 
+    def note_cost(self, batch_s: float) -> None:
+        """A receipt's own clock runs on while other processes have the core, and this one doesn't."""
+        for receipt in self._fates.unwritten:
+            receipt.cost_s = min(receipt.cost_s, batch_s)
+
     def take_effects(self) -> frozenset[str]:
         if not self._effects:
             return NOTHING
@@ -223,7 +227,8 @@ class Commands:
                 self._run_batch(0)
                 self._raise_held()
         self._published = True
-        self._revise_times()
+        if self._to_retime:
+            self._revise_times()
         if self._repeats.steps and self._repeats.follows_solver(self._step) and self._has_next(0):
             self._run_batch(0)
             self._raise_held()
@@ -350,34 +355,33 @@ class Commands:
         return bool(votes[0])
 
     def _run_batch(self, last: int, allowed_s: float = math.inf) -> None:
-        began_s, ledger = clock.held_s(), self.ledger
+        ledger = self.ledger
         ledger.batches += 1
         self.changes += 1
         self._reacted.clear()
-        self._applier.doubt_bindings()
+        self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps))
         self.applying, self._batch_full = True, False
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
             self._fates.compare(ledger.batches, at_once=bool(self._repeated))
         finally:
             self.applying, self._acting = False, 0
-        self._revise()
-        batch_s = clock.held_s() - began_s
-        for receipt in self._fates.unwritten:  # its own clock has run on while other processes had the core
-            receipt.cost_s = min(receipt.cost_s, batch_s)
+        if self._repeated:
+            self._revise()
 
     def _run_all(self, last: int, allowed_s: float) -> None:
         comm = self._comm
         self._lapped_at = perf_counter() - comm.blocked_s
-        while self._repeats.is_overdue(self._step):
+        while self._repeats.steps and self._repeats.is_overdue(self._step):
             self._apply_entry(overdue=True)
-        self._run_actions()
+        if self._schedules.waiting:
+            self._run_actions()
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
         while self._has_next(last):
             command = self._apply_entry()
-            if self._batch_full and not self._closing:
+            if self._batch_full and not self._draining:
                 last = 0
-            if command and not self._draining and self._outruns_pace(command):
+            if command and not (command.key or self._draining) and self._outruns_pace(command):
                 last = 0
             if watch and command and self.ledger.applied < last and watch.is_up_after(command):
                 last = 0
@@ -385,14 +389,14 @@ class Commands:
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""
         pace, first = self.pace, self._first
-        if command.key or command.name != SCHEDULE or not pace.budget:
+        if command.name != SCHEDULE or not pace.budget:
             return False
         known = pace.step_s and first and first.step < self._step_before
         return not known and self._schedules.may_overload(pace)
 
     def _apply_entry(self, overdue: bool = False) -> Command | None:
         """Returns it, unless it is repeated at its saved step."""
-        saved = self._repeats.take()
+        saved = self._repeats.take() if self._repeats.steps else None
         if saved and self._repeats.is_old_closing(saved) and saved.status != "skipped":
             self._warn_of_closing(saved, overdue)
             if not overdue and self._time is None:
@@ -417,7 +421,7 @@ class Commands:
             arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
         self._repeated_at = self._step if saved else self._repeated_at
-        receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *result)
+        receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *astuple(result))
         if saved and saved.closing and saved.status in FINAL and not self._repeats.is_old_closing(saved):
             receipt.step, receipt.time = saved.step or 0, saved.time  # It changes nothing, so it may be passed later.
         receipt.closing = saved.closing if saved else self._closing
@@ -590,7 +594,7 @@ class Commands:
 
     def _note_action(self, index: int, result: Result, saved: Outcome | None = None) -> Receipt:
         self._actions += 1
-        self._note(receipt := Receipt(ACTIONS, self._actions, index, 0, self.step, self._time, *result), saved)
+        self._note(receipt := Receipt(ACTIONS, self._actions, index, 0, self.step, self._time, *astuple(result)), saved)
         return receipt
 
     def _react(self, declared: Sequence[str]) -> str | None:

@@ -134,20 +134,26 @@ class Fielded(Steerable):
             self._fitting[field] = shape
         return values
 
-    def edit(self, field: str, rows: Any = None) -> Any:
+    def announce(self, field: str, rows: Any) -> None:
+        """Call `on_edit` ahead of an edit. It may bring the values up to date, or bind the field again."""
+        if self.on_edit:
+            bindings = self._bindings
+            with bindings.solver_runs():
+                handling, bindings.handling = bindings.handling, False
+                try:
+                    self.on_edit(field, rows)
+                finally:
+                    bindings.handling = handling
+
+    def edit(self, field: str, rows: Any = None, *, announced: bool = False) -> Any:
         """The field's array, made safe to write to. `rows` promises that no others will change."""
         bindings = self._bindings
         if bindings.handling:
             if finish := bindings.writes.pop(self._binding(field), None):
                 finish()
             self.check_writable(field)
-        if self.on_edit:
-            with bindings.solver_runs():
-                handling, bindings.handling = bindings.handling, False  # The hook may bind the field again.
-                try:
-                    self.on_edit(field, rows)
-                finally:
-                    bindings.handling = handling
+        if not announced:
+            self.announce(field, rows)
         values = self._read(field)
         self._publisher.withdraw(self, field, values, rows)
         bindings.edited.add(f"{self.spec.name}.{field}")

@@ -9,9 +9,10 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterable
-from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.model.entries import Cause, Fate
 from livesteer.model.errors import UsageError
@@ -27,7 +28,7 @@ _decode_reason = codec.decoder(tuple[Cause, str]).decode
 _decode_names = codec.decoder(list[str]).decode
 
 
-class Result(NamedTuple):
+class Result(Struct, frozen=True, gc=False):
     """What this rank knows of how a command has ended. These are fields of its `Receipt`, in order."""
 
     fate: Fate
@@ -84,9 +85,9 @@ class Verdicts:
             self._failures.relax()
         fate, rank = read_vote(votes[2])
         if fate != "failed":
-            return own._replace(fate=fate, decided=True)
+            return replace(own, fate=fate, decided=True)
         self._failures.share()
-        return self.explain(own, fate, rank)._replace(everywhere=not votes[4])
+        return replace(self.explain(own, fate, rank), everywhere=not votes[4])
 
     def compare(self, results: list[Result]) -> list[tuple[Fate, int]]:
         """The fate of each, and the first rank that had it."""

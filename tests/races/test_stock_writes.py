@@ -1,0 +1,82 @@
+"""A stock write is staged, and one reduction decides both whether it may run and how it ends."""
+
+from __future__ import annotations
+
+import numpy as np
+import pytest
+
+from livesteer import Field
+from livesteer.model.entries import Cause
+from livesteer.rank.applier import Applier
+from tests.races.support import steer
+from tests.simulator.seams import watch
+from tests.simulator.toy import Toy
+
+
+class Flats(Toy):
+    """Each rank has one patch, and a point. `true` is the state, which `on_edit` fetches as from an accelerator."""
+
+    refusing = -1
+
+    def declare(self):
+        super().declare()
+        mud = self.steering.mesh("mud", domain=(0, 0, 8, 2), cells=(8, 2), fields={"depth": Field(high=50)})
+        mud.set_layout(0, (2 * self.rank, 0), (2 * self.rank + 2, 2))
+        posts = self.steering.points("posts", domain=(0, 0, 8, 2), fields={"height": Field(high=50)})
+        posts.set_rows([self.rank], [(2 * self.rank + 0.5, 0.5)])
+        self.host = {"depth": np.zeros((2, 2)), "height": np.zeros(1)}
+        self.true, self.edits, self.asked = None, 0, 0
+        mud["depth"], posts["height"] = self.depth, lambda: self.host["height"]
+        mud.on_edit = posts.on_edit = self.fetch
+
+    def depth(self):
+        self.asked += self.steering._commands.applying
+        return self.host["depth"]
+
+    def fetch(self, field, rows):
+        self.edits += 1
+        if self.rank == self.refusing:
+            raise RuntimeError("the device is busy")
+        if self.true is not None:
+            self.host[field] = np.full_like(self.host[field], self.true)
+
+
+def add(user, value, box, name="mud"):
+    return steer(user, name, "add", field="depth" if name == "mud" else "height", value=value, region=box)
+
+
+@pytest.mark.parametrize(
+    ("value", "box", "status"),
+    [(1, (0, 0, 3, 2), "applied"), (50, (0, 0, 3, 2), "partial"), (1, (0, 0, 0.1, 0.1), "missed")],
+)
+def test_a_write_takes_one_reduction_and_ranks_that_it_passes_by_read_nothing(boot, value, box, status):
+    world = boot(toy=Flats, like_mpi=True)
+    user, calls = world.user("ann").ready(), []
+    add(user, 1, (0, 0, 8, 2))  # The first write to a function is checked afterwards too.
+    first, last = world.job.ranks[0], world.job.ranks[-1]
+    asked = last.asked
+
+    def count(applier, *_):
+        calls.extend([first.comm.calls] * (applier is first.steering._commands._applier))
+
+    with watch(Applier, "run", before=count, after=count):
+        assert add(user, value, box).status == status
+    assert calls[1] - calls[0] == 1 and not first.steering._commands._fates.under_way
+    assert last.asked == asked and [it.edits for it in world.job.ranks] == [1 + (status != "missed")] * 2 + [1, 1]
+
+
+def test_no_rank_writes_if_on_edit_raises_on_one(boot, monkeypatch):
+    monkeypatch.setattr(Flats, "refusing", 1)
+    world = boot(toy=Flats)
+    ended = add(world.user("ann").ready(), 1, (0, 0, 8, 2))
+    assert (ended.status, ended.cause, ended.ranks) == ("rejected", Cause.HANDLER, (1,))
+    assert not any(it.host["depth"].any() for it in world.job.ranks)
+
+
+@pytest.mark.parametrize(("name", "field"), [("mud", "depth"), ("posts", "height")])
+def test_a_sum_and_its_shortfall_are_of_the_values_that_on_edit_has_fetched(boot, name, field):
+    world = boot(toy=Flats)
+    for rank in world.job.ranks:
+        rank.true = 45
+    ended = add(world.user("ann").ready(), 10, (0, 0, 8, 2), name)
+    assert ended.status == "partial" and {it.host[field].min() for it in world.job.ranks} == {50}
