@@ -63,19 +63,19 @@ def disown(member: tarfile.TarInfo) -> tarfile.TarInfo:
 with tempfile.TemporaryDirectory() as name, tarfile.open(HERE / "format3.tar.gz", "w:gz") as archive:
     out = Path(name)
     solver = [sys.executable, HERE / "varied.py", out]
-    with LocalCluster(out / "run", command=[*solver, ""], nodes=1, ranks=1, budget=1.0) as cluster:
-        with cluster.connect() as run:
-            skip = first_attempt(run, out)
-            last = run.status().step
-            cluster.kill("simulation")
-            cluster.start_command([*solver, "middle1.json", skip])
-            wait_for(lambda: (status := run.status()).attempt == 2 and (status.step or 0) > last)
-            end(cluster, run, out, 2, 5.0)
-            cluster.start_command([*solver, "published2.json"])
-            wait_for(lambda: (status := run.status()).attempt == 3 and status.state == "running")
-            run["gauges"].add("level", 1.0).wait()
-            end(cluster, run, out, 3, 6.0)
-            outcomes = [(it.command.name, it.outcome) for it in run.history(after=0)]
+    options = {"nodes": 1, "ranks": 1, "budget": 1.0}
+    with LocalCluster(out / "run", command=[*solver, ""], **options) as cluster, cluster.connect() as run:
+        skip = first_attempt(run, out)
+        last = run.status().step
+        cluster.kill("simulation")
+        cluster.start_command([*solver, "middle1.json", skip])
+        wait_for(lambda: (status := run.status()).attempt == 2 and (status.step or 0) > last)
+        end(cluster, run, out, 2, 5.0)
+        cluster.start_command([*solver, "published2.json"])
+        wait_for(lambda: (status := run.status()).attempt == 3 and status.state == "running")
+        run["gauges"].add("level", 1.0).wait()
+        end(cluster, run, out, 3, 6.0)
+        outcomes = [(it.command.name, it.outcome) for it in run.history(after=0)]
     rows = [(it.index, name, it.status, it.step, it.revised, it.moved, it.error) for name, it in outcomes]
     (out / "history.json").write_text(json.dumps(rows))
     shutil.rmtree(cluster.logs)
