@@ -41,7 +41,7 @@ def local_cluster(setting: Setting, folder: Path, **simulation: Any) -> LocalClu
     cores = setting.cores()
     agents = cores["agents"] if setting.placement == "spare" else "ranks"
     pins = Pins(ranks=cores["ranks"], agents=agents, stations=cores["stations"], gateways=cores["gateways"])
-    sizes = {"nodes": setting.nodes, "ranks": setting.ranks, "gateways": setting.gateways}
+    sizes = {"nodes": setting.nodes, "ranks": setting.ranks, "gateways": setting.gateways, "budget": setting.budget}
     return LocalCluster(folder, pins=pins, keep_checkpoints=False, **sizes, **{"mpi": setting.mpi} | simulation)
 
 

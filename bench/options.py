@@ -43,6 +43,9 @@ size_options = options(
     click.option("--patches", type=click.IntRange(32), default=7800),
     click.option("--patch-size", type=COUNT, default=32),
     click.option("--gateways", type=COUNT, default=1),
+    click.option(
+        "--budget", type=click.FloatRange(0, 1, min_open=True), default=0.05, help="Raise it to time all of a load."
+    ),
     click.option("--upheaval-every", type=click.IntRange(0), default=128, help="Steps between upheavals; 0 for none."),
     click.option("--work", type=click.FloatRange(1, 1e4), help="Saltmarsh's --work, in place of calibrating."),
 )

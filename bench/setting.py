@@ -42,6 +42,7 @@ class Setting:
     in_place: bool = False
     regrid_every: int = 4
     upheaval_every: int = 0
+    budget: float = 0.05
     work: float = 1.0
     pad_ms: float = 0.0  # the CPU time to which each rank's stencil is padded, for lockstep
 
