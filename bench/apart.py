@@ -27,11 +27,18 @@ OTHER_CORES_MIN = 2
 @click.option("--nodes", type=COUNT, default=2)
 @click.option("--node-cores", type=COUNT, default=3, help="An agent with a core to itself takes one of them.")
 @click.option("--gateways", type=COUNT, default=3)
+@click.option("--budget", type=float, default=0.05, help="Raise it to time all of a load.")
 @click.option("--out", type=FOLDER, help="Keep each machine's logs, and the results, in this folder.")
 @click.option("--inside", is_flag=True, hidden=True)
 @click.argument("stage_options", nargs=-1, type=click.UNPROCESSED)
 def apart(
-    nodes: int, node_cores: int, gateways: int, out: Path | None, inside: bool, stage_options: tuple[str, ...]
+    nodes: int,
+    node_cores: int,
+    gateways: int,
+    budget: float,
+    out: Path | None,
+    inside: bool,
+    stage_options: tuple[str, ...],
 ) -> None:
     """Run `stage` in network namespaces. It needs `unshare`, `ip` and 8 cores. Other options are stage's.
 
@@ -55,6 +62,7 @@ def apart(
         shm = stack.enter_context(tempfile.TemporaryDirectory(prefix="apart-", dir="/dev/shm"))
         roles = ["--nodes", ",".join(hosts[:nodes]), "--gateway-hosts", ",".join(hosts[nodes:-2])]
         init = ["init", "--dir", top / "run", "--shm-dir", shm, *roles, "--station-hosts", hosts[-2]]
+        init += ["--budget", str(budget)]
         subprocess.run([sys.executable, "-m", "livesteer", *init], check=True, stdout=subprocess.DEVNULL)
         stage = [sys.executable, "-m", "bench", "stage", "--dir", top / "run", "--hosts", ",".join(hosts)]
         stage += [f"--ranks-per-node={4 * node_cores}", *stage_options]
