@@ -1,15 +1,13 @@
 /* A lamp circles over a plate and warms it. Tiles near the lamp are refined, so the mesh keeps changing.
  *
  *     mpicc -O2 lamp.c $(livesteer config) -o lamp
- *     livesteer run -- mpiexec -n 2 ./lamp [STEPS [CHECKPOINT]]
+ *     livesteer run --ranks 2 -- ./lamp [STEPS [CHECKPOINT]]
  */
 #define _GNU_SOURCE
 #include <fenv.h>
 #include <livesteer_mpi.h>
 #include <math.h>
 #include <stdio.h>
-
-#define TRY(call) ((call) ? (fprintf(stderr, "livesteer: %s\n", livesteer_error()), exit(1)) : (void)0)
 
 enum { ACROSS = 16, UP = 8, SIDE = 32, RATIO = 4 }; /* tiles, and the cells along a coarse one's side */
 static const double TILE_M = 0.125, ROOM = 20;
@@ -36,9 +34,13 @@ static void remake(int t, int to) {
     for (int axis = 0; axis < 2; axis++) lo[t][axis] = corner[axis] * n, hi[t][axis] = lo[t][axis] + n;
 }
 
-static void show_tiles(void) {
-    TRY(livesteer_set_layout("plate", tiles, 2, level, *lo, *hi));
-    TRY(livesteer_bind_patches("plate", "heat", LIVESTEER_FLOAT64, (void **)heat));
+static void show_tiles(void) { livesteer_set_layout("plate", tiles, 2, level, *lo, *hi); }
+
+/* Livesteer calls this whenever it needs a field, so the tiles may move at any time. */
+static int64_t bind_fields(void *data) {
+    livesteer_bind_patches("plate", "heat", LIVESTEER_FLOAT64, (void **)heat);
+    livesteer_bind("probes", "heat", LIVESTEER_FLOAT64, probe, tiles);
+    return 0;
 }
 
 static void advance(double dt, double power, double cooling) {
@@ -60,7 +62,7 @@ static void advance(double dt, double power, double cooling) {
 
 static int64_t check_quench(void *data) {
     double to;
-    if (livesteer_get(LIVESTEER_ARGUMENTS, "to", &to)) return LIVESTEER_FAILED;
+    livesteer_get(LIVESTEER_ARGUMENTS, "to", &to);
     return to > ROOM ? livesteer_fail("quenching can't warm the plate") : 0;
 }
 
@@ -69,11 +71,11 @@ static int64_t quench(void *data) {
     static bool inside[SIDE * RATIO * SIDE * RATIO];
     int64_t touched = 0;
     double to;
-    if (livesteer_get(LIVESTEER_ARGUMENTS, "to", &to)) return LIVESTEER_FAILED;
+    livesteer_get(LIVESTEER_ARGUMENTS, "to", &to);
     for (int t = 0; t < tiles; t++) {
         int n = side(t), any = 0;
         for (int c = 0; c < n * n; c++) at[c][0] = centre(t, 0, c % n), at[c][1] = centre(t, 1, c / n);
-        if (livesteer_contains(LIVESTEER_ARGUMENTS, "region", 2, n * n, *at, inside)) return LIVESTEER_FAILED;
+        livesteer_contains(LIVESTEER_ARGUMENTS, "region", 2, n * n, *at, inside);
         for (int c = 0; c < n * n; c++)
             if (inside[c]) heat[t][c] = to, any = 1;
         touched += any;
@@ -85,12 +87,13 @@ static int64_t nothing(void *data) { return 1; } /* For commands that only have 
 
 static void declare(void) {
     const double domain[] = {0, 0, ACROSS * TILE_M, UP * TILE_M};
-    TRY(livesteer_mesh("plate", 2, domain, (int[]){ACROSS * SIDE, UP * SIDE}, 2, (int[]){RATIO}, 0,
-                       "heat = {unit = 'degC', low = -273.15, high = 3000}",
-                       "unit = 'm', time_unit = 's', regions = {left = [0, 0, 1, 1]}"));
-    TRY(livesteer_command("plate", "quench", "region = {type = 'region'}, to = {default = 20, unit = 'degC'}",
-                          "doc = 'Cool a region at once.'", quench, check_quench, NULL));
+    livesteer_mesh("plate", 2, domain, (int[]){ACROSS * SIDE, UP * SIDE}, 2, (int[]){RATIO}, 0,
+                   "heat = {unit = 'degC', low = -273.15, high = 3000}",
+                   "unit = 'm', time_unit = 's', regions = {left = [0, 0, 1, 1]}");
+    livesteer_command("plate", "quench", "region = {type = 'region'}, to = {default = 20, unit = 'degC'}",
+                      "doc = 'Cool a region at once.'", quench, check_quench, NULL);
     show_tiles();
+    livesteer_binder("plate", bind_fields, NULL);
 
     int64_t ids[ACROSS * UP];
     double corners[ACROSS * UP][2];
@@ -98,16 +101,16 @@ static void declare(void) {
         ids[t] = rank + t * ranks;
         corners[t][0] = ids[t] % ACROSS * TILE_M, corners[t][1] = ids[t] / ACROSS * TILE_M;
     }
-    TRY(livesteer_points("probes", 2, domain, "heat = {unit = 'degC', writable = false}", NULL));
-    TRY(livesteer_set_rows("probes", tiles, 2, ids, *corners, NULL));
-    TRY(livesteer_bind("probes", "heat", LIVESTEER_FLOAT64, probe, tiles));
+    livesteer_points("probes", 2, domain, "heat = {unit = 'degC', writable = false}", NULL);
+    livesteer_set_rows("probes", tiles, 2, ids, *corners, NULL);
+    livesteer_binder("probes", bind_fields, NULL);
 
-    TRY(livesteer_parameters("lamp",
-                             "power = {unit = 'K/s', low = 0, high = 500}, speed = {unit = 'rad/s', low = -9, high = 9}, "
-                             "cooling = {unit = '1/s', low = 0, high = 10}",
-                             3, (double[]){50, 1, 0.2}, NULL));
-    TRY(livesteer_command("lamp", "save", NULL, "effects = ['save'], doc = 'Write a checkpoint.'", nothing, NULL, NULL));
-    TRY(livesteer_command("lamp", "stop", NULL, "effects = ['stop'], doc = 'End the run.'", nothing, NULL, NULL));
+    livesteer_parameters("lamp",
+                         "power = {unit = 'K/s', low = 0, high = 500}, speed = {unit = 'rad/s', low = -9, high = 9}, "
+                         "cooling = {unit = '1/s', low = 0, high = 10}",
+                         3, (double[]){50, 1, 0.2}, NULL);
+    livesteer_command("lamp", "save", NULL, "effects = ['save'], doc = 'Write a checkpoint.'", nothing, NULL, NULL);
+    livesteer_command("lamp", "stop", NULL, "effects = ['stop'], doc = 'End the run.'", nothing, NULL, NULL);
 }
 
 /* A checkpoint is a file for each rank: `now`, each tile's level and heat, and then Livesteer's own bytes. */
@@ -122,7 +125,7 @@ static FILE *open_checkpoint(const char *name, const char *mode) {
 static void save(const char *name) {
     const void *state;
     size_t bytes;
-    TRY(livesteer_checkpoint(&state, &bytes));
+    livesteer_checkpoint(&state, &bytes);
     FILE *file = open_checkpoint(name, "wb");
     fwrite(&now, sizeof now, 1, file);
     for (int t = 0; t < tiles; t++) {
@@ -154,23 +157,25 @@ int main(int argc, char **argv) {
     while (rank + tiles * ranks < ACROSS * UP) remake(tiles++, 0);
     int64_t steps = argc > 1 ? atoll(argv[1]) : INT64_MAX;
     size_t bytes = argc > 2 ? load(argv[2], state, sizeof state) : 0;
-    TRY(livesteer_attach_mpi(MPI_COMM_WORLD, argc > 2 ? state : NULL, bytes, NULL));
+    livesteer_attach_mpi(MPI_COMM_WORLD, argc > 2 ? state : NULL, bytes, NULL);
     declare();
 
-    while (now.step < steps && !livesteer_caused("stop")) {
+    for (bool last = now.step >= steps; !last;) {
         double power, speed, cooling, dt = 0.01;
-        TRY(livesteer_get("lamp", "power", &power));
-        TRY(livesteer_get("lamp", "speed", &speed));
-        TRY(livesteer_get("lamp", "cooling", &cooling));
+        livesteer_get("lamp", "power", &power);
+        livesteer_get("lamp", "speed", &speed);
+        livesteer_get("lamp", "cooling", &cooling);
         advance(dt, power, cooling);
         now.step++, now.time += dt, now.angle += speed * dt;
 
-        TRY(livesteer_agree(&dt)); /* in place of the solver's MPI_Allreduce of the next dt */
-        TRY(livesteer_apply(now.step, now.time));
-        TRY(livesteer_publish(now.step, now.time));
+        livesteer_agree(&dt); /* in place of the solver's MPI_Allreduce of the next dt */
+        last = now.step >= steps || livesteer_caused("stop"); /* So `stop` ends the run after one more step. */
+        if (last) livesteer_apply_last(now.step, now.time);
+        else livesteer_apply(now.step, now.time);
+        livesteer_publish(now.step, now.time);
         if (livesteer_caused("save")) save("saved");
     }
-    TRY(livesteer_close());
+    livesteer_close();
     save("last");
     MPI_Finalize();
 }

@@ -1,7 +1,7 @@
 ! Waves on a pond, driven by a paddle. Each rank has a band of rows, stored as Clawpack does: q(equation, i, j).
 !
 !     mpifort -O2 $(livesteer config --fortran-mpi) pond.f90 $(livesteer config --libs) -o pond
-!     livesteer run -- mpiexec -n 2 ./pond [STEPS [CHECKPOINT]]
+!     livesteer run --ranks 2 -- ./pond [STEPS [CHECKPOINT]]
 module pond
   use, intrinsic :: iso_fortran_env, only: dp => real64, int8, int64
   use mpi
@@ -65,21 +65,27 @@ contains
     nothing = 1
   end function
 
+  integer function bind_fields()  ! Livesteer calls this whenever it needs a field.
+    call livesteer_bind("water", "level", q(1, :, :))
+    call livesteer_bind("water", "u", q(2, :, :))
+    call livesteer_bind("water", "v", q(3, :, :))
+    call livesteer_bind("gauges", "level", gauge)
+    bind_fields = 0
+  end function
+
   subroutine declare()
     real(dp), parameter :: domain(4) = [0.0_dp, 0.0_dp, nx*dx, ny*dx]
     call livesteer_mesh("water", domain, [nx, ny], "level = 'm', u = 'm/s', v = 'm/s', " // &
                         "speed = {unit = 'm/s', derive = 'numpy:hypot', inputs = ['u', 'v']}", &
                         ghosts=1, options="unit = 'm', time_unit = 's'")
     call livesteer_set_layout("water", [0], reshape([0, first - 1], [2, 1]), reshape([nx, last], [2, 1]))
-    call livesteer_bind("water", "level", q(1, :, :))
-    call livesteer_bind("water", "u", q(2, :, :))
-    call livesteer_bind("water", "v", q(3, :, :))
+    call livesteer_binder("water", bind_fields)
     call livesteer_command("water", "splash", "at = {type = 'point'}, height = {default = 0.1, unit = 'm'}", &
                            splash, check_splash, "doc = 'Drop a stone.'")
 
     call livesteer_points("gauges", domain, "level = {unit = 'm', writable = false}")
     call livesteer_set_rows("gauges", [int(rank, int64)], reshape([9.5_dp*dx, (first - 0.5_dp)*dx], [2, 1]))
-    call livesteer_bind("gauges", "level", gauge)
+    call livesteer_binder("gauges", bind_fields)
 
     call livesteer_parameters("paddle", "stroke = {default = 0.05, unit = 'm/s', low = 0, high = 1}, " // &
                               "depth = {default = 2, unit = 'm', low = 0.1, high = 10}, paused = false")
@@ -124,7 +130,7 @@ program main
   character(4096) :: word
   real(dp) :: dt, depth, stroke
   integer :: steps = huge(0)
-  logical :: paused
+  logical :: paused, ending
 
   call MPI_Init(code)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, code)
@@ -139,7 +145,8 @@ program main
   call livesteer_attach_mpi(MPI_COMM_WORLD, state)
   call declare()
 
-  do while (step < steps)
+  ending = step >= steps
+  do while (.not. ending)
     call livesteer_get("paddle", "depth", depth)
     call livesteer_get("paddle", "stroke", stroke)
     call livesteer_get("paddle", "paused", paused)
@@ -148,10 +155,11 @@ program main
     step = step + 1
     time = time + dt
 
-    call livesteer_apply(step, time)  ! This solver has no reduction, so the library votes by itself.
+    ending = livesteer_caused("stop")  ! So `stop` ends the run after one more step.
+    if (step >= steps) ending = .true.
+    call livesteer_apply(step, time, last=ending)  ! This solver has no reduction, so the library votes by itself.
     call livesteer_publish(step, time)
     if (livesteer_caused("save")) call save("saved")
-    if (livesteer_caused("stop")) exit
   end do
   call livesteer_close()
   call save("last")

@@ -25,7 +25,7 @@ from livesteer.launch import LocalCluster, Pins
 
 HERE = Path(__file__).parent
 EXAMPLES = HERE.parents[1] / "examples"
-WRAP = [f"-Wl,--wrap=livesteer_{it}" for it in ("agree", "apply", "publish", "get", "set_layout", "bind_patches")]
+WRAP = [f"-Wl,--wrap=livesteer_{it}" for it in ("agree", "apply", "publish", "get", "set_layout")]
 CASES = {
     "C": (["mpicc", EXAMPLES / "c/lamp.c"], "plate", "heat"),
     "Fortran": (["mpifort", *sorted(flags.FORTRAN.glob("*.f90")), EXAMPLES / "fortran/pond.f90"], "water", "level"),

@@ -2,6 +2,7 @@
  *
  * $WORK pads each step with that many thousand sines. With $BARE, the boundary's calls never reach the library.
  */
+#define LIVESTEER_CHECK_ERRORS
 #include <livesteer.h>
 #include <math.h>
 #include <mpi.h>
@@ -39,7 +40,6 @@ static double cpu_s(void) { return read_s(CLOCK_THREAD_CPUTIME_ID); }
 TIMED(agree, (double *value), value)
 SKIPPED(apply, (int64_t step, double time), step, time)
 SKIPPED(set_layout, (const char *a, size_t b, int c, int *d, int *e, int *f), a, b, c, d, e, f)
-SKIPPED(bind_patches, (const char *a, const char *b, livesteer_type c, void **d), a, b, c, d)
 TIMED(get, (const char *owner, const char *name, double *value), owner, name, value)
 TIMED(publish, (int64_t step, double time), step, time)
 
@@ -72,9 +72,8 @@ int __wrap_livesteer_publish(int64_t step, double time) {
         printf("{\"step_ms\": %f, \"solver_ms\": %f, \"inside_ms\": %f, ", each_ms * (clock_s() - started_s),
                each_ms * solver_s, each_ms * inside_s);
         double each_us = 1e3 * each_ms;
-        printf("\"calls\": \"agree %.1f, apply %.1f, publish %.1f, get %.1f, set_layout %.1f, bind_patches %.1f\"}\n",
-               each_us * agree_s, each_us * apply_s, each_us * publish_s, each_us * get_s, each_us * set_layout_s,
-               each_us * bind_patches_s);
+        printf("\"calls\": \"agree %.1f, apply %.1f, publish %.1f, get %.1f, set_layout %.1f\"}\n",
+               each_us * agree_s, each_us * apply_s, each_us * publish_s, each_us * get_s, each_us * set_layout_s);
         fflush(stdout);
         _Exit(0);
     }

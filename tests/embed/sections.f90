@@ -25,8 +25,8 @@ contains
     character(*), intent(in), optional :: dtype
     character(len(name)) :: field
     integer :: i
-    if (present(dtype)) call livesteer_points(name, [0d0, 0d0, 1d0, 1d0], "a = {dtype = '"//dtype//"'}")
-    if (.not. present(dtype)) call livesteer_points(name, [0d0, 0d0, 1d0, 1d0], "a = ''")
+    if (present(dtype)) call livesteer_points(name, [0d0, 0d0, 1d0, 1d0], "a = {static = true, dtype = '"//dtype//"'}")
+    if (.not. present(dtype)) call livesteer_points(name, [0d0, 0d0, 1d0, 1d0], "a = {static = true}")
     call livesteer_set_rows(name, [(int(i, c_int64_t), i=1, 4)], reshape([(0.5d0, i=1, 8)], [2, 4]))
     field = name
   end function
@@ -111,7 +111,7 @@ program main
     call livesteer_bind(field("part_associated"), "a", named, stat=stat); call tell("part_associated")
   end associate
 
-  call livesteer_apply(1, 1d0)
+  call livesteer_apply(1, 1d0, last=.true.)
   call livesteer_publish(1, 1d0)
   call livesteer_close()
 end program

@@ -5,6 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
+import livesteer
 from tests.embed.support import HERE, STRICT, config, run
 
 
@@ -31,14 +32,14 @@ def test_cpp(start_cluster, tmp_path, monkeypatch, lane):
         check_age(client, "moving", "still")
 
         assert flat.note(text="æ 'x'", whole=2**60 + 1, numbers=[1, 2, 3]).wait().pieces == 42
-        failed = flat.note(text="x" * 16, whole=0, numbers=[1]).wait()
-        assert failed.status == "failed" and "at most 15 bytes" in failed.error
+        with pytest.raises(livesteer.BadRequest, match="room for 15"):
+            flat.note(text="x" * 16, whole=0, numbers=[1])
         flat.add("block", 1e307).wait()
         for _ in range(20):  # This overflows inside the library, where the solver's traps must not fire.
             flat.add("block", 9e307)
         client["physics"].set(g=9.81, stop=True)
         cluster.wait_simulation()
-        assert client["physics"].values().value == {"order": 2, "g": 9.81, "reactions": 2, "stop": True}
+        assert client["physics"].values().value == {"order": 2, "g": 9.81, "reactions": 1, "stop": True}
 
 
 @pytest.mark.parametrize("assigning", ["-frealloc-lhs", "-fno-realloc-lhs"])
@@ -61,6 +62,7 @@ def test_fortran(start_cluster, tmp_path, assigning):
         assert client["floats"].values("track").value.tolist() == [[11, 12], [5, 6]]
         check_age(client)
         assert flat.note(whole=5, text="a 'b'", region=[2, 0, 4, 2]).wait().pieces == 5
-        assert "32 bits" in flat.note(whole=2**40).wait().error
+        with pytest.raises(livesteer.BadRequest, match="at most 2147483647"):
+            flat.note(whole=2**40)
         client["physics"].set(stop=True)
         cluster.wait_simulation()

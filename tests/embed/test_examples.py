@@ -123,5 +123,5 @@ def test_the_fortran_example_is_built_by_cmake_steered_and_resumed(start_cluster
 
     # The later commands are applied again at their steps, and the depth comes from the checkpoint.
     (tmp_path / "last.0").unlink()
-    run(mpiexec, "-n", 2, "./pond", stopped.step, "saved", cwd=tmp_path, **cluster.env())
+    run(mpiexec, "-n", 2, "./pond", stopped.step + 1, "saved", cwd=tmp_path, **cluster.env())
     assert np.array_equal(read_pond(tmp_path, "last"), last)

@@ -23,6 +23,7 @@ assert "{how}" == "refused" or steering.agree(MPI.COMM_WORLD.rank + 5.0) == 5.0
 """
 
 SWEEP_IN_C = """
+#define LIVESTEER_CHECK_ERRORS
 #include <livesteer_mpi.h>
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);

@@ -14,6 +14,8 @@ SOLVER = """
 enum { CELLS = 64 * 64, BYTES = CELLS * sizeof(double) };
 static double *depth;
 
+static int64_t bind_depth(void *data) { return livesteer_bind("pond", "depth", LIVESTEER_FLOAT64, depth, CELLS); }
+
 static int64_t drain(void *data) {
     if (depth && !livesteer_delete("pond") && !mprotect(depth, BYTES, PROT_NONE)) depth = NULL; /* as good as freed */
     return 1;
@@ -31,7 +33,7 @@ int main(void) {
         livesteer_parameters("sluice", "opening = 0.0", 0, NULL, "effects = ['drain']") ||
         livesteer_mesh("pond", 2, domain, cells, 1, NULL, 0, "depth = 'm'", NULL) ||
         livesteer_set_layout("pond", 1, 2, &level, lo, cells) ||
-        livesteer_bind("pond", "depth", LIVESTEER_FLOAT64, depth, CELLS) ||
+        livesteer_binder("pond", bind_depth, NULL) ||
         livesteer_command("job", "drain_and_fail", NULL, NULL, drain_and_fail, NULL, NULL) ||
         livesteer_command("job", "only_fail", NULL, NULL, only_fail, NULL, NULL) ||
         livesteer_react("drain", 9, drain, NULL))

@@ -10,10 +10,7 @@ from contextlib import suppress
 import pytest
 
 import livesteer
-from tests.embed.support import config, run
 from tests.found.bound_arrays_support import start_solver
-
-RHYTHM = pytest.mark.xfail(strict=True, reason="bug 212: a field that is updated at every other step is refused")
 
 
 def last_step(cluster, ask):
@@ -91,48 +88,6 @@ def test_close_never_shows_a_later_state_as_the_last_step(start_cluster, tmp_pat
     cluster = start_solver(start_cluster, tmp_path, body, budget=0.05)
     reply = last_step(cluster, lambda client: client["water"].max("u"))
     assert reply is None or reply.value == reply.step
-
-
-SUBCYCLED = """
-#include <livesteer.h>
-#include <unistd.h>
-
-int main(void) {
-    static double level[64], salt[64];
-    const double domain[] = {0, 0, 8, 8};
-    const int cells[] = {8, 8}, lo[] = {0, 0}, zero = 0;
-    if (livesteer_attach(NULL, NULL, 0, NULL)) return 1;
-    livesteer_mesh("water", 2, domain, cells, 1, NULL, 0, "level = 'm', salt = 'kg'", NULL);
-    livesteer_set_layout("water", 1, 2, &zero, lo, cells);
-    livesteer_bind("water", "level", LIVESTEER_FLOAT64, level, 64);
-    livesteer_bind("water", "salt", LIVESTEER_FLOAT64, salt, 64);
-    for (int step = 1;; step++) {
-        double dt = 1;
-        usleep(10000);
-        for (int at = 0; at < 64; at++) {
-            level[at] += 1;
-            if (step % EVERY == 0) salt[at] += EVERY;
-        }
-        if (livesteer_agree(&dt) || livesteer_apply(step, step) || livesteer_publish(step, step)) return 1;
-    }
-}
-"""
-
-
-@pytest.mark.parametrize("every", [1, pytest.param(2, marks=RHYTHM), 3])
-def test_a_compiled_solver_may_update_a_field_in_place_at_some_steps(start_cluster, tmp_path, monkeypatch, every):
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
-    (tmp_path / "solver.c").write_text(SUBCYCLED)
-    run("cc", f"-DEVERY={every}", "solver.c", *config(), "-o", "solver", cwd=tmp_path)
-    cluster = start_cluster(nodes=1, budget=0.5, command=[str(tmp_path / "solver")])
-    with cluster.connect(timeout=60) as client:
-        water = client["water"]
-        while water.max("level").step < 30:
-            time.sleep(0.05)
-        outcome = water.add("salt", 1000.0, region=(0, 0, 8, 8)).wait()
-        assert outcome.status == "applied", outcome.error
-        reply = water.max("salt")
-        assert reply.value == 1000 + reply.step - reply.step % every
 
 
 TIMED = """

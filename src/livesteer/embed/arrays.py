@@ -1,132 +1,228 @@
-"""Binds a compiled solver's arrays, and forgets them as soon as they may have been freed."""
+"""Where a compiled solver's fields are.
+
+A field that changes is bound only inside the object's binder: a callback that is run whenever that field is needed, so
+no pointer outlives the library call that asked for it. A static field may also be bound once, from anywhere.
+
+The shim writes each `livesteer_bind` call down as a row of numbers. A binder's rows reach Python in one piece, and rows
+that were seen before need no new views. See journal/compiled-contracts.md.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable
-from functools import cached_property
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from livesteer.embed.memory import Allocations, array_at, dtype_of
 from livesteer.model.errors import UsageError
+from livesteer.rank.binding import Binding, Unusable
 from livesteer.rank.objects import Mesh, Points
 
+AXES_MAX = 4
+ROW = np.dtype(  # as `struct row` in shim.c
+    [(name, np.int64) for name in ("form", "type", "patch", "address", "size")]
+    + [(name, np.int64, AXES_MAX) for name in ("shape", "strides")]
+)
+BLOCK, POINTERS, POINTER, STRIDED = range(4)  # A row's form. `size` counts a block's elements, or else axes.
+WHOLE = -1  # in place of a patch
 _VIEWS_PER_FIELD = 3  # so that a solver which takes turns between buffers makes each view once
+_BARE = (
+    "can change or move, so bind it inside a callback, and give that to livesteer_binder. "
+    "If it is a constant, declare it with static = true"
+)
+
+# It is given a field's name and the number of patches, and returns that field's rows or the cause of its failure.
+Binder = Callable[[str, int], bytes | str]
+
+
+class _Asked(Binding):
+    """A field that the binder is asked for."""
+
+    def __init__(self, arrays: Arrays, field: str, binder: Binder) -> None:
+        self._arrays = arrays
+        self._field = field
+        self._binder = binder
+        self._views: dict[bytes, Any] = {}
+
+    def read(self) -> Any:
+        rows = self._binder(self._field, self._arrays.count)
+        if isinstance(rows, str):
+            raise Unusable(f"has a binder that failed: {rows}")
+        if (values := self._views.get(rows)) is None:
+            if len(self._views) >= _VIEWS_PER_FIELD:
+                self._views.clear()
+            values = self._views[rows] = self._arrays.values_of(np.frombuffer(rows, ROW))
+        return values
+
+    def forget(self) -> None:
+        self._views.clear()
+
+
+class _Patchwise(Binding):
+    """A static field that is given one patch at a time."""
+
+    def __init__(self, count: int) -> None:
+        self.patches: list[Any] = [None] * count
+
+    def read(self) -> Any:
+        return _complete(self.patches)
 
 
 class Arrays:
-    """The arrays of one object, for one layout or one number of points."""
+    """The bindings of one object's fields."""
 
-    def __init__(self, owner: Mesh | Points, allocations: Allocations, boundary: Callable[[], int]) -> None:
-        self._owner, self._allocations = owner, allocations
-        self._boundary = boundary  # It counts the calls of `publish`.
-        self._bound: dict[str, Any] = {}  # What the owner was last given for each field.
-        self._bound_at: dict[str, int] = {}
-        self._views: dict[Hashable, Any] = {}
-        self._patches: dict[str, dict[int, np.ndarray]] = {}  # the latest round of each field bound patch by patch
-        for name, field in owner.stored.items():
-            owner.unbind(name)
-            if not self.count:
-                self._give(name, np.empty((0, *[0] * owner.spec.dim * isinstance(owner, Mesh)), field.dtype))
+    def __init__(self, owner: Mesh | Points, allocations: Allocations) -> None:
+        self._owner = owner
+        self._allocations = allocations
+        self._binder: Binder | None = None
+        self._given: dict[str, Any] = {}  # The static fields' arrays that were bound outside the binder.
+        self.reset()
 
-    @cached_property
-    def count(self) -> int:
-        return len(self._owner.layout.level if isinstance(self._owner, Mesh) else self._owner.rows.ids)
+    def reset(self) -> None:
+        """For a new layout or number of points, after which the old arrays may be freed."""
+        owner = self._owner
+        self.count = len(owner.layout.level if isinstance(owner, Mesh) else owner.rows.ids)
+        self._shapes: list[tuple[int, ...]] | None = None
+        self._given.clear()
+        for field in owner.stored:
+            self._leave_to_binder(field)
 
-    def bind(self, field: str, kind: int, data: int, count: int) -> None:
-        def views() -> Any:
-            return self._split(field, self._allocations.view(data, dtype_of(kind), (count,), None, self._name(field)))
+    def set_binder(self, binder: Binder) -> None:
+        """It is tried at once, so that a mistake shows here and not in some later query."""
+        self._binder = binder
+        for field in [it for it in self._owner.stored if it not in self._given]:
+            self._leave_to_binder(field)
+            if self.count and field not in self._owner.static:
+                self._owner.array(field)
 
-        self._bind(field, (kind, data, count), views)
-
-    def bind_patches(self, field: str, kind: int, patches: int) -> None:
-        starts = array_at(patches, np.uintp, (self.count,), "patches")
-
-        def views() -> list[np.ndarray]:
-            return self._allocations.views(starts.tolist(), dtype_of(kind), self._shapes, self._name(field))
-
-        self._bind(field, (kind, starts.tobytes()), views)
-
-    def bind_strided(self, field: str, patch: int, kind: int, data: int, shape: list[int], strides: list[int]) -> None:
-        name = self._name(field)
-        array = self._allocations.view(data, dtype_of(kind), shape, strides, name)
-        if patch == -1:
-            self._patches.pop(field, None)
-            self._give(field, array)
-            self._owner.array(field)
-            return
-        if not 0 <= patch < len(self._shapes):
-            raise UsageError(f"{name} has no patch {patch}, counting from 0; this rank's layout has {self.count}")
-        if array.shape != self._shapes[patch]:
-            wanted = f"{self._shapes[patch]}, with ghosts and the fastest axis last"
-            raise UsageError(f"patch {patch} of {name} has the shape {array.shape}, and its box needs {wanted}")
-        patches, owner = self._round_of(field), self._owner
-        was_whole, patches[patch] = len(patches) == self.count, array
-        if len(patches) < self.count:
-            owner.unbind(field)
-        elif was_whole and field in owner.bound and array.dtype == owner.dtypes[field]:
-            self._bound[field][patch] = array  # a new list for each would take quadratic time
-            owner.unchanged.discard(field)
-        else:
-            self._give(field, [patches[at] for at in range(self.count)])
+    def bind(self, field: str, row: np.ndarray) -> None:
+        """One call from outside the binder."""
+        owner = self._owner
+        if field not in owner.stored:
+            raise UsageError(f"{owner.spec.name} stores no field {field!r}; it has {', '.join(owner.stored)}")
+        if field not in owner.static:
+            raise owner.misfit(field, _BARE)
+        try:
+            if row["patch"][0] == WHOLE:
+                self._bind_whole(field, self.values_of(row))
+            else:
+                self._bind_patch(field, row[0])
+        except Unusable as problem:
+            raise owner.misfit(field, str(problem)) from None
 
     def forget(self, freed: np.ndarray) -> None:
-        self._views.clear()
-        for field in self._patches:
-            self._patches[field] = {at: it for at, it in self._round_of(field).items() if it.base is not freed}
-        for field, bound in list(self._bound.items()):
-            if any(it.base is freed for it in (bound if isinstance(bound, list) else [bound])):
-                self._owner.unbind(field)
-                del self._bound[field]
+        """Drop every view of an allocation that has been released."""
+        for field, given in list(self._given.items()):
+            if isinstance(binding := self._owner.bound.get(field), _Patchwise):
+                binding.patches = self._given[field] = [None if _is_in(it, freed) else it for it in given]
+                self._owner.bind(field, binding)
+            elif any(_is_in(it, freed) for it in (given if isinstance(given, list) else [given])):
+                del self._given[field]
+                self._leave_to_binder(field)
+        for binding in self._owner.bound.values():
+            if isinstance(binding, _Asked):
+                binding.forget()
 
-    def _round_of(self, field: str) -> dict[int, np.ndarray]:
-        """Each binds every patch, so none is left over from an old buffer. One that is whole lasts until a boundary."""
-        patches = self._patches.setdefault(field, {})
-        if len(patches) == self.count and self._bound_at.get(field) != self._boundary():
-            patches.clear()
-        return patches
+    def values_of(self, rows: np.ndarray) -> Any:
+        """The array, or the list of patches, that these calls describe. A later call overrides an earlier."""
+        if not len(rows):
+            raise Unusable("is not bound by its object's binder")
+        try:
+            if (last := rows[-1])["patch"] == WHOLE:
+                return self._whole(last)
+            if (rows["form"] == POINTER).all():
+                return self._pointed_to(rows["address"][-self.count :], last)
+            patches: list[Any] = [None] * len(self._patch_shapes())
+            for row in rows[rows["patch"] != WHOLE]:
+                array = self._patch(row)
+                patches[row["patch"]] = array
+            return _complete(patches)
+        except UsageError as error:
+            raise Unusable(f"can't be bound: {error}") from None
 
-    def _bind(self, field: str, key: Hashable, make: Callable[[], Any]) -> None:
-        if (view := self._views.get(key)) is None:
-            if len(self._views) >= _VIEWS_PER_FIELD * len(self._owner.stored):
-                self._views.clear()
-            view = self._views[key] = make()
-        self._patches.pop(field, None)
-        self._give(field, view)
+    def _leave_to_binder(self, field: str) -> None:
+        owner = self._owner
+        if not self.count:
+            shape = (0, *[0] * owner.spec.dim * isinstance(owner, Mesh))
+            owner.bind_array(field, np.empty(shape, owner.dtypes[field]))
+        elif self._binder:
+            owner.bind(field, _Asked(self, field, self._binder))
+        else:
+            owner.unbind(field)
 
-    def _give(self, field: str, values: Any) -> None:
+    def _bind_whole(self, field: str, values: Any) -> None:
         self._owner.bind_array(field, values)
-        self._bound[field] = values
-        self._bound_at[field] = self._boundary()
+        self._given[field] = values
+        self._owner.array(field)
 
-    def _name(self, field: str) -> str:
-        return f"{self._owner.spec.name}[{field!r}]"
+    def _bind_patch(self, field: str, row: np.void) -> None:
+        array = self._patch(row)
+        binding = self._owner.bound.get(field)
+        binding = binding if isinstance(binding, _Patchwise) else _Patchwise(self.count)
+        binding.patches[row["patch"]] = array
+        self._given[field] = binding.patches
+        self._owner.bind(field, binding)
 
-    @cached_property
+    def _whole(self, row: np.void) -> Any:
+        if row["form"] == POINTERS:
+            return self._pointed_to(array_at(int(row["address"]), np.uintp, (self.count,), "patches"), row)
+        if row["form"] == STRIDED:
+            return self._strided(row)
+        shape = (int(row["size"]),)
+        return self._split(self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, None, "it"))
+
+    def _pointed_to(self, starts: np.ndarray, row: np.void) -> list[np.ndarray]:
+        return self._allocations.views(starts.tolist(), dtype_of(row["type"]), self._patch_shapes(), "it")
+
+    def _strided(self, row: np.void) -> np.ndarray:
+        if not 1 <= (axes := row["size"]) <= AXES_MAX:
+            raise Unusable(f"needs a shape and strides, of 1 to {AXES_MAX} axes")
+        shape, strides = (row[name][:axes].tolist() for name in ("shape", "strides"))
+        return self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, strides, "it")
+
+    def _patch(self, row: np.void) -> np.ndarray:
+        shapes = self._patch_shapes()
+        if not 0 <= (patch := row["patch"]) < self.count:
+            raise Unusable(f"has no patch {patch}, counting from 0; this rank's layout has {self.count}")
+        if row["form"] == POINTER:
+            return self._allocations.view(int(row["address"]), dtype_of(row["type"]), shapes[patch], None, "it")
+        if (array := self._strided(row)).shape != shapes[patch]:
+            wanted = f"{shapes[patch]}, with ghosts and the fastest axis last"
+            raise Unusable(f"has the shape {array.shape} in patch {patch}, and its box needs {wanted}")
+        return array
+
+    def _patch_shapes(self) -> list[tuple[int, ...]]:
+        if self._shapes is None:
+            self._shapes = list(map(tuple, self._sizes().tolist()))
+        return self._shapes
+
     def _sizes(self) -> np.ndarray:
         if not isinstance(mesh := self._owner, Mesh):
-            raise UsageError(f"{mesh.spec.name} is a point set, and has no patches")
+            raise Unusable("belongs to a point set, which has no patches")
         return (mesh.layout.hi - mesh.layout.lo)[:, ::-1] + 2 * mesh.spec.ghosts
 
-    @cached_property
-    def _shapes(self) -> list[tuple[int, ...]]:
-        return list(map(tuple, self._sizes.tolist()))
-
-    def _split(self, field: str, block: np.ndarray) -> Any:
-        name = self._name(field)
+    def _split(self, block: np.ndarray) -> Any:
         if isinstance(self._owner, Points):
             if len(block) == self.count:
                 return block
             if not self.count or not len(block) or len(block) % self.count:
-                raise UsageError(
-                    f"{name} has {len(block)} elements, which is not the same for each of {self.count} points"
-                )
+                raise Unusable(f"has {len(block)} elements, which is not the same for each of {self.count} points")
             return block.reshape(self.count, -1)
-        sizes = self._sizes
+        sizes = self._sizes()
         if (needed := int(sizes.prod(1).sum())) != len(block):
-            raise UsageError(f"{name} has {len(block)} elements, and the layout needs {needed}, with ghosts")
+            raise Unusable(f"has {len(block)} elements, and the layout needs {needed}, with ghosts")
         if self.count and (sizes == sizes[0]).all():
             return block.reshape(self.count, *sizes[0])
         parts = np.split(block, sizes.prod(1).cumsum())[:-1]
-        return [part.reshape(shape) for part, shape in zip(parts, self._shapes, strict=True)]
+        return [part.reshape(shape) for part, shape in zip(parts, self._patch_shapes(), strict=True)]
+
+
+def _is_in(array: np.ndarray | None, allocation: np.ndarray) -> bool:
+    return array is not None and array.base is allocation
+
+
+def _complete(patches: list[Any]) -> list[np.ndarray]:
+    if missing := [at for at, patch in enumerate(patches) if patch is None]:
+        raise Unusable(f"has no array for patch {missing[0]}, counting from 0; bind every patch")
+    return list(patches)

@@ -4,26 +4,27 @@ from __future__ import annotations
 
 import ctypes
 from collections.abc import Callable
-from ctypes import c_double, c_int64, c_size_t, c_void_p
+from ctypes import c_double, c_float, c_int32, c_int64, c_size_t, c_void_p
+from functools import partial
 from numbers import Integral, Real
 from typing import Any, TypeVar
 
 import numpy as np
 
 from livesteer.embed import declarations
-from livesteer.embed.arrays import Arrays
+from livesteer.embed.arrays import ROW, Arrays
 from livesteer.embed.comm import CompiledComm, Reduce
 from livesteer.embed.memory import Allocations, array_at, dtype_of, present
 from livesteer.model.errors import SteeringError, UsageError
 from livesteer.model.params import offer
 from livesteer.model.region import Region, brief
+from livesteer.model.spec import Param
 from livesteer.rank.commands import NOTHING
 from livesteer.rank.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.parameters import Parameters
 from livesteer.rank.steering import Steering, attach
 
 FAILED, MISUSE = -1, -2
-_AXES_MAX = 4
 _NOUNS = {Mesh: "mesh", Points: "point set", Parameters: "parameters object", Fielded: "mesh or point set"}
 _Object = TypeVar("_Object", bound=Steerable)
 
@@ -33,17 +34,19 @@ class CallbackError(SteeringError):
 
 
 class Bridge:
-    def __init__(self, call_back: int, message: int, spent_s: int, reduce: Reduce) -> None:
-        """The first three are addresses in the shim."""
-        self._spent_s, self._reduce = c_double.from_address(spent_s), reduce
+    def __init__(self, call_back: int, message: int, spent_s: int, reduce: Reduce, ask: Callable[..., Any]) -> None:
+        """The first three are addresses in the shim, and the others are its functions."""
+        self._spent_s = c_double.from_address(spent_s)
+        self._reduce = reduce
+        self._ask = ask
         self._call_back, self._message = ctypes.CFUNCTYPE(c_int64, c_void_p, c_void_p)(call_back), message
         self._steering: Steering | None = None
         self._is_open = False
         self._objects: dict[str, Steerable] = {}
         self._arrays: dict[str, Arrays] = {}
-        self._published = 0
         self._effects: frozenset[str] = frozenset()
         self._arguments: dict[str, Any] | None = None  # of the command whose callback is running
+        self._declared: dict[str, Param] = {}  # those arguments' declarations
         self._allocations = Allocations()
         self._checkpoint = b""
 
@@ -83,10 +86,10 @@ class Bridge:
     def looking(self) -> bool:
         return bool(self._run.looking)
 
-    def apply(self, step: int, time: float) -> bool:
+    def apply(self, step: int, time: float, last: int) -> bool:
         """True if any command ran."""
         self._effects = NOTHING
-        self._effects = effects = self._run.apply(step, time)
+        self._effects = effects = self._run.apply(step, time, last=bool(last))
         return bool(effects)
 
     def caused(self, effect: str) -> bool:
@@ -96,11 +99,7 @@ class Bridge:
         """How many commands ran, as those of a closing that is repeated may."""
         index = (run := self._run).index
         run.publish(step, time)
-        self._published += 1
         return float(run.index - index)
-
-    def _count_published(self) -> int:
-        return self._published
 
     def mesh(
         self,
@@ -119,13 +118,13 @@ class Bridge:
         if ratios and levels > 1:
             given["ratio"] = array_at(ratios, np.intc, (levels - 1,), "ratios").tolist()
         mesh = self._run.mesh(_named(name), cells=array_at(cells, np.intc, (dim,), "cells").tolist(), **given)
-        self._objects[name], self._arrays[name] = mesh, Arrays(mesh, self._allocations, self._count_published)
+        self._objects[name], self._arrays[name] = mesh, Arrays(mesh, self._allocations)
 
     def set_layout(self, name: str, count: int, dim: int, level: int, lo: int, hi: int) -> None:
         mesh = self._find(name, Mesh)
         corners = (array_at(it, np.intc, (count, _checked_dim(dim)), "a corner") for it in (lo, hi))
         mesh.set_layout(array_at(level, np.intc, (count,), "level"), *corners)
-        self._arrays[name] = Arrays(mesh, self._allocations, self._count_published)
+        self._arrays[name].reset()
 
     def set_bounds(self, name: str, field: str, count: int, high: int, low: int) -> None:
         mesh, shape = self._find(name, Mesh), (self._arrays[name].count,)
@@ -135,7 +134,7 @@ class Bridge:
 
     def points(self, name: str, dim: int, domain: int, fields: str | None, options: str | None) -> None:
         points = self._run.points(_named(name), **_spatial(dim, domain, fields, options))
-        self._objects[name], self._arrays[name] = points, Arrays(points, self._allocations, self._count_published)
+        self._objects[name], self._arrays[name] = points, Arrays(points, self._allocations)
 
     def set_rows(self, name: str, count: int, dim: int, ids: int, positions: int, ghost: int) -> None:
         points = self._find(name, Points)
@@ -145,7 +144,7 @@ class Bridge:
             array_at(ghost, np.uint8, (count,), "ghost") if ghost else None,
         )
         if count != self._arrays[name].count:
-            self._arrays[name] = Arrays(points, self._allocations, self._count_published)
+            self._arrays[name].reset()
 
     def parameters(self, name: str, params: str | None, count: int, defaults: int, options: str | None) -> None:
         declared: Any = declarations.params(params, array_at(defaults, float, (count,), "defaults").tolist())
@@ -159,17 +158,11 @@ class Bridge:
         self._objects.pop(name, None)
         self._arrays.pop(name, None)
 
-    def bind(self, name: str, field: str, kind: int, data: int, count: int) -> None:
-        self._arrays_of(name).bind(field, kind, data, count)
+    def binder(self, name: str, function: int, data: int) -> None:
+        self._arrays_of(name).set_binder(partial(self._ask, present(function, "binder"), data, name))
 
-    def bind_patches(self, name: str, field: str, kind: int, patches: int) -> None:
-        self._arrays_of(name).bind_patches(field, kind, patches)
-
-    def bind_strided(self, name: str, field: str, patch: int, kind: int, data: int, axes: int, *sizes: int) -> None:
-        if not 1 <= axes <= _AXES_MAX:
-            raise UsageError(f"an array has 1 to {_AXES_MAX} axes, not {axes}")
-        shape, strides = (array_at(it, np.int64, (axes,), "the shape or the strides").tolist() for it in sizes)
-        self._arrays_of(name).bind_strided(field, patch, kind, data, shape, strides)
+    def bind(self, name: str, field: str, row: bytes) -> None:
+        self._arrays_of(name).bind(field, np.frombuffer(row, ROW))
 
     def edit(self, name: str, field: str) -> None:
         owner = self._find(name, Fielded)
@@ -198,14 +191,15 @@ class Bridge:
     def command(
         self, owner: str, name: str, params: str | None, options: str | None, handler: int, check: int, data: int
     ) -> None:
-        given, run = declarations.keywords(options), self._callback(present(handler, "handler"), data)
+        given, declared = declarations.keywords(options), declarations.params(params)
+        run = self._callback(present(handler, "handler"), data, declared)
         run.__name__, run.__doc__ = _named(name), given.pop("doc", "")
-        declarations.sign(run, declarations.params(params))
-        checked = self._callback(check, data) if check else None
+        declarations.sign(run, declared)
+        checked = self._callback(check, data, declared) if check else None
         self._find(owner, Steerable).command(run, check=checked, **given)
 
     def react(self, effect: str, per_step: int, reaction: int, data: int) -> None:
-        self._run.react(_named(effect), self._callback(present(reaction, "reaction"), data), per_step)
+        self._run.react(_named(effect), self._callback(present(reaction, "reaction"), data, {}), per_step)
 
     def given(self, owner: str, name: str) -> bool:
         return self._value(owner, name, object, "") is not None
@@ -216,9 +210,21 @@ class Bridge:
     def get_int(self, owner: str, name: str, value: int) -> None:
         c_int64.from_address(present(value, "value")).value = self._value(owner, name, Integral, "of type int or bool")
 
+    def get_int32(self, owner: str, name: str, value: int) -> None:
+        number = self._value(owner, name, Integral, "of type int or bool")
+        declarations.check_holds("int", name, self._param(owner, name), number)
+        c_int32.from_address(present(value, "value")).value = number
+
+    def get_float(self, owner: str, name: str, value: int) -> None:
+        number = self._value(owner, name, Real, "a number")
+        declarations.check_holds("float32", name, self._param(owner, name), number)
+        c_float.from_address(present(value, "value")).value = number
+
     def get_text(self, owner: str, name: str, text: int, capacity: int) -> None:
         data = self._value(owner, name, str, "text").encode()
-        if b"\0" in data or len(data) >= capacity:
+        if (most := self._param(owner, name).max_bytes or 0) >= capacity:
+            raise UsageError(f"{name} may take {most} bytes, and its variable holds {capacity - 1}; lower max_bytes")
+        if b"\0" in data or len(data) >= capacity:  # It may have been logged under another declaration.
             raise UsageError(f"{name} is not text of at most {capacity - 1} bytes with no zero among them")
         ctypes.memmove(present(text, "text"), data + b"\0", len(data) + 1)
 
@@ -266,9 +272,13 @@ class Bridge:
             raise UsageError(f"{name} is {'left out' if values[name] is None else brief(values[name])}, not {noun}")
         return values[name]
 
-    def _callback(self, function: int, data: int) -> Callable[..., int]:
+    def _param(self, owner: str, name: str) -> Param:
+        return (self._find(owner, Parameters).spec.params if owner else self._declared)[name]
+
+    def _callback(self, function: int, data: int, declared: dict[str, Param]) -> Callable[..., int]:
         def run(target: Steerable | None = None, /, **arguments: Any) -> int:
             self._arguments = arguments if target else None
+            self._declared = declared
             try:
                 result = int(self._call_back(function, data))
             finally:

@@ -4,14 +4,35 @@ from __future__ import annotations
 
 import inspect
 import keyword
+import logging
+import math
 import tomllib
 from collections.abc import Callable, Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
+import numpy as np
 
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, Param
+
+logger = logging.getLogger(__name__)
+
+
+class _Room(NamedTuple):
+    """What a variable can hold, and the library's own name for its type."""
+
+    type: str
+    low: float
+    high: float
+
+
+_FLOAT32_MAX = float(np.finfo(np.float32).max)
+_SIZED = {
+    "int": _Room("int", -(2**31), 2**31 - 1),  # as C's int and Fortran's integer
+    "int64": _Room("int", -(2**63), 2**63 - 1),
+    "float32": _Room("float", -_FLOAT32_MAX, _FLOAT32_MAX),
+}
 
 
 def keywords(text: str | None) -> dict[str, Any]:
@@ -28,7 +49,11 @@ def fields(text: str | None) -> dict[str, Field]:
 
 def params(text: str | None, defaults: Sequence[float] = ()) -> dict[str, Param]:
     """Each is a table, or just its default."""
-    declared = {name: _made(Param, name, it, "default") for name, it in keywords(text).items()}
+    tables = keywords(text)
+    sized = {name: it["type"] for name, it in tables.items() if isinstance(it, dict) and str(it.get("type")) in _SIZED}
+    tables |= {name: tables[name] | {"type": _SIZED[kind].type} for name, kind in sized.items()}
+    declared = {name: _made(Param, name, it, "default") for name, it in tables.items()}
+    declared |= {name: _within(kind, name, declared[name]) for name, kind in sized.items()}
     if len(defaults) > len(declared):
         raise UsageError(f"there are {len(defaults)} defaults for {len(declared)} parameters")
     for name, default in zip(declared, defaults, strict=False):
@@ -37,7 +62,46 @@ def params(text: str | None, defaults: Sequence[float] = ()) -> dict[str, Param]
     whole = [name for name, it in declared.items() if it.type is None and type(it.default) is int]
     declared |= {name: msgspec.structs.replace(declared[name], type="float") for name in whole}
     arrays = {name: it for name, it in declared.items() if it.type == "array"}
-    return declared | {name: msgspec.structs.replace(it, default=_in_floats(it.default)) for name, it in arrays.items()}
+    declared |= {name: msgspec.structs.replace(it, default=_in_floats(it.default)) for name, it in arrays.items()}
+    return {name: _bounded(name, it) for name, it in declared.items()}
+
+
+def check_holds(kind: str, name: str, param: Param, value: float) -> None:
+    """A variable of this kind must hold every value that the declaration lets in, whatever the present one is."""
+    room = _SIZED[kind]
+    if param.type != "bool" and not all(
+        bound is not None and room.low <= bound <= room.high for bound in (param.low, param.high)
+    ):
+        raise UsageError(f"{name} may be given a value that does not fit in 32 bits; declare it with type = '{kind}'")
+    if math.isfinite(value) and not room.low <= value <= room.high:  # It was logged under another declaration.
+        raise UsageError(f"{name} is {value}, which does not fit in 32 bits")
+
+
+def _within(kind: str, name: str, param: Param) -> Param:
+    """A bound that is left out is the type's own."""
+    room = _SIZED[kind]
+    if kind == "int64" or (kind == "int" and max(abs(param.low or 0), abs(param.high or 0)) > -room.low):
+        return param
+    low = room.low if param.low is None else max(param.low, room.low)
+    high = room.high if param.high is None else min(param.high, room.high)
+    if kind == "int" and isinstance(param.default, int) and not room.low <= param.default <= room.high:
+        raise UsageError(f"{name}'s default does not fit in 32 bits; declare it with type = 'int64'")
+    return msgspec.structs.replace(param, low=low, high=high)
+
+
+def _bounded(name: str, param: Param) -> Param:
+    """Text and arrays go into variables of fixed sizes. With no stated limit, only the default is known to fit."""
+    if param.type == "array" and param.max_items is None:
+        limit, size = "max_items", 0 if param.default is None else np.size(param.default)
+    elif param.max_bytes is None and (param.type == "str" or (param.type is None and isinstance(param.default, str))):
+        limit, size = "max_bytes", max(len(str(it).encode()) for it in (param.default or "", *param.choices))
+    else:
+        return param
+    if not size:
+        raise UsageError(f"declare {name} with {limit} = N, so that no client can send more than its variable holds")
+    if limit == "max_bytes" and not param.choices:
+        logger.warning("%s takes only %d bytes, as its default does; declare max_bytes to allow more", name, size)
+    return msgspec.structs.replace(param, **{limit: size})
 
 
 def as_type(value: float, param: Param) -> float | int | bool:

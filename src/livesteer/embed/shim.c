@@ -8,12 +8,14 @@
 #include <Python.h>
 
 #include <fenv.h>
+#include <setjmp.h>
 #include <stdarg.h>
 #include <time.h>
 
+#define LIVESTEER_CHECK_ERRORS
 #include "livesteer.h"
 
-#define INTERFACE 2 /* as in start.py */
+#define INTERFACE 3 /* as in start.py */
 #define AT(pointer) ((unsigned long long)(uintptr_t)(pointer))
 #define SIZE(count) ((unsigned long long)(count))
 
@@ -29,6 +31,15 @@ static struct { const char *name; PyObject *bound; } methods[METHODS];
 static struct { char owner[NAME_BYTES], name[NAME_BYTES], bytes[8]; const char *method; } numbers[NUMBERS_MAX];
 static int numbers_known;
 
+static __thread jmp_buf *innermost_callback; /* where an unchecked failure goes, or NULL outside callbacks */
+
+/* One call that binds, as arrays.py reads it. */
+enum { BLOCK, POINTERS, POINTER, STRIDED, AXES_MAX = 4 };
+struct row { int64_t form, type, patch, address, size, shape[AXES_MAX], strides[AXES_MAX]; };
+
+/* While a binder runs: the field that is wanted, and the calls that have bound it. */
+static struct asking { const char *object, *field; size_t patches, count, room; struct row *rows; bool is_full; } *asking;
+
 static double clock_s(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
@@ -42,14 +53,47 @@ int livesteer_fail(const char *why) {
     return LIVESTEER_FAILED;
 }
 
+void livesteer_leave_callback(void) {
+    if (innermost_callback) longjmp(*innermost_callback, 1);
+}
+
+int livesteer_must(int code, const char *file, int line) {
+    if (!code) return code;
+    livesteer_leave_callback();
+    if (file) fprintf(stderr, "%s:%d: ", file, line);
+    fprintf(stderr, "livesteer: %s\n", message);
+    exit(EXIT_FAILURE);
+}
+
+/* Only the solver's own frames lie between here and the jump, since the call that failed has returned. */
 static int64_t call_back(livesteer_callback function, void *data) {
     fenv_t *floats = solver_floats;
+    jmp_buf here, *outer = innermost_callback;
+    volatile int64_t result = LIVESTEER_FAILED;
     message[0] = 0;
-    fesetenv(floats);
-    int64_t result = function(data);
-    fegetenv(floats);
-    fesetenv(FE_DFL_ENV);
+    if (floats) fesetenv(floats);
+    innermost_callback = &here;
+    if (!setjmp(here)) result = function(data);
+    innermost_callback = outer;
+    if (floats) fegetenv(floats), fesetenv(FE_DFL_ENV);
     return result;
+}
+
+/* ask(binder, data, object, field, patches) gives the bytes of that field's rows, or the text of the binder's failure. */
+static PyObject *ask(PyObject *module, PyObject *args) {
+    unsigned long long binder, data;
+    Py_ssize_t patches;
+    struct asking own = {0}, *outer = asking;
+    if (!PyArg_ParseTuple(args, "KKssn", &binder, &data, &own.object, &own.field, &patches)) return NULL;
+    own.patches = (size_t)patches;
+    asking = &own;
+    int64_t result = call_back((livesteer_callback)(uintptr_t)binder, (void *)(uintptr_t)data);
+    asking = outer;
+    const char *why = own.is_full ? "there is no memory for its patches" : result >= 0 ? NULL : *message ? message : "no cause given";
+    PyObject *answer = why ? PyUnicode_DecodeUTF8(why, (Py_ssize_t)strlen(why), "replace")
+                           : PyBytes_FromStringAndSize((char *)own.rows, (Py_ssize_t)(own.count * sizeof *own.rows));
+    free(own.rows);
+    return answer;
 }
 
 /* reduce(function, data, values) calls one of a communicator's reductions, and gives its code. ctypes takes far longer. */
@@ -114,9 +158,10 @@ static int load_bridge(void) {
     PyGILState_STATE lock = PyGILState_Ensure();
     PyObject *module = PyImport_ImportModule("livesteer.embed.start");
     static PyMethodDef reducing = {"reduce", (PyCFunction)(void (*)(void))reduce, METH_FASTCALL, NULL};
+    static PyMethodDef binding = {"ask", ask, METH_VARARGS, NULL};
     if (module)
-        bridge = PyObject_CallMethod(module, "start", "iiKKKN", INTERFACE, is_ours, AT(call_back), AT(message),
-                                     AT(&spent_s), PyCFunction_New(&reducing, NULL));
+        bridge = PyObject_CallMethod(module, "start", "iiKKKNN", INTERFACE, is_ours, AT(call_back), AT(message),
+                                     AT(&spent_s), PyCFunction_New(&reducing, NULL), PyCFunction_New(&binding, NULL));
     int code = bridge ? LIVESTEER_OK : take_exception();
     Py_XDECREF(module);
     PyGILState_Release(lock);
@@ -170,19 +215,19 @@ static int forgetting(int code) {
     return code;
 }
 
-/* `value` is a double or an int64_t. Inside a callback, commands are still changing the values. */
-static int get_number(const char *method, const char *owner, const char *name, void *value) {
+/* `value` has `bytes` bytes, 8 at most. Inside a callback, commands are still changing the values. */
+static int get_number(const char *method, const char *owner, const char *name, void *value, size_t bytes) {
     if (solver_floats || !owner || !name || !value) return call(method, "(ssK)", owner, name, AT(value));
     for (int at = 0; at < numbers_known; at++)
         if (numbers[at].method == method && !strcmp(numbers[at].name, name) && !strcmp(numbers[at].owner, owner)) {
-            memcpy(value, numbers[at].bytes, sizeof numbers[at].bytes);
+            memcpy(value, numbers[at].bytes, bytes);
             return LIVESTEER_OK;
         }
     int code = call(method, "(ssK)", owner, name, AT(value));
     if (!code && numbers_known < NUMBERS_MAX && strlen(owner) < NAME_BYTES && strlen(name) < NAME_BYTES) {
         strcpy(numbers[numbers_known].owner, owner);
         strcpy(numbers[numbers_known].name, name);
-        memcpy(numbers[numbers_known].bytes, value, sizeof numbers->bytes);
+        memcpy(numbers[numbers_known].bytes, value, bytes);
         numbers[numbers_known++].method = method;
     }
     return code;
@@ -218,11 +263,15 @@ int livesteer_agree(double *value) {
 
 bool livesteer_looking(void) { return call("looking", "()") != 0; }
 
-int livesteer_apply(int64_t step, double time) {
-    int code = collective("apply", "(Ld)", (long long)step, time);
+static int apply(int64_t step, double time, int last) {
+    int code = collective("apply", "(Ldi)", (long long)step, time, last);
     has_effects = code == 1;
     return code ? forgetting(has_effects ? LIVESTEER_OK : code) : LIVESTEER_OK;
 }
+
+int livesteer_apply(int64_t step, double time) { return apply(step, time, false); }
+
+int livesteer_apply_last(int64_t step, double time) { return apply(step, time, true); }
 
 bool livesteer_caused(const char *effect) { return has_effects && call("caused", "(s)", effect) == 1; }
 
@@ -264,18 +313,55 @@ int livesteer_view(const char *object, const char *name, const char *path) {
 
 int livesteer_delete(const char *object) { return forgetting(call("delete", "(s)", object)); }
 
+int livesteer_binder(const char *object, livesteer_callback binder, void *data) {
+    return call("binder", "(sKK)", object, AT(binder), AT(data));
+}
+
+static bool is_wanted(const char *object, const char *field) {
+    return object && field && !strcmp(field, asking->field) && !strcmp(object, asking->object);
+}
+
+static void note_row(struct row row) {
+    if (asking->count == asking->room) {
+        size_t room = asking->room ? 2 * asking->room : asking->patches + 1;
+        struct row *rows = realloc(asking->rows, room * sizeof row);
+        if (!rows) {
+            asking->is_full = true;
+            return;
+        }
+        asking->rows = rows;
+        asking->room = room;
+    }
+    asking->rows[asking->count++] = row;
+}
+
+/* Inside a binder nothing crosses into Python, and all fields but the wanted one are passed over. */
+static int bind_row(const char *object, const char *field, struct row row) {
+    if (!asking) return call("bind", "(ssy#)", object, field, (const char *)&row, (Py_ssize_t)sizeof row);
+    if (is_wanted(object, field)) note_row(row);
+    return LIVESTEER_OK;
+}
+
 int livesteer_bind(const char *object, const char *field, livesteer_type type, void *data, size_t count) {
-    return call("bind", "(ssiKK)", object, field, (int)type, AT(data), SIZE(count));
+    return bind_row(object, field, (struct row){BLOCK, type, LIVESTEER_ALL, (intptr_t)data, (int64_t)count});
 }
 
 int livesteer_bind_patches(const char *mesh, const char *field, livesteer_type type, void *const *patches) {
-    return call("bind_patches", "(ssiK)", mesh, field, (int)type, AT(patches));
+    if (!asking || !patches) return bind_row(mesh, field, (struct row){POINTERS, type, LIVESTEER_ALL, (intptr_t)patches});
+    if (!is_wanted(mesh, field)) return LIVESTEER_OK;
+    for (size_t at = 0; at < asking->patches; at++) /* The list itself may be gone once the binder has returned. */
+        note_row((struct row){POINTER, type, (int64_t)at, (intptr_t)patches[at]});
+    return LIVESTEER_OK;
 }
 
 int livesteer_bind_strided(const char *object, const char *field, int patch, livesteer_type type, void *data,
                            int axes, const int64_t *shape, const int64_t *strides_bytes) {
-    return call("bind_strided", "(ssiiKiKK)", object, field, patch, (int)type, AT(data), axes, AT(shape),
-                AT(strides_bytes));
+    struct row row = {STRIDED, type, patch, (intptr_t)data, shape && strides_bytes ? axes : 0};
+    for (int axis = 0; axis < row.size && axis < AXES_MAX; axis++) {
+        row.shape[axis] = shape[axis];
+        row.strides[axis] = strides_bytes[axis];
+    }
+    return bind_row(object, field, row);
 }
 
 int livesteer_edit(const char *object, const char *field) { return call("edit", "(ss)", object, field); }
@@ -297,14 +383,25 @@ int livesteer_react(const char *effect, int per_step, livesteer_callback reactio
     return call("react", "(siKK)", effect, per_step, AT(reaction), AT(data));
 }
 
-bool livesteer_given(const char *owner, const char *name) { return call("given", "(ss)", owner, name) == 1; }
+bool livesteer_given(const char *owner, const char *name) {
+    int code = call("given", "(ss)", owner, name);
+    return code == 1 || livesteer_must(code, NULL, 0); /* It has no other way to report a name that is wrong. */
+}
 
 int livesteer_get(const char *owner, const char *name, double *value) {
-    return get_number("get", owner, name, value);
+    return get_number("get", owner, name, value, sizeof *value);
+}
+
+int livesteer_get_float(const char *owner, const char *name, float *value) {
+    return get_number("get_float", owner, name, value, sizeof *value);
+}
+
+int livesteer_get_int32(const char *owner, const char *name, int32_t *value) {
+    return get_number("get_int32", owner, name, value, sizeof *value);
 }
 
 int livesteer_get_int(const char *owner, const char *name, int64_t *value) {
-    return get_number("get_int", owner, name, value);
+    return get_number("get_int", owner, name, value, sizeof *value);
 }
 
 int livesteer_get_text(const char *owner, const char *name, char *text, size_t capacity) {

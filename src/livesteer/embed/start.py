@@ -6,19 +6,19 @@ import os
 import signal
 from typing import TYPE_CHECKING, Any
 
-from livesteer.model.errors import UsageError
-
 if TYPE_CHECKING:
     from livesteer.embed.bridge import Bridge
 
-INTERFACE = 2  # as in shim.c; it goes up when a method of the bridge changes its arguments
+INTERFACE = 3  # as in shim.c; it goes up when a method of the bridge changes its arguments
 _BLAS_THREADS = "OPENBLAS_NUM_THREADS"
 
 
 def start(interface: int, is_ours: bool, *shim: Any) -> Bridge:
     """`is_ours` is false if the solver had started Python itself. The rest is for the bridge."""
     if interface != INTERFACE:
-        raise UsageError("the program was linked with another release of livesteer; build it again")
+        # Such a program may not look at what a call returns, and would then run on with no parameters.
+        os.write(2, b"livesteer: the program was linked with another release of livesteer; build it again\n")
+        os._exit(1)
     if is_ours:
         # Importing `signal` takes Ctrl-C from the solver. A write to a dead agent or a full disk must not end it.
         if signal.getsignal(signal.SIGINT) is signal.default_int_handler:

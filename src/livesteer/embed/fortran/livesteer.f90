@@ -1,7 +1,8 @@
 ! Livesteer for Fortran 2018. Each procedure is the function of the same name in livesteer.h, which has the rules.
 !
 ! - Sizes come from the arrays. Patches are numbered from 1, but cells are counted from 0, as clients see them.
-! - With `stat`, a failure sets it below 0 and livesteer_error() gives the cause. Without, it stops the program.
+! - With `stat`, a failure sets it below 0 and livesteer_error() gives the cause. Without, it stops the program
+!   or, inside a callback, ends that callback as a failure.
 ! - An array that is bound needs the TARGET or POINTER attribute. Any section without vector subscripts will do, but
 !   with gfortran, one that takes a component from each element, such as p%mass or z%im, is refused.
 module livesteer
@@ -12,7 +13,7 @@ module livesteer
   public :: livesteer_error, livesteer_attach, livesteer_close, livesteer_checkpoint, livesteer_progress, &
             livesteer_agree, livesteer_looking, livesteer_apply, livesteer_caused, livesteer_publish, &
             livesteer_mesh, livesteer_set_layout, livesteer_set_bounds, livesteer_points, livesteer_set_rows, &
-            livesteer_parameters, livesteer_view, livesteer_delete, livesteer_bind, livesteer_edit, &
+            livesteer_parameters, livesteer_view, livesteer_delete, livesteer_binder, livesteer_bind, livesteer_edit, &
             livesteer_allocate, livesteer_writing, livesteer_release, livesteer_fail, livesteer_command, &
             livesteer_react, livesteer_given, livesteer_get, livesteer_contains, livesteer_set, livesteer_callback
 
@@ -57,7 +58,7 @@ module livesteer
   end interface
 
   interface livesteer_get
-    module procedure get_real, get_int64, get_int32, get_logical, get_text, get_array
+    module procedure get_real, get_float, get_int64, get_int32, get_logical, get_text, get_array
   end interface
 
   include "livesteer_c.inc"
@@ -67,12 +68,15 @@ contains
   ! All are recursive, since flags such as -fno-automatic would otherwise keep their local arrays between calls.
   ! No assignment allocates, since -fno-realloc-lhs turns that off.
 
+  ! The result's length is not deferred, since gfortran loses such a length under -fno-automatic.
   recursive function livesteer_error() result(text)
-    character(:), allocatable :: text
+    character(c_length(c_error())) :: text
     character(kind=c_char), pointer :: letters(:)
-    call c_f_pointer(c_error(), letters, [c_length(c_error())])
-    allocate (character(size(letters)) :: text)
-    text = transfer(letters, text)
+    integer :: at
+    call c_f_pointer(c_error(), letters, [len(text)])
+    do at = 1, len(text)
+      text(at:at) = letters(at)
+    end do
   end function
 
   recursive integer function livesteer_fail(message)
@@ -133,11 +137,17 @@ contains
     livesteer_looking = c_looking()
   end function
 
-  recursive subroutine livesteer_apply(step, time, stat)
+  !> With `last` true, it is livesteer_apply_last.
+  recursive subroutine livesteer_apply(step, time, stat, last)
     integer, intent(in) :: step
     real(dp), intent(in) :: time
     integer, intent(out), optional :: stat
-    call check(c_apply(int(step, int64), time), stat)
+    logical, intent(in), optional :: last
+    logical :: is_last
+    is_last = .false.
+    if (present(last)) is_last = last
+    if (is_last) call check(c_apply_last(int(step, int64), time), stat)
+    if (.not. is_last) call check(c_apply(int(step, int64), time), stat)
   end subroutine
 
   recursive logical function livesteer_caused(effect)
@@ -252,8 +262,19 @@ contains
     call check(c_delete(c(object)), stat)
   end subroutine
 
+  !> `binder` calls livesteer_bind for each of the object's fields, and gives 0.
+  recursive subroutine livesteer_binder(object, binder, stat)
+    character(*), intent(in) :: object
+    procedure(livesteer_callback) :: binder
+    integer, intent(out), optional :: stat
+    type(callbacks), pointer :: own
+    allocate (own)
+    own%handler => binder
+    call check(c_binder(c(object), c_funloc(run_handler), c_loc(own)), stat)
+  end subroutine
+
   ! A mesh's array is (x, y, [z,] [patch]), and a point set's is ([value,] point). With `patch`, it is that patch's,
-  ! and every patch must be bound before the next boundary. As a pointer, it can't be a compiler's passing copy.
+  ! and every patch must be bound. As a pointer, it can't be a compiler's passing copy.
   recursive subroutine bind_float64(object, field, array, patch, stat)
     real(c_double), pointer, intent(in) :: array(..)
     integer(c_int), parameter :: code = LIVESTEER_FLOAT64
@@ -388,6 +409,13 @@ contains
     call check(c_get(c(owner), c(name), value), stat)
   end subroutine
 
+  recursive subroutine get_float(owner, name, value, stat)
+    character(*), intent(in) :: owner, name
+    real(c_float), intent(out) :: value
+    integer, intent(out), optional :: stat
+    call check(c_get_float(c(owner), c(name), value), stat)
+  end subroutine
+
   recursive subroutine get_int64(owner, name, value, stat)
     character(*), intent(in) :: owner, name
     integer(int64), intent(out) :: value
@@ -399,9 +427,7 @@ contains
     character(*), intent(in) :: owner, name
     integer(c_int32_t), intent(out) :: value
     integer, intent(out), optional :: stat
-    integer(int64) :: wide
-    if (failed(c_get_int(c(owner), c(name), wide), stat)) return
-    if (.not. misfit(abs(wide) <= huge(value), name//" does not fit in 32 bits", stat)) value = int(wide, c_int32_t)
+    call check(c_get_int32(c(owner), c(name), value), stat)
   end subroutine
 
   recursive subroutine get_logical(owner, name, value, stat)
@@ -468,6 +494,7 @@ contains
     if (present(stat)) then
       stat = code
     else if (code /= 0) then
+      call c_leave_callback()
       write (error_unit, "(2a)") "livesteer: ", livesteer_error()
       flush (error_unit)
       error stop 1

@@ -1,9 +1,9 @@
 ! The functions of livesteer.h. An optional argument that is absent is a null pointer.
 interface
-  type(c_ptr) function c_error() bind(c, name="livesteer_error")
+  pure type(c_ptr) function c_error() bind(c, name="livesteer_error")
     import
   end function
-  integer(c_size_t) function c_length(text) bind(c, name="strlen")
+  pure integer(c_size_t) function c_length(text) bind(c, name="strlen")
     import
     type(c_ptr), value :: text
   end function
@@ -40,6 +40,11 @@ interface
     import
   end function
   integer(c_int) function c_apply(step, time) bind(c, name="livesteer_apply")
+    import
+    integer(int64), value :: step
+    real(dp), value :: time
+  end function
+  integer(c_int) function c_apply_last(step, time) bind(c, name="livesteer_apply_last")
     import
     integer(int64), value :: step
     real(dp), value :: time
@@ -103,6 +108,14 @@ interface
     import
     character(kind=c_char), intent(in) :: object(*)
   end function
+  subroutine c_leave_callback() bind(c, name="livesteer_leave_callback")
+  end subroutine
+  integer(c_int) function c_binder(object, binder, data) bind(c, name="livesteer_binder")
+    import
+    character(kind=c_char), intent(in) :: object(*)
+    type(c_funptr), value :: binder
+    type(c_ptr), value :: data
+  end function
   integer(c_int) function c_bind_strided(object, field, patch, type, data, axes, shape, strides) &
     bind(c, name="livesteer_bind_strided")
     import
@@ -151,6 +164,16 @@ interface
     import
     character(kind=c_char), intent(in) :: owner(*), name(*)
     real(dp), intent(out) :: value
+  end function
+  integer(c_int) function c_get_float(owner, name, value) bind(c, name="livesteer_get_float")
+    import
+    character(kind=c_char), intent(in) :: owner(*), name(*)
+    real(c_float), intent(out) :: value
+  end function
+  integer(c_int) function c_get_int32(owner, name, value) bind(c, name="livesteer_get_int32")
+    import
+    character(kind=c_char), intent(in) :: owner(*), name(*)
+    integer(c_int32_t), intent(out) :: value
   end function
   integer(c_int) function c_get_int(owner, name, value) bind(c, name="livesteer_get_int")
     import

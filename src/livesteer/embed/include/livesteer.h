@@ -3,7 +3,9 @@
  * Each function is the Python call of the same name, with the same rules about which are collective.
  *
  * - A process has one run. Objects and fields are named by text. Call from one thread at a time.
- * - A result of 0 is success. After any other, livesteer_error() gives the cause.
+ * - A call that fails prints the cause and ends the program. Inside a callback it ends that callback instead, as a
+ *   failure, by longjmp. To check errors yourself, define LIVESTEER_CHECK_ERRORS before including this file. A result
+ *   of 0 is then success, and after any other, livesteer_error() gives the cause.
  * - `fields`, `params` and `options` are Python's keyword arguments, written as the inside of a TOML table:
  *   "level = {unit = 'm', low = 0}, bed = 'm'". They may be NULL.
  * - Arguments are copied, except the arrays that are bound.
@@ -39,6 +41,12 @@ typedef enum {
 /* The cause of the last failure. */
 const char *livesteer_error(void);
 
+/* Returns how many pieces it touched on this rank (0 from a check, a reaction or a binder), or a negative number for
+ * failure. It may call this library. No C++ exception may leave it. */
+typedef int64_t (*livesteer_callback)(void *data);
+/* `return livesteer_fail("why");` fails a callback, and tells the client why. */
+int livesteer_fail(const char *message);
+
 /* ---- The run ---- */
 
 /* How ranks talk. Each function returns 0 for success. livesteer_mpi.h fills this in for MPI. */
@@ -59,7 +67,7 @@ typedef int (*livesteer_post)(void *data, double *values, int count, int rank, i
  * `post`, and its finish_minimum, gets a copy of the `data_bytes` at comm->data to keep its request in. */
 int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, livesteer_post post, const void *resume,
                              size_t resume_bytes, const char *options);
-/* Bound arrays must still exist. Call it before MPI_Finalize. Collective. */
+/* The fields' arrays must still exist. Call it before MPI_Finalize. Collective. */
 int livesteer_close(void);
 /* What to store in the solver's own checkpoint. The bytes last until the next call of this function. */
 int livesteer_checkpoint(const void **bytes, size_t *count);
@@ -70,10 +78,12 @@ int livesteer_progress(int64_t *step, int64_t *index);
 
 /* Replaces `value` with its minimum over all ranks, in place of the solver's own reduction. Collective. */
 int livesteer_agree(double *value);
-/* After livesteer_agree: whether this boundary uses the objects. If not, layouts and binding can wait. */
+/* After livesteer_agree: whether this boundary uses the objects. If not, layouts can wait. */
 bool livesteer_looking(void);
 /* Runs the commands that are due. Call it once for each accepted step. Collective. */
 int livesteer_apply(int64_t step, double time);
+/* The same, at the step with which the job ends. Every acked command applies, and clients can still see that step. */
+int livesteer_apply_last(int64_t step, double time);
 /* Whether a command of the last livesteer_apply, or of livesteer_close, had this effect. All have "applied". */
 bool livesteer_caused(const char *effect);
 /* Shows the objects as they are now. Collective. */
@@ -85,14 +95,14 @@ int livesteer_publish(int64_t step, double time);
 int livesteer_mesh(const char *name, int dim, const double *domain, const int *cells, int levels, const int *ratios,
                    int ghosts, const char *fields, const char *options);
 /* This rank's patches. Corners are x first, from 0, in cells of the patch's level, and `hi` is exclusive.
- * It unbinds every field, so the old arrays may be freed. */
+ * Static fields must be bound again, unless the binder binds them, and the old arrays may be freed. */
 int livesteer_set_layout(const char *mesh, size_t count, int dim, const int *level, const int *lo, const int *hi);
 /* True bounds of a field, one for each patch, for the next livesteer_publish. Either may be NULL. */
 int livesteer_set_bounds(const char *mesh, const char *field, size_t count, const double *high, const double *low);
 
 int livesteer_points(const char *name, int dim, const double *domain, const char *fields, const char *options);
 /* This rank's points, with `dim` coordinates for each. `ghost` may be NULL, and so is `ids` for a set with the option
- * "ids = false". If `count` changes, it unbinds every field. */
+ * "ids = false". If `count` changes, static fields must be bound again. */
 int livesteer_set_rows(const char *points, size_t count, int dim, const int64_t *ids, const double *positions,
                        const bool *ghost);
 
@@ -105,9 +115,13 @@ int livesteer_view(const char *object, const char *name, const char *path);
 int livesteer_delete(const char *object);
 
 /* ---- Arrays ----
- * A bound array is read and written at later boundaries, so it must last until the field is bound again or unbound.
+ * A field is bound inside its object's binder, which says where the arrays are now. Only a static field may be bound
+ * anywhere else. A static field's array must last until the layout is set or the field is bound again.
  * A patch includes its ghost cells, and x varies fastest unless strides say otherwise. */
 
+/* `binder` calls livesteer_bind, or the like, for each of the object's fields. It is run here, and then inside any call
+ * that needs a field, on some ranks and not on others. So it must do nothing else, and never communicate. */
+int livesteer_binder(const char *object, livesteer_callback binder, void *data);
 /* `count` elements in one block: the patches one after another, or each point's values. */
 int livesteer_bind(const char *object, const char *field, livesteer_type type, void *data, size_t count);
 /* One pointer for each patch of the layout. */
@@ -129,12 +143,6 @@ int livesteer_release(void *data);
 
 /* ---- Commands ---- */
 
-/* Returns how many pieces it touched on this rank (0 from a check or a reaction), or a negative number for failure.
- * It may call this library. No C++ exception may leave it. */
-typedef int64_t (*livesteer_callback)(void *data);
-/* `return livesteer_fail("why");` fails a callback, and tells the client why. */
-int livesteer_fail(const char *message);
-
 /* `check` may be NULL. If it fails on any rank, no rank runs `handler`. */
 int livesteer_command(const char *object, const char *name, const char *params, const char *options,
                       livesteer_callback handler, livesteer_callback check, void *data);
@@ -143,15 +151,20 @@ int livesteer_command(const char *object, const char *name, const char *params, 
 int livesteer_react(const char *effect, int per_step, livesteer_callback reaction, void *data);
 
 /* ---- Values ----
- * `owner` is a parameters object or, inside a handler or check, LIVESTEER_ARGUMENTS. */
+ * `owner` is a parameters object or, inside a handler or check, LIVESTEER_ARGUMENTS. A variable must have room for all
+ * that the declaration lets a client send. */
 #define LIVESTEER_ARGUMENTS ""
 
 /* False if an optional value was left out. */
 bool livesteer_given(const char *owner, const char *name);
 int livesteer_get(const char *owner, const char *name, double *value);
+/* For type = 'float32', or a range that a float holds. */
+int livesteer_get_float(const char *owner, const char *name, float *value);
+/* For type = 'int', which has 32 bits, or a bool. */
+int livesteer_get_int32(const char *owner, const char *name, int32_t *value);
 /* A whole number, or 0 or 1 for a bool. */
 int livesteer_get_int(const char *owner, const char *name, int64_t *value);
-/* UTF-8, with its terminating zero. */
+/* UTF-8, with its terminating zero, so `capacity` must be more than max_bytes. */
 int livesteer_get_text(const char *owner, const char *name, char *text, size_t capacity);
 /* A point, an array in C order, or a region's bounds. With `values` NULL it gives only the count. */
 int livesteer_get_array(const char *owner, const char *name, double *values, size_t capacity, size_t *count);
@@ -161,7 +174,54 @@ int livesteer_contains(const char *owner, const char *name, int dim, size_t coun
 /* Assigns to a parameter that is a number or a bool. Do it on all ranks. */
 int livesteer_set(const char *parameters, const char *name, double value);
 
+/* ---- Unchecked errors ---- */
+
+/* Returns if `code` is 0. Otherwise it ends the running callback or, outside any, the program. */
+int livesteer_must(int code, const char *file, int line);
+/* Ends the running callback as a failure, and returns only if there is none. */
+void livesteer_leave_callback(void);
+
 #ifdef __cplusplus
 }
 #endif
+
+#ifndef LIVESTEER_CHECK_ERRORS
+#define LIVESTEER_MUST(call) livesteer_must(call, __FILE__, __LINE__)
+#define livesteer_attach(...) LIVESTEER_MUST(livesteer_attach(__VA_ARGS__))
+#define livesteer_attach_copying(...) LIVESTEER_MUST(livesteer_attach_copying(__VA_ARGS__))
+#define livesteer_close(...) LIVESTEER_MUST(livesteer_close(__VA_ARGS__))
+#define livesteer_checkpoint(...) LIVESTEER_MUST(livesteer_checkpoint(__VA_ARGS__))
+#define livesteer_progress(...) LIVESTEER_MUST(livesteer_progress(__VA_ARGS__))
+#define livesteer_agree(...) LIVESTEER_MUST(livesteer_agree(__VA_ARGS__))
+#define livesteer_apply(...) LIVESTEER_MUST(livesteer_apply(__VA_ARGS__))
+#define livesteer_apply_last(...) LIVESTEER_MUST(livesteer_apply_last(__VA_ARGS__))
+#define livesteer_publish(...) LIVESTEER_MUST(livesteer_publish(__VA_ARGS__))
+#define livesteer_mesh(...) LIVESTEER_MUST(livesteer_mesh(__VA_ARGS__))
+#define livesteer_set_layout(...) LIVESTEER_MUST(livesteer_set_layout(__VA_ARGS__))
+#define livesteer_set_bounds(...) LIVESTEER_MUST(livesteer_set_bounds(__VA_ARGS__))
+#define livesteer_points(...) LIVESTEER_MUST(livesteer_points(__VA_ARGS__))
+#define livesteer_set_rows(...) LIVESTEER_MUST(livesteer_set_rows(__VA_ARGS__))
+#define livesteer_parameters(...) LIVESTEER_MUST(livesteer_parameters(__VA_ARGS__))
+#define livesteer_view(...) LIVESTEER_MUST(livesteer_view(__VA_ARGS__))
+#define livesteer_delete(...) LIVESTEER_MUST(livesteer_delete(__VA_ARGS__))
+#define livesteer_binder(...) LIVESTEER_MUST(livesteer_binder(__VA_ARGS__))
+#define livesteer_bind(...) LIVESTEER_MUST(livesteer_bind(__VA_ARGS__))
+#define livesteer_bind_patches(...) LIVESTEER_MUST(livesteer_bind_patches(__VA_ARGS__))
+#define livesteer_bind_strided(...) LIVESTEER_MUST(livesteer_bind_strided(__VA_ARGS__))
+#define livesteer_edit(...) LIVESTEER_MUST(livesteer_edit(__VA_ARGS__))
+#define livesteer_allocate(...) LIVESTEER_MUST(livesteer_allocate(__VA_ARGS__))
+#define livesteer_writing(...) LIVESTEER_MUST(livesteer_writing(__VA_ARGS__))
+#define livesteer_release(...) LIVESTEER_MUST(livesteer_release(__VA_ARGS__))
+#define livesteer_command(...) LIVESTEER_MUST(livesteer_command(__VA_ARGS__))
+#define livesteer_react(...) LIVESTEER_MUST(livesteer_react(__VA_ARGS__))
+#define livesteer_get(...) LIVESTEER_MUST(livesteer_get(__VA_ARGS__))
+#define livesteer_get_float(...) LIVESTEER_MUST(livesteer_get_float(__VA_ARGS__))
+#define livesteer_get_int32(...) LIVESTEER_MUST(livesteer_get_int32(__VA_ARGS__))
+#define livesteer_get_int(...) LIVESTEER_MUST(livesteer_get_int(__VA_ARGS__))
+#define livesteer_get_text(...) LIVESTEER_MUST(livesteer_get_text(__VA_ARGS__))
+#define livesteer_get_array(...) LIVESTEER_MUST(livesteer_get_array(__VA_ARGS__))
+#define livesteer_contains(...) LIVESTEER_MUST(livesteer_contains(__VA_ARGS__))
+#define livesteer_set(...) LIVESTEER_MUST(livesteer_set(__VA_ARGS__))
+#endif
+
 #endif

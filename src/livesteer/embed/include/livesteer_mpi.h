@@ -50,7 +50,7 @@ static inline int livesteer_attach_mpi(MPI_Comm comm, const void *resume, size_t
     }
     MPI_Comm_rank(comm, &ranks.rank);
     MPI_Comm_size(comm, &ranks.size);
-    code = livesteer_attach_copying(&ranks, sizeof *state, livesteer_mpi_post, resume, resume_bytes, options);
+    code = (livesteer_attach_copying)(&ranks, sizeof *state, livesteer_mpi_post, resume, resume_bytes, options);
     if (!code) {
         unused = attached;
         attached = state;
@@ -59,5 +59,9 @@ static inline int livesteer_attach_mpi(MPI_Comm comm, const void *resume, size_t
     free(unused);
     return code;
 }
+
+#ifndef LIVESTEER_CHECK_ERRORS
+#define livesteer_attach_mpi(...) LIVESTEER_MUST(livesteer_attach_mpi(__VA_ARGS__))
+#endif
 
 #endif
