@@ -31,6 +31,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 ## Frames and the boundary
 
 - [What a boundary costs](speed-boundary.md)
+- [Compiled solvers: where a field is, what an error does, and what a variable holds](compiled-contracts.md)
 - [Very short steps, and compiled solvers](short-steps.md)
 - [What a kept frame costs](frames-cost.md)
 - [Which frames a rank keeps, and where](frames-memory.md)

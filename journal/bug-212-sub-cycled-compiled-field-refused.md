@@ -1,6 +1,6 @@
 # Bug 212: A compiled solver that updates a field at every second step is refused
 
-State: shown to be impossible
+State: fixed. See [the rules for compiled solvers](compiled-contracts.md). The rest of this page is from before them.
 
 Found by a model, testing the fix of bug 64. A sub-cycled field in C, bound once and updated in place, has its queries and commands refused. The release served it.
 

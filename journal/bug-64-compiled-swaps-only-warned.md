@@ -1,6 +1,6 @@
 # Bug 64: A compiled solver that swapped pointers got stale replies, and only a warning
 
-State: partly fixed
+State: fixed. See [the rules for compiled solvers](compiled-contracts.md). The rest of this page is from before them.
 
 The project's own records admitted it, and a model, testing with solvers of its own, showed it. Half of the replies were a step
 old, and half of the commands were lost.

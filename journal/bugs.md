@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be impossible, 3 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 526: 475 fixed, 32 partly fixed, 9 not reached, 7 shown to be impossible, 3 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -10,7 +10,6 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [30](bug-30-commands-left-at-the-end.md) | partly fixed | Acked commands were left at the end, and after a short resume the history still said `applied` |
 | [31](bug-31-told-step-changes.md) | partly fixed | The step that a client was told can change on a resume |
 | [38](bug-38-two-members-cannot-reopen.md) | partly fixed | Two sound members couldn't reopen the log, and with two disks gone the repair lost commands |
-| [64](bug-64-compiled-swaps-only-warned.md) | partly fixed | A compiled solver that swapped pointers got stale replies, and only a warning |
 | [66](bug-66-swaps-not-found.md) | partly fixed | Swapped or replaced arrays didn't get the promised error |
 | [68](bug-68-false-alarms.md) | partly fixed | Correct solvers got the error for a swapped or dropped array |
 | [69](bug-69-unannounced-writes-found-late.md) | partly fixed | Unannounced writes gave wrong replies for longer than the manual says |
@@ -26,7 +25,6 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [165](bug-165-traffic-not-charged.md) | partly fixed | An ordinary code on separate machines added 6 to 11%, and was charged 4 |
 | [166](bug-166-high-rates-and-drift-exceed.md) | partly fixed | High query rates exceed 5%, and drifting ranks are made to wait |
 | [167](bug-167-late-service-after-faults.md) | partly fixed | At the default budget, service comes back late after a fault |
-| [212](bug-212-sub-cycled-compiled-field-refused.md) | shown to be impossible | A compiled solver that updates a field at every second step is refused |
 | [213](bug-213-handlers-array-replaces-function.md) | partly fixed | A handler's new array silently replaced the solver's |
 | [244](bug-244-timed-schedule-makes-ranks-meet.md) | partly fixed | A schedule that waits for a model time made ranks with no `agree` meet at every step |
 | [265](bug-265-distant-schedule-keeps-looking.md) | partly fixed | A distant schedule for a field keeps `looking` true |
@@ -47,7 +45,6 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [487](bug-487-binding-after-apply-loses-commands.md) | tried and failed | A solver that binds a new array only after `apply` loses commands, with no error |
 | [490](bug-490-doubtful-command-before-the-step-seen.md) | partly fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
-| [492](bug-492-tiles-leave-a-seam.md) | fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
 | [495](bug-495-cycle-loses-a-command-on-a-resume.md) | partly fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
 | [497](bug-497-index-differs-after-a-skip.md) | tried and failed | After a skip, a replay gives an action another `steering.index` |
 | [510](bug-510-held-view-blocks-stock-queries.md) | not reached | A view that is held back blocks its connection's stock queries |
@@ -59,7 +56,6 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [520](bug-520-write-reaches-the-earlier-object.md) | not reached | A write for a later object reaches the earlier one, if a resume skips the replacing command |
 | [521](bug-521-later-commands-read-both-arrays.md) | not reached | After a handler has replaced a steady field's array, each later command reads both arrays |
 | [522](bug-522-new-patch-overwrites-stored-one.md) | not reached | A handler's list with some new patches overwrites the stored ones |
-| [523](bug-523-fortran-error-is-empty.md) | not reached | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | not reached | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [526](bug-526-backlog-behind-a-reaction.md) | not reached | Acked commands pile up behind a reaction that runs once a step |
 
@@ -127,6 +123,7 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [61](bug-61-failed-reaction-loses-outcomes.md) | fixed | After one failed reaction, no command got an outcome |
 | [62](bug-62-timed-action-misses-solver.md) | fixed | A timed action was applied, and never reached the solver |
 | [63](bug-63-node-left-out-by-negative-zero.md) | fixed | A node that declared -0.0 was silently left out |
+| [64](bug-64-compiled-swaps-only-warned.md) | fixed | A compiled solver that swapped pointers got stale replies, and only a warning |
 | [65](bug-65-command-on-lent-array-dropped.md) | fixed | A command on a lent array was applied and dropped |
 | [67](bug-67-check-clears-dropped-array.md) | fixed | A command's check cleared the error of a dropped array |
 | [70](bug-70-fork-shares-arrays.md) | fixed | A forked child shared the solver's arrays |
@@ -259,6 +256,7 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [209](bug-209-doubt-drops-command-on-resume.md) | fixed | On a resume, a false alarm of a swap dropped a confirmed command |
 | [210](bug-210-returned-arrays-taken-for-swap.md) | fixed | `h, dye = set_up()` was taken for a swap |
 | [211](bug-211-loop-variable-taken-for-swap.md) | fixed | Binding through a loop's variable was taken for binding before the swap |
+| [212](bug-212-sub-cycled-compiled-field-refused.md) | fixed | A compiled solver that updates a field at every second step is refused |
 | [214](bug-214-write-to-refilled-buffer-lost.md) | fixed | `+=` through a function that refills one buffer was applied, and lost |
 | [215](bug-215-moving-points-stale-at-close.md) | fixed | A solver that also set its table whenever looking closed with an old step |
 | [216](bug-216-close-samples-too-little.md) | fixed | `close()` missed a change to a small area, or to another field |
@@ -518,6 +516,7 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [488](bug-488-no-objects-after-emptying.md) | fixed | If shared memory was emptied just before an attempt's first step, clients were told that the run had no objects |
 | [489](bug-489-functions-that-fetch-hang-a-command.md) | fixed | A command hung the solver if two fields' functions read a third from the object |
 | [491](bug-491-second-cancel-applies.md) | fixed | After a resume from the very step of a cancel, a second cancel was `applied` |
+| [492](bug-492-tiles-leave-a-seam.md) | fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
 | [493](bug-493-fortran-text-relocation.md) | fixed | The Fortran module for MPI needed a text relocation |
 | [494](bug-494-float32-corners-shift-columns.md) | fixed | A scatter with 32-bit coordinates skipped a column and shifted the others |
 | [496](bug-496-actions-receipts-overwritten.md) | fixed | After a gateway's outage, actions that had run stayed `scheduled` in the history |
@@ -537,4 +536,5 @@ some of them. Of 526: 468 fixed, 37 partly fixed, 10 not reached, 8 shown to be 
 | [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
 | [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed | A background `timeout` that kept its script's input lost its solver's save |
 | [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
+| [523](bug-523-fortran-error-is-empty.md) | fixed | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |
