@@ -71,6 +71,9 @@ class Lines(Generic[_Item]):
     def line(self, user: Hashable, connection: Hashable) -> Line[_Item] | None:
         return self._users[user].lines.get(connection) if user in self._users else None
 
+    def size_of(self, user: Hashable) -> int:
+        return sum(map(len, self._users[user].lines.values())) if user in self._users else 0
+
     def turns_away(self, user: Hashable, connection: Hashable, now: float) -> bool:
         """Whether one more from this connection would only lose its place. If so, it counts as having come."""
         if not (line := self.line(user, connection)):
@@ -96,7 +99,7 @@ class Lines(Generic[_Item]):
             self._note_arrival(user, own, connection, now)
         if self.size <= WAITING_MAX:
             return None
-        user = max(self._users, key=lambda it: sum(map(len, self._users[it].lines.values())))
+        user = max(self._users, key=self.size_of)
         lines = self._users[user].lines
         return self._take(user, max(lines, key=lambda it: len(lines[it])), -1)
 
@@ -128,7 +131,7 @@ class Lines(Generic[_Item]):
         """
         self._slack_s = slack_s
         pressing = {user: own for user, own in self._users.items() if not own.patient}
-        backlog = sum([sum(map(len, own.lines.values())) for own in pressing.values()])
+        backlog = sum(map(self.size_of, pressing))
         is_growing = self._is_growing(now)
         if backlog <= BACKLOG:
             return []

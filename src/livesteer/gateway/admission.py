@@ -26,10 +26,11 @@ _TOO_MUCH = "more is being asked than can be served"
 
 
 class Admission:
-    def __init__(self, run_state: RunState) -> None:
+    def __init__(self, run_state: RunState, gateways: int) -> None:
         self.scheduler = Scheduler(DEPTH_S)
         self.lines: Lines[Flight] = Lines()
         self._run_state = run_state
+        self._gateways = gateways
         self._clock = asyncio.get_running_loop().time
         self._income = Income()
         self._sizes = Weights()  # of answers
@@ -78,7 +79,7 @@ class Admission:
             dear_rate = _SPARE * allowance.budget
             rate = _SPARE * allowance.rate
         else:  # The ranks don't cut the rate for what agents' threads take, and leave it to gateways to pace that.
-            dear_rate = allowance.background_rate
+            dear_rate = allowance.background_rate / self._gateways
             rate = dear_rate if flight.slow and from_frame else allowance.rate
         self.scheduler.weigh(job, rate, dear_rate)
         flight.slow |= job.cost_s > _SLOW_S or (not job.timed and any([it.derives for it in flight.items]))
@@ -115,7 +116,10 @@ class Admission:
     def queue(self, flight: Flight, user: Hashable, now: float) -> list[Flight]:
         """Returns those that are to be refused: this one, or one that has lost its place to it."""
         job = flight.bill.job
-        in_vain = job.tier is Tier.DEAR and now + self.scheduler.wait_s(job) + job.cost_s > flight.deadline
+        in_vain = False
+        if job.tier is Tier.DEAR and (wait_s := self.scheduler.wait_s(job)):
+            ahead_s = self.lines.size_of(user) * job.cost_s / job.dear_rate
+            in_vain = now + wait_s + ahead_s + job.cost_s > flight.deadline
         if in_vain or self.lines.turns_away(user, flight.caller, now):
             return [flight]
         displaced = self.lines.put(user, flight.caller, flight, now, job.tier in (Tier.PATIENT, Tier.UNTIMED))

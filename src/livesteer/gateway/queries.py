@@ -37,7 +37,7 @@ logger = logging.getLogger(__name__)
 
 class Queries:
     def __init__(self, cluster: Cluster, run_state: RunState, tallies: Tallies, counters: Counter[str]) -> None:
-        self.admission = Admission(run_state)
+        self.admission = Admission(run_state, len(cluster.gateways))
         self._nodes = len(cluster.nodes)
         self._run_state = run_state
         self._counters = counters

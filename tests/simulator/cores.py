@@ -1,0 +1,253 @@
+"""A model of cores, and of what steering's work takes of them, so that the budget can be tested on virtual time.
+
+Each node has one core for its ranks, which take turns on it in slices. An agent that shares it interrupts them. The
+product's sensor reads this model's clocks as it would the kernel's. The truth is in the time that steps take.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+from unittest.mock import patch
+
+from livesteer.agent import Agent
+from livesteer.agent.answers import Answerer
+from livesteer.agent.cores import Cores
+from livesteer.agent.slow_views import Worker
+from livesteer.rank import lane
+from livesteer.views import batch
+from tests.simulator.loop import Process, Scheduler
+from tests.simulator.seams import watch
+from tests.simulator.toy import Toy
+from tests.simulator.world import Shape, World
+
+SLICE_S = 0.003
+RANKS_PER_CORE = 4
+
+
+@dataclass(frozen=True)
+class Costs:
+    """Seconds of a core. Those of ranks are for each rank."""
+
+    step_s: float = 0.025
+    imbalance: float = 0.0  # The ranks of each further node have this much less of the step to compute.
+    upkeep_s: float = 4e-5  # of a ballot
+    binding_s: float = 3e-5  # whenever the field is asked for
+    fetch_s: float = 0.0  # for which that also blocks, as in a copy from an accelerator
+    query_s: float = 2e-5  # An agent takes this for each of its ranks.
+    view_s: float = 0.3  # of an agent's thread, for the toy's own view
+    wake_s: float = 5e-5  # of an agent, for each message from above
+    command_s: float = 2e-4
+    regrid_s: float = 0.004
+
+
+class Core:
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._holder: Pinned | None = None
+        self._ready: deque[tuple[Pinned, Callable[[], None]]] = deque()
+        self._slice_left_s = 0.0
+        self._interrupted_s = 0.0  # that the holder has yet to lose
+        self._idle_from = 0.0  # when an interruption that found it idle will be over
+
+    def take(self, process: Pinned) -> None:
+        began = self._scheduler.now
+        if self._holder:
+            self._ready.append((process, process.waker()))
+            Process.block(process)
+        else:
+            self._holder = process
+            process.pass_time(self._idle_from - began)
+        self._slice_left_s = SLICE_S
+        process.queued_s += self._scheduler.now - began
+
+    def leave(self) -> None:
+        self._holder = None
+        if self._ready:
+            self._holder, wake = self._ready.popleft()
+            wake()
+
+    def compute(self, process: Pinned, seconds: float) -> None:
+        while seconds > 0:
+            if self._slice_left_s <= 0:
+                self.leave()
+                self.take(process)
+            part_s = min(seconds, self._slice_left_s)
+            process.pass_time(part_s)
+            process.computed_s += part_s
+            self._slice_left_s -= part_s
+            seconds -= part_s
+            while lost_s := self._interrupted_s:
+                self._interrupted_s = 0.0
+                process.pass_time(lost_s)
+                process.queued_s += lost_s
+
+    def interrupt(self, seconds: float) -> None:
+        if self._holder:
+            self._interrupted_s += seconds
+        else:
+            self._idle_from = max(self._idle_from, self._scheduler.now) + seconds
+
+
+class Pinned(Process):
+    """A thread of it runs only while it holds its core. Its event loop interrupts whoever does."""
+
+    core: Core
+    computed_s = queued_s = 0.0
+
+    def compute(self, seconds: float) -> None:
+        if self._thread:
+            self.core.compute(self, seconds)
+        else:
+            self.computed_s += seconds
+            self.core.interrupt(seconds)
+
+    def start_thread(self, main: Callable[[], None]) -> None:
+        def run() -> None:
+            self.core.take(self)
+            main()
+            self.core.leave()
+
+        super().start_thread(run)
+
+    def block(self) -> None:
+        self.core.leave()
+        super().block()
+        self.core.take(self)
+
+    def pass_time(self, seconds: float) -> None:
+        if seconds > 0:
+            self.waker()(seconds)
+            super().block()
+
+
+class Costly(Toy):
+    """It computes where the toy sleeps. `churn` is a plain command, and `refine` makes it regrid."""
+
+    process: Pinned
+
+    def declare(self) -> None:
+        super().declare()
+        costs = self.costs = self.job.world.costs
+        self.mesh["level"] = self._fetch
+        self.mesh.command(lambda _: self.process.compute(costs.command_s), name="churn")
+        self.mesh.command(lambda _: None, name="refine", effects=("remesh",))
+        self.steering.react("remesh", lambda: self.process.compute(costs.regrid_s))
+
+    def _fetch(self) -> Any:
+        self.process.compute(self.costs.binding_s)
+        if self.costs.fetch_s:
+            self.process.sleep(self.costs.fetch_s)
+        return self._level
+
+    def _advance(self) -> None:
+        node = self.rank % self.shape.nodes
+        self.process.compute(self.costs.step_s * (1 - node * self.costs.imbalance))
+        self.steering.agree(1.0)
+        self.steering.apply(self.step, self.step / 10)
+        self._show()
+        self.steering.publish(self.step, self.step / 10)
+
+
+class _PerProcess:
+    """Stands in for `threading.local`, since here an agent's threads are processes of their own."""
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(asyncio.get_running_loop(), f"local_{name}")
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        setattr(asyncio.get_running_loop(), f"local_{name}", value)
+
+
+class CoreWorld(World):
+    """`lane` is as in `Shape`. With `spare`, each agent has a core to itself."""
+
+    def __init__(self, costs: Costs, lane: str = "boundary", spare: bool = False, gateways: int = 1, seed: int = 0):
+        nodes, never = 3, 10**6
+        shape = Shape(
+            gateways=gateways,
+            stations=1,
+            nodes=nodes,
+            ranks=nodes * RANKS_PER_CORE,
+            move_every=never,
+            checkpoint_every=never,
+            shared_cores=not spare,
+            cpu_s=0.0,
+            splitting=0.0,
+            toy=Costly,
+            lane=lane,
+        )
+        super().__init__(shape, seed)
+        self.costs = costs
+        self.bare_step_s = RANKS_PER_CORE * costs.step_s + shape.collective_s
+        self._cores: dict[str, Core] = {}
+        self._answer_costs_s: dict[int, float] = {}  # by question
+
+    def __enter__(self) -> CoreWorld:
+        super().__enter__()
+        for it in (*self._clocks(), *self._work()):
+            self.enter_context(it)
+        return self
+
+    def new_process(self, name: str, host: str) -> Process:
+        process = self.processes[name] = Pinned(self.scheduler, self.network, name, host)
+        place = host if self.shape.shared_cores or name.startswith("rank") else name
+        process.core = self._cores.setdefault(place, Core(self.scheduler))
+        self._all.append(process)
+        return process
+
+    def _running(self) -> Any:
+        return self.scheduler.running
+
+    def _clocks(self) -> list[Any]:
+        clocks = {
+            "cpu_s": lambda: self._running().computed_s,
+            "queued_s": lambda: self._running().queued_s,
+            "held_s": lambda: self.now - self._running().queued_s,
+            "core": lambda: 0,
+        }
+        return [
+            patch.multiple("livesteer.budget.clock", **clocks),
+            patch("os.sched_getaffinity", lambda pid: {0}),
+            patch.object(Cores, "_busy_threads", lambda *_: [frozenset([0])]),
+            patch("livesteer.agent.meter.threading.local", _PerProcess),
+        ]
+
+    def _work(self) -> list[Any]:
+        costs, known = self.costs, self._answer_costs_s
+        in_ranks, in_agents, split = lane.answer, Answerer.read, batch.split
+
+        def work_on(questions: Any, each_s: float) -> None:
+            numbers = batch.numbers(questions)
+            known.update(dict.fromkeys(numbers, each_s))
+            self._running().compute(each_s * len(numbers))
+
+        def answer(questions: Any, *args: Any) -> Any:
+            work_on(questions, costs.query_s)
+            return in_ranks(questions, *args)
+
+        def read(asked: Any, *args: Any) -> Any:
+            work_on(asked.questions, costs.view_s if asked.ask else RANKS_PER_CORE * costs.query_s)
+            return in_agents(asked, *args)
+
+        def priced(answers: Any) -> dict[int, batch.Answer]:
+            found = split(answers)
+            for number, it in found.items():
+                it.cost_s = known.get(number, 0.0)
+            return found
+
+        def in_thread(_: Worker, job: Callable[[], None]) -> None:
+            agent = self._running()
+            self.new_process(f"{agent.name}'s thread", agent.host).start_thread(job)
+
+        return [
+            patch.object(lane, "answer", answer),
+            patch.object(Answerer, "read", staticmethod(read)),
+            patch.object(batch, "split", priced),
+            patch.object(Worker, "run", in_thread),
+            watch(Agent, "_receive", before=lambda *_: self._running().compute(costs.wake_s)),
+            watch(lane.Lane, "count", before=lambda *_: self._running().compute(costs.upkeep_s)),
+        ]
