@@ -28,6 +28,8 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     commands_s: float = 0.0
     # Seconds a second for which each agent may work on gathers and uploads on its ranks' cores.
     pace: float = 0.0
+    # `commands_s` includes the commands of this step and of all before it.
+    commands_step: int = -1
 
     @property
     def share(self) -> float:

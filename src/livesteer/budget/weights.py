@@ -35,6 +35,9 @@ class Weights:
         weight = self._weights.get((kind, _size(guess)))
         return bool(weight and weight.first)
 
+    def forget(self, kind: Hashable, guess: float) -> None:
+        self._weights.pop((kind, _size(guess)), None)
+
     def learn(self, kind: Hashable, guess: float, cost: float) -> None:
         """A cost is the largest of any rank's, and so is often some hiccup. A leap counts only if another was recent.
 

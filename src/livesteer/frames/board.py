@@ -33,7 +33,7 @@ LISTENER = 3  # the agent's listener for late bells, if it wants them
 BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, SHORT_UNTIL, PRESSED_UNTIL = range(8, 14)
 # The ranks' state, with the shares of its allowance last. A checksum follows: any rank may write it until the agent has
 # chosen one, and may be stopped or die halfway.
-_STATE = struct.Struct(f"qddqq7d{len(KINDS)}d")
+_STATE = struct.Struct(f"qddqq7dq{len(KINDS)}d")
 _CHECKSUM = struct.Struct("I")
 _STATE_BYTES = slice(128, 128 + _STATE.size + _CHECKSUM.size)
 

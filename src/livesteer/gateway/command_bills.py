@@ -1,4 +1,8 @@
-"""Charges users for their commands, by what the receipts say that those took.
+"""Charges users for their commands, by what the ranks measure.
+
+A receipt has the time of one rank. But ranks that share a core add up, all wait in reductions, and one rank's own
+output is no command's doing. So the time that the ranks have measured for all of a period's commands is divided between
+them in the ratio of their receipts. Until then a command is charged its receipt, scaled as earlier ones were.
 
 Commands are counted in step time, so a second of income is the budget's share of a second. The ranks say what part of
 that commands may have. Every gateway sees all receipts, and leaves the others what their commands are taking.
@@ -8,10 +12,13 @@ from __future__ import annotations
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Hashable
+from typing import NamedTuple
 
+from livesteer.budget.allowance import Allowance
 from livesteer.budget.fading import Fading
-from livesteer.budget.scheduler import Income, Job, Scheduler, Tier
+from livesteer.budget.scheduler import DEAR_S, Income, Job, Scheduler, Tier
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.command_kinds import Guess
 from livesteer.gateway.run_state import RunState
@@ -19,12 +26,19 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.entries import BACKLOG_MAX, SCHEDULE, SCHEDULES_MAX
 from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 
-DEPTH_S = 6.0  # of the whole budget, so at the default a lone connection may send 100 ms of commands at once
-_RECENT_S, _SCALE_OVER_S = 2.0, 10.0
-_SCALE_MIN, _SCALE_MAX, _SCALE_DOUBT_S = 0.25, 8.0, 0.01
+DEPTH_S = 4.0  # of the whole budget, so at the default one user may send 100 ms of commands at once
+_RECENT_S = 2.0
+_SCALE_DOUBT_S = 0.001  # The scale starts as if so much had been measured at 1.
+_MISLED = 4.0  # A weight is forgotten if it was learned from a charge that proves so many times too high.
 _UNTIMED_ACTION_S = 0.01  # A schedule can't wait until the simulation's own code has been timed.
 _RAN = ("applied", "missed", "failed")
 _KINDS_MAX = 1024
+
+
+class _Ran(NamedTuple):
+    step: int
+    receipt_s: float
+    job: Job | None  # None if another gateway has let it in
 
 
 class CommandBills:
@@ -38,26 +52,24 @@ class CommandBills:
         self._batches: dict[Hashable, tuple[int, int, int]] = {}  # by kind: a step, its count, and the count before
         self._newest = [(0, 0) for _ in SERIES]  # the attempt and number of each one's last receipt
         self._elsewhere = Fading(_RECENT_S)
-        # A receipt has one rank's time. Ranks that share a core add up, and all of them wait in reductions.
-        # So receipts are scaled to what the ranks have measured for all commands together.
-        self._measured, self._receipted = Fading(_SCALE_OVER_S), Fading(_SCALE_OVER_S)
-        self._commands_s: float | None = None  # the ranks' total, as last heard
-        self._unmeasured_s = 0.0  # of the receipts that have come since then
+        self._ran: deque[_Ran] = deque(maxlen=4 * BACKLOG_MAX)  # and have not been measured
+        self._settled = self._heard = Allowance()  # the reports up to which that has been done, and will be next
+        self._measured, self._receipted = Fading(_RECENT_S), Fading(_RECENT_S)  # of cheap commands
         self._scale = 1.0
 
     def earn(self, now: float) -> None:
         run_state = self._run_state
         allowance = run_state.allowance
-        if allowance.commands_s != self._commands_s and allowance.period:
-            self._rescale(allowance.commands_s, now)
+        if allowance.period != self._heard.period:
+            self._hear(allowance, now)
         earned_s = self._income.take_s(allowance, now, run_state.stuck and not run_state.dead)
-        self.scheduler.earn(earned_s * self._part(now), allowance.budget)
+        self.scheduler.earn(earned_s / (1 + allowance.share) * self._part(now), allowance.budget)
 
     def job(self, caller: Caller, guess: Guess) -> Job:
         """Schedules come a thousand at a time, so they are paid for as dear work is, and hold up no other command."""
         job = Job(caller.user, caller, guess.kind, guess.cost_s)
         job.least_tier = Tier.DEAR if guess.kind == SCHEDULE else Tier.PROMPT
-        rate = self._budget() * (2 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
+        rate = self._budget() * (3 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
         self.scheduler.weigh(job, rate, rate)
         return job
 
@@ -90,10 +102,11 @@ class CommandBills:
         self._newest[receipt.series] = max(number, self._newest[receipt.series])
         if not is_new or receipt.fate == "scheduled" or receipt.revises:
             return
-        self._unmeasured_s += receipt.cost_s
+        job = self._jobs.pop((receipt.series == ACTIONS, receipt.index), None)
+        self._ran.append(_Ran(receipt.step, receipt.cost_s, job))
+        if not job:
+            return
         cost_s = receipt.cost_s * self._scale
-        if not (job := self._jobs.pop((receipt.series == ACTIONS, receipt.index), None)):
-            return self._elsewhere.add(cost_s, self._clock())
         job.dear_rate = self._budget()
         step, count, before = self._batches.pop(job.kind, (None, 0, 0))
         # One pause of a rank can show in all of a step's receipts, so only the first of a kind teaches its weight.
@@ -110,11 +123,29 @@ class CommandBills:
         rate = self._run_state.allowance.command_rate or self._budget()
         return max(rate - self._elsewhere.per_s(now), rate / len(self._cluster.gateways)) / self._budget()
 
-    def _rescale(self, commands_s: float, now: float) -> None:
-        if self._commands_s is not None and commands_s > self._commands_s:
-            self._measured.add(commands_s - self._commands_s, now)
-            self._receipted.add(self._unmeasured_s, now)
-            scale = (self._measured.read(now) + _SCALE_DOUBT_S) / (self._receipted.read(now) + _SCALE_DOUBT_S)
-            self._scale = min(max(scale, _SCALE_MIN), _SCALE_MAX)
-        self._commands_s = commands_s
-        self._unmeasured_s = 0.0
+    def _hear(self, allowance: Allowance, now: float) -> None:
+        """Settle the period before this one, whose receipts have all had the time to come."""
+        before, heard = self._settled, self._heard
+        if allowance.period < heard.period or not heard.period:
+            self._ran = deque([it for it in self._ran if not heard.period], self._ran.maxlen)
+            self._settled = self._heard = allowance
+            return
+        self._settled, self._heard = heard, allowance
+        ran = [it for it in self._ran if before.commands_step < it.step <= heard.commands_step]
+        self._ran = deque([it for it in self._ran if it.step > heard.commands_step], self._ran.maxlen)
+        if receipted_s := sum([it.receipt_s for it in ran]):
+            self._divide(heard.commands_s - before.commands_s, receipted_s, ran, now)
+
+    def _divide(self, measured_s: float, receipted_s: float, ran: list[_Ran], now: float) -> None:
+        for _, receipt_s, job in ran:
+            cost_s = receipt_s * measured_s / receipted_s
+            if not job:
+                self._elsewhere.add(cost_s, now)
+                continue
+            if job.cost_s > max(_MISLED * cost_s, DEAR_S):
+                self.scheduler.weights.forget(job.kind, job.guess_s)
+            self.scheduler.done(job, cost_s, whole=True, learn=False)
+        if all([it.receipt_s < DEAR_S for it in ran]):
+            self._measured.add(measured_s, now)
+            self._receipted.add(receipted_s, now)
+            self._scale = (self._measured.read(now) + _SCALE_DOUBT_S) / (self._receipted.read(now) + _SCALE_DOUBT_S)

@@ -5,6 +5,8 @@ from __future__ import annotations
 import os
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from livesteer.budget import clock
 from livesteer.budget.controller import Controller
 from livesteer.budget.reading import Signals, Spent
@@ -32,6 +34,8 @@ class Accounts:
         # The agent's count of requests for a lasting frame: as last seen, and when the last one was kept.
         self.wanted = 0
         self._served = 0
+        # The last step at which commands may have run: now, and when this rank last voted.
+        self.commands_step = self._voted_step = -1
         self._lane = os.environ.get("LIVESTEER_LANE", "")
 
     def note_copy(self) -> None:
@@ -41,6 +45,7 @@ class Accounts:
     def cast(self, node: Node | None) -> list[float]:
         """Votes, to be combined by minimum."""
         now = clock.now_s()
+        self._voted_step = self.commands_step
         if not node:
             return [0.0, *self.sensor.cast_period(Signals(frameless=self.cramped or self._keeps_no_frames(now)), 1.0)]
         floats, words = node.board.floats, node.outbox.ints
@@ -65,6 +70,7 @@ class Accounts:
         if starting := controller.allowance.period < STARTING_PERIODS:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands))
         controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget)
+        controller.allowance = replace(controller.allowance, commands_step=self._voted_step)
         rhythm.settle(reading, controller)
         ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1))
         self.due_s = 0.0 if starting else PERIOD_S - 1.5 * ballots_apart_s

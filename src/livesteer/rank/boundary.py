@@ -372,6 +372,7 @@ class Boundary:
         sensor, objects = self._sensor, self._objects
         self._words[ANSWERING] = 0
         effects_s = self._effects.end()
+        self.accounts.commands_step = int(step)
         self._take_outside_time(self._cause(UPKEEP))
         sensor.begin()
         cause = UPKEEP
