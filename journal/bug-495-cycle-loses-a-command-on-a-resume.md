@@ -1,6 +1,6 @@
 # Bug 495: a solver that deletes and declares an object in each cycle lost an acked write on a resume
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing resumes. The write ended as `deleted`, and an action for the cycle before ran on the new points. The fix of bug 4 caused it.
 
@@ -17,3 +17,5 @@ By reading, not shown: the lag is forgotten by a checkpoint in mid-cycle, so a c
 **Cost.** Both kinds of solver may now need that line. The cyclic one needed none under 8e7a9b2.
 
 **Test.** `tests/found/test_cycles_that_delete_their_points.py`. Its refusal failed before, and the first cycle's case is expected to fail.
+
+**Since format 4,** [the log states each fact](history-states-facts.md). Such a `delete` is always refused, and nothing is predicted. The cases are in `tests/races/test_history.py`.

@@ -1,6 +1,6 @@
 # Bug 525: giving `apply` the time reorders a timed action in the replay of an earlier log
 
-State: not reached
+State: partly fixed
 
 Suspected by a model, testing upgrades, and shown by another on a log of release 8e7a9b2, which replays it in the same way. A parameter was 12, 13 and 14 at those steps in the run, and the command's -1 in the replay.
 
@@ -9,3 +9,5 @@ Suspected by a model, testing upgrades, and shown by another on a log of release
 The changelog advised that very change, and now says when not to make it.
 
 **Test.** `tests/found/test_timed_action_after_adding_the_time.py` is expected to fail.
+
+**Since format 4,** [the log states each fact](history-states-facts.md). Actions run only in `apply`, so new logs can't have the fault. Earlier logs are a stated limit.

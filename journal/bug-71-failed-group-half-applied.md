@@ -26,3 +26,5 @@ can still be inspected, and the traceback is logged. A `check` avoids both.
 Only a handler's `steering.agree` could be rescued, by ending every own command with a reduction of the same shape. That would hold the ranks in step at each one, and was not built.
 
 **Cost.** Each own command of a group but the last costs a reduction. Stock commands before a group's first own one copy their rows twice.
+
+**Since format 4,** [the log states each fact](history-states-facts.md). The outcome now says which fields were edited. Ranks that wait in `steering.agree` get an error, and a hang in the solver's own collective ends the job after 60 s. What the handler did to its own variables still stays, which is a stated limit.

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 526: 475 fixed, 32 partly fixed, 9 not reached, 7 shown to be impossible, 3 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 not reached, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -31,32 +31,23 @@ some of them. Of 526: 475 fixed, 32 partly fixed, 9 not reached, 7 shown to be i
 | [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
 | [287](bug-287-in-place-array-taken-for-swapped.md) | partly fixed | An array that was only updated in place was refused for good |
 | [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
-| [310](bug-310-first-delete-is-ambiguous.md) | shown to be impossible | A resumed solver's first `delete` was ignored, so new parameters got the old ones' values |
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
 | [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
-| [341](bug-341-start-up-delete-loses-values.md) | shown to be impossible | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
-| [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
 | [459](bug-459-resume-forgets-fetches.md) | partly fixed | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
 | [464](bug-464-stored-array-never-arrives.md) | partly fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [487](bug-487-binding-after-apply-loses-commands.md) | tried and failed | A solver that binds a new array only after `apply` loses commands, with no error |
-| [490](bug-490-doubtful-command-before-the-step-seen.md) | partly fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
-| [495](bug-495-cycle-loses-a-command-on-a-resume.md) | partly fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
-| [497](bug-497-index-differs-after-a-skip.md) | tried and failed | After a skip, a replay gives an action another `steering.index` |
 | [510](bug-510-held-view-blocks-stock-queries.md) | not reached | A view that is held back blocks its connection's stock queries |
 | [511](bug-511-waiting-view-counts-as-slow.md) | partly fixed | Polling a cheap view during one slow call has all own views refused |
 | [516](bug-516-steady-new-array-is-refused.md) | partly fixed | A field was refused for good after a handler had given the solver a steady new array |
 | [517](bug-517-timed-out-view-counts-as-slow.md) | not reached | A cheap view that times out behind one slow call has all own views refused |
-| [518](bug-518-action-deleted-on-a-prediction.md) | not reached | After a resume, a waiting action ends as `deleted` though its object is still there |
-| [519](bug-519-index-after-a-skip-in-an-upgraded-run.md) | not reached | In an upgraded run, `steering.index` differs from the replay's after a skip and a second resume |
-| [520](bug-520-write-reaches-the-earlier-object.md) | not reached | A write for a later object reaches the earlier one, if a resume skips the replacing command |
 | [521](bug-521-later-commands-read-both-arrays.md) | not reached | After a handler has replaced a steady field's array, each later command reads both arrays |
 | [522](bug-522-new-patch-overwrites-stored-one.md) | not reached | A handler's list with some new patches overwrites the stored ones |
-| [525](bug-525-adding-the-time-reorders-a-replay.md) | not reached | Giving `apply` the time reorders a timed action in the replay of an earlier log |
+| [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [526](bug-526-backlog-behind-a-reaction.md) | not reached | Acked commands pile up behind a reaction that runs once a step |
 
 ## Fixed
@@ -348,6 +339,7 @@ some of them. Of 526: 475 fixed, 32 partly fixed, 9 not reached, 7 shown to be i
 | [306](bug-306-revocation-misses-a-moved-gateway.md) | fixed | `token revoke` reported success for a gateway that had moved to its own folder |
 | [307](bug-307-old-failed-command-applies.md) | fixed | A command that had failed under 8e7a9b2, on its read-only array, applied in a replay |
 | [308](bug-308-export-is-no-way-back.md) | fixed | The changelog's way back to 8e7a9b2 didn't work |
+| [310](bug-310-first-delete-is-ambiguous.md) | fixed | A resumed solver's first `delete` was ignored, so new parameters got the old ones' values |
 | [311](bug-311-fortran-locals-saved.md) | fixed | Under `-fno-automatic` the Fortran module kept its local arrays |
 | [312](bug-312-whole-default-array-in-c.md) | fixed | In C and Fortran an array with a default of whole numbers refused fractions |
 | [313](bug-313-float32-clock-runs-actions-late.md) | fixed | With a float32 clock, an action for time 0.7 ran a step late |
@@ -376,6 +368,7 @@ some of them. Of 526: 475 fixed, 32 partly fixed, 9 not reached, 7 shown to be i
 | [336](bug-336-console-history-misses-a-revision.md) | fixed | The console's history kept an outcome that a resume had revised |
 | [337](bug-337-group-taken-back-after-a-reaction.md) | fixed | A failed group's stock write was taken back, though a reaction had spread it |
 | [340](bug-340-device-copy-fails-its-command.md) | fixed | A handler that changed a device and bound a new host copy was `failed` |
+| [341](bug-341-start-up-delete-loses-values.md) | fixed | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
 | [342](bug-342-old-log-replays-short.md) | fixed | A log of 8e7a9b2 that lacked a command's step replayed to another state, with only a warning |
 | [343](bug-343-giving-up-needs-a-restart.md) | fixed | Deleting the marks, as the manual said, didn't let a run go back to an older log |
 | [344](bug-344-hung-step-lost-after-a-logout.md) | fixed | A hung run's last step was lost if shared memory was emptied and its agent restarted |
@@ -482,6 +475,7 @@ some of them. Of 526: 475 fixed, 32 partly fixed, 9 not reached, 7 shown to be i
 | [449](bug-449-group-said-to-touch-nothing.md) | fixed | A group that changed the run was headed 'touched nothing' |
 | [450](bug-450-old-revocation-not-spread.md) | fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
 | [451](bug-451-gateway-opens-a-parted-log.md) | fixed | A gateway opened a log that had been copied without its `-wal` file and its marks |
+| [452](bug-452-command-applies-before-the-step-seen.md) | fixed | On a resume, a command applied before the step that its sender had seen |
 | [453](bug-453-subscription-outlives-a-full-memory.md) | fixed | Subscriptions never ended if shared memory was full at the last step |
 | [454](bug-454-save-to-a-pipe-cut.md) | fixed | Under a Python driver, a save to a pipe is cut short after SIGTERM |
 | [455](bug-455-two-commands-under-a-driver.md) | fixed | With two commands under a Python driver, a failed save gives status 0, or the slower is cut short |
@@ -515,11 +509,14 @@ some of them. Of 526: 475 fixed, 32 partly fixed, 9 not reached, 7 shown to be i
 | [486](bug-486-fortran-without-realloc-lhs.md) | fixed | The Fortran module failed under `-fno-realloc-lhs` |
 | [488](bug-488-no-objects-after-emptying.md) | fixed | If shared memory was emptied just before an attempt's first step, clients were told that the run had no objects |
 | [489](bug-489-functions-that-fetch-hang-a-command.md) | fixed | A command hung the solver if two fields' functions read a third from the object |
+| [490](bug-490-doubtful-command-before-the-step-seen.md) | fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
 | [491](bug-491-second-cancel-applies.md) | fixed | After a resume from the very step of a cancel, a second cancel was `applied` |
 | [492](bug-492-tiles-leave-a-seam.md) | fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
 | [493](bug-493-fortran-text-relocation.md) | fixed | The Fortran module for MPI needed a text relocation |
 | [494](bug-494-float32-corners-shift-columns.md) | fixed | A scatter with 32-bit coordinates skipped a column and shifted the others |
+| [495](bug-495-cycle-loses-a-command-on-a-resume.md) | fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
 | [496](bug-496-actions-receipts-overwritten.md) | fixed | After a gateway's outage, actions that had run stayed `scheduled` in the history |
+| [497](bug-497-index-differs-after-a-skip.md) | fixed | After a skip, a replay gives an action another `steering.index` |
 | [498](bug-498-netcdf-masking-turned-off.md) | fixed | With masking or scaling turned off, a netCDF4 Variable's gaps and packed numbers were scattered as data |
 | [499](bug-499-cycle-still-loses-an-acked-write.md) | fixed | A cyclic solver's resume still drops an acked write, with no refusal |
 | [500](bug-500-labels-down-a-table.md) | fixed | Points were read by position if their labels ran down a table, or were in a coordinate that is no index |
@@ -536,5 +533,8 @@ some of them. Of 526: 475 fixed, 32 partly fixed, 9 not reached, 7 shown to be i
 | [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
 | [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed | A background `timeout` that kept its script's input lost its solver's save |
 | [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
+| [518](bug-518-action-deleted-on-a-prediction.md) | fixed | After a resume, a waiting action ends as `deleted` though its object is still there |
+| [519](bug-519-index-after-a-skip-in-an-upgraded-run.md) | fixed | In an upgraded run, `steering.index` differs from the replay's after a skip and a second resume |
+| [520](bug-520-write-reaches-the-earlier-object.md) | fixed | A write for a later object reaches the earlier one, if a resume skips the replacing command |
 | [523](bug-523-fortran-error-is-empty.md) | fixed | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |

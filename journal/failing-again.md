@@ -25,3 +25,5 @@ Before, a job that died after a checkpoint could leave the log with the other at
 **Taking back is now all or nothing.** It called `on_edit` as it went, so one that raised left its rank changed and the others restored. Now every `edit` comes first, and the ranks agree before any value is put back.
 
 **Cost.** A failed group takes a broadcast, and a repeated failure a reduction. A resume on another number of ranks may mark a failure `revised`.
+
+**Since format 4,** [outcomes have fields](history-states-facts.md) for all of this, and no words are compared.
