@@ -7,14 +7,17 @@ import multiprocessing
 import os
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial
 
 import click
 
+from tests.simulator.program_trial import run_program_trial
 from tests.simulator.trial import Result, run_trial
 
 
-def _quietly(seed: int) -> Result:
-    result = run_trial(seed)
+def _quietly(run: Callable[[int], Result], seed: int) -> Result:
+    result = run(seed)
     result.story = []
     gc.collect()  # releases the frame files' mappings
     return result
@@ -25,17 +28,19 @@ def _quietly(seed: int) -> Result:
 @click.option("--first", default=0, help="The first of them.")
 @click.option("--jobs", default=min(os.cpu_count() or 1, 8), help="How many processes to use.")
 @click.option("--tell", type=int, help="Run only this seed, and print all that happened.")
-def main(seeds: int, first: int, jobs: int, tell: int | None) -> None:
+@click.option("--programs", is_flag=True, help="Generate solvers, and compare their runs, resumes and replays.")
+def main(seeds: int, first: int, jobs: int, tell: int | None, programs: bool) -> None:
     """Run Livesteer's roles under seeded faults, and check the promises. The exit status is 1 if one is broken."""
+    run = run_program_trial if programs else run_trial
     if tell is not None:
-        result = run_trial(tell)
+        result = run(tell)
         click.echo("\n".join([*result.story, result.detail or "ok"]))
         raise SystemExit(bool(result.kind))
-    _quietly(first)  # so that the workers inherit every import
+    _quietly(run, first)  # so that the workers inherit every import
     gc.freeze()
     began, marks, counts, failures = time.monotonic(), Counter(), Counter(), defaultdict(list)
     with multiprocessing.get_context("fork").Pool(jobs) as pool:
-        for result in pool.imap_unordered(_quietly, range(first, first + seeds), 4):
+        for result in pool.imap_unordered(partial(_quietly, run), range(first, first + seeds), 4):
             marks.update(result.marks)
             counts.update(result.counts)
             if result.kind:
@@ -46,7 +51,8 @@ def main(seeds: int, first: int, jobs: int, tell: int | None) -> None:
     )
     click.echo("Seeds that reached each mark: " + ", ".join(f"{it} {n}" for it, n in marks.most_common()))
     for kind, failed in failures.items():
-        click.echo(f"FAILED, {kind}: {len(failed)} seeds; see `python -m tests.simulator --tell {min(failed)}`")
+        command = f"python -m tests.simulator{' --programs' * programs} --tell {min(failed)}"
+        click.echo(f"FAILED, {kind}: {len(failed)} seeds; see `{command}`")
     raise SystemExit(bool(failures))
 
 

@@ -1,0 +1,147 @@
+"""A generated solver as a job of the simulator, and the commands that its users send."""
+
+from __future__ import annotations
+
+import contextlib
+from dataclasses import dataclass
+from random import Random
+from typing import Any, ClassVar
+
+import numpy as np
+
+import livesteer
+from livesteer.model.entries import Outcome
+from livesteer.model.errors import SteeringError, UsageError
+from tests.simulator.programs import FLOATS, Program, Solver, State, first_state
+from tests.simulator.toy import PATCHES, Job, Toy
+from tests.simulator.users import User
+
+
+@dataclass
+class Launch:
+    """What the next job is started with."""
+
+    program: Program
+    names_last: bool = True
+    revise: tuple[int, ...] = ()
+
+
+class Generated(Toy):
+    """One rank. `trace` has its share of the state by step, and by whether it has closed there."""
+
+    launch: ClassVar[Launch]
+
+    def __init__(self, job: Job, rank: int) -> None:
+        self.names_last = self.launch.names_last
+        self.trace: dict[tuple[int, bool], State] = {}
+        self._revise = self.launch.revise
+        super().__init__(job, rank)
+
+    def _main(self) -> None:
+        job = self.job
+        try:
+            self._attach()
+            self._solve()
+        except UsageError as error:
+            job.refusal = str(error)
+            if self.steering:
+                self._require_no_checkpoint()
+        self.phase = "ended"
+
+    def _attach(self) -> None:
+        job = self.job
+        options: dict[str, Any] = {"resume": job.resume and job.resume.steering, "skip": job.skip}
+        options |= {"replay": "disk"} if job.replays else {"folder": job.world.folder, "node": job.nodes[self.rank]}
+        if self._revise:
+            options["revise"] = self._revise
+        self.steering = livesteer.attach(self.comm, **options)
+
+    def _solve(self) -> None:
+        job, shape = self.job, self.shape
+        self.phase = "stepping"
+        saved = job.resume.states if job.resume else first_state()
+        solver = Solver(self.launch.program, self.steering, self.rank, len(job.nodes), self._exchange, saved)
+        while self.step < job.last_step:
+            self.step = shape.step_after(self.step)
+            self.process.sleep(shape.step_s * self._random.uniform(1 - shape.unevenness, 1))
+            solver.advance()
+            if last := self._is_last():
+                self.phase = "ending"
+            solver.boundary(self.step, last)
+            self.states = self.trace[self.step, False] = solver.state()
+            if solver.steps % shape.checkpoint_every == 0:
+                self._checkpoint(job.checkpoints)
+        self.states = solver.state()
+        self._checkpoint(job.around_closing)
+        self.phase = "closing"
+        solver.end()
+        self.states = self.trace[self.step, True] = solver.state()
+        self._checkpoint(job.around_closing)
+
+    def _exchange(self, share: State) -> State:
+        pooled = self.job.in_transit.setdefault(self.comm.calls, {})
+        pooled.update(share)
+        self.comm.minimum(np.zeros(1))
+        return pooled
+
+    def _require_no_checkpoint(self) -> None:
+        with contextlib.suppress(UsageError):
+            self.steering.checkpoint()
+            self.process.scheduler.fail("checkpoint", f"an attempt could be saved after: {self.job.refusal}")
+
+
+async def steer(user: User, random: Random, told: list[Outcome]) -> None:
+    """Send one command, group, schedule or cancellation, and note what the user is told of it."""
+    run, world = user.run, user.world
+    with contextlib.suppress(SteeringError):
+        if random.random() < 0.5:
+            await run.objects()
+        draw = random.random()
+        parts = _draw_group(random) if random.random() < 0.35 else [_draw_command(random)]
+        action = [parts] if len(parts) > 1 else parts[0]
+        if draw < 0.6:
+            ticket = await (run.command_all(parts) if len(parts) > 1 else run[action[0]].command(action[1], **action[2]))
+        elif draw < 0.75:
+            ticket = await run.schedule(*action, at_step=world.job.step + random.randint(0, 10 * world.shape.stride))
+        elif draw < 0.9 or not (waiting := await run.schedules()):
+            now = world.job.ranks[0].states.get("time", 0.0)
+            ticket = await run.schedule(*action, at_time=now + random.randint(0, 16) / 8)
+        else:
+            ticket = await run.cancel(random.choice(waiting).index)
+        told.append(await ticket.wait(30))
+
+
+def _draw_group(random: Random) -> list[tuple[str, str, dict[str, Any]]]:
+    """Stock commands mostly come first, since only those can be taken back."""
+    parts = [_draw_stock(random) for _ in range(random.randint(0, 2))]
+    parts.append(_draw_stumble(random) if random.random() < 0.4 else _draw_command(random))
+    return parts + [_draw_command(random) for _ in range(random.randint(0, 1))]
+
+
+def _draw_stock(random: Random) -> tuple[str, str, dict[str, Any]]:
+    name, field, width = random.choice(
+        [("row", "level", PATCHES), ("row", "bed", PATCHES), ("floats", "mass", FLOATS + 1), ("pond", "depth", 1)]
+    )
+    left, right = sorted(random.sample(range(width + 1), 2))
+    value = random.randrange(1, 1000)
+    write = (name, random.choice(("add", "set")), {"field": field, "value": value, "region": (left, 0, right, 1)})
+    return random.choice([write] * 4 + [("knobs", "set", {"gain": value}), ("tally", "set", {"count": value})])
+
+
+def _draw_stumble(random: Random) -> tuple[str, str, dict[str, Any]]:
+    how = random.choice(("at once", "at once", "after", "if odd"))
+    return "row", "stumble", {"number": random.randrange(1000), "patch": random.randrange(PATCHES), "how": how}
+
+
+def _draw_command(random: Random) -> tuple[str, str, dict[str, Any]]:
+    number = random.randrange(1000)
+    stirring = {"number": number, "patch": random.randrange(PATCHES)}
+    return random.choice(
+        [
+            *[_draw_stock(random) for _ in range(4)],
+            *[("row", name, stirring) for name in ("stir", "stir_if_fit", "refine")],
+            _draw_stumble(random),
+            ("tally", "count", {"number": number}),
+            ("knobs", random.choice(("renew_later", "renew_now")), {}),
+        ]
+    )
