@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+from contextlib import nullcontext
+
 import pytest
 
 import livesteer
+from livesteer.model.entries import Progress
 from livesteer.model.errors import Ended
+from livesteer.wire.codec import decoder
 from tests.races.support import answered
 from tests.races.test_resumes import Lingering, Shed, close_with, last_seen, resume_to, saved
 from tests.races.test_schedules import Timed, done, run_to
@@ -90,6 +94,48 @@ def test_an_attempt_that_would_pass_a_closing_is_refused_and_each_cure_works(boo
 
     skipping = resume_to(world, checkpoint, step + 3, skip=(ticket.index,))
     assert not skipping.refusal and last_seen(skipping) == last_seen(world.replay(step + 3)) == 0
+
+
+def test_a_checkpoint_that_has_only_a_part_of_a_closing_is_refused(boot):
+    world = boot(toy=Closing)
+    user = world.user("ann").ready()
+    run_to(world, 30)
+    _, before, first = close_with(world, lambda: user.call(lambda run: run["pump"].set(rate=1)))
+    job = world.launch(None)
+    job.last_step, job.lingers = before.step, True
+    world.until(lambda: job.around_closing, "the last step has not come again")
+    world.user("bob").call(lambda run: run["pump"].set(rate=2))
+    job.lingers = False
+    world.until(lambda: job.ended, "the run has not ended")
+    assert [(it.step, it.closing) for it in saved(user)] == [(before.step, True)] * 2
+    assert "lacks command 2" in world.replay(before.step, first).refusal
+    assert world.replay(before.step, before).ranks[0].closing_effects == {"applied", "dt"}
+
+
+def test_a_reaction_that_fails_at_the_last_step_loses_no_command_and_no_effect(boot):
+    class Failing(Timed):
+        def declare(self):
+            super().declare()
+            self.steering.react("dt", lambda: 1 / (self.step != self.job.last_step))
+            apply = self.steering.apply
+
+            def applying(step, **last):
+                with pytest.raises(ZeroDivisionError) if last else nullcontext():
+                    apply(step, **last)
+
+            self.steering.apply = applying
+
+    world = boot(toy=Failing)
+    user, job = world.user("ann").ready(), world.job
+    step = job.last_step = job.step + 20
+    done(user, lambda run: run.schedule("pump", "set", {"rate": 1}, at_step=step))
+    for number in range(3):
+        world.freeze(f"agent{number}")  # so that the command can come only from the sealed log
+    world.until(lambda: job.step == step - 3, "the step has not come")
+    user.call(lambda run: run["gate"].set(opening=5))
+    world.until(lambda: job.ended, "the run has not ended")
+    assert job.ranks[0].seen[step] == 5 and not job.ranks[0].closing_effects
+    assert decoder(Progress).decode(job.around_closing[1].steering).effects == ["applied", "dt"]
 
 
 def test_a_resume_that_ends_with_last_at_a_closing_repeats_it_in_close(boot, monkeypatch):

@@ -23,7 +23,6 @@ class Launch:
 
     program: Program
     names_last: bool = True
-    revise: tuple[int, ...] = ()
 
 
 class Generated(Toy):
@@ -34,7 +33,6 @@ class Generated(Toy):
     def __init__(self, job: Job, rank: int) -> None:
         self.names_last = self.launch.names_last
         self.trace: dict[tuple[int, bool], State] = {}
-        self._revise = self.launch.revise
         super().__init__(job, rank)
 
     def _main(self) -> None:
@@ -52,9 +50,7 @@ class Generated(Toy):
         job = self.job
         options: dict[str, Any] = {"resume": job.resume and job.resume.steering, "skip": job.skip}
         options |= {"replay": "disk"} if job.replays else {"folder": job.world.folder, "node": job.nodes[self.rank]}
-        if self._revise:
-            options["revise"] = self._revise
-        self.steering = livesteer.attach(self.comm, **options)
+        self.steering = livesteer.attach(self.comm, revise=job.revise, **options)
 
     def _solve(self) -> None:
         job, shape = self.job, self.shape
@@ -100,7 +96,9 @@ async def steer(user: User, random: Random, told: list[Outcome]) -> None:
         parts = _draw_group(random) if random.random() < 0.35 else [_draw_command(random)]
         action = [parts] if len(parts) > 1 else parts[0]
         if draw < 0.6:
-            ticket = await (run.command_all(parts) if len(parts) > 1 else run[action[0]].command(action[1], **action[2]))
+            ticket = await (
+                run.command_all(parts) if len(parts) > 1 else run[action[0]].command(action[1], **action[2])
+            )
         elif draw < 0.75:
             ticket = await run.schedule(*action, at_step=world.job.step + random.randint(0, 10 * world.shape.stride))
         elif draw < 0.9 or not (waiting := await run.schedules()):

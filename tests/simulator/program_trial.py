@@ -34,7 +34,9 @@ class ProgramTrial(Trial):
         self._launch = launch
         self._told: list[Outcome] = []
         self._loaded = False
-        self._first_skipped = _AIMLESS  # Outcomes may change from this command's step on.
+        self._has_skipped = False
+        self._revising = False  # Attempts may change any outcome, as a refusal has advised.
+        self._resizing = random.random() < 0.4  # Attempts and replays may have other numbers of ranks.
         self._skipping = random.random() < 0.5
         self._last_share = random.choice((0.0, 0.5, 1.0, 1.0))  # of attempts that pass `last`
 
@@ -122,18 +124,23 @@ class ProgramTrial(Trial):
         world, random, before = self.world, self.random, self._history()
         world.job.kill()
         self._launch.names_last = random.random() < self._last_share
-        job = world.launch(checkpoint, random.choice((0, 0, 1, world.shape.ranks + 1)), skip)
+        revising = self._revising or (skip and random.random() < 0.5)
+        job = world.launch(checkpoint, self._draw_ranks(), skip, range(1, len(before) + 1) if revising else ())
         job.last_step = last_step
         world.until(lambda: job.refusal or all(it.steering for it in job.ranks), "no resume", 70)
         if job.attempt:
             world.mark("resume")
             world.mark("skip", skip)
-            self._first_skipped = min([self._first_skipped, *skip])
+            self._has_skipped |= bool(skip)
             return True
         world.mark("checkpoint refused")
         require("contradicts" in job.refusal, "refused", job.refusal)
         require(self._history() == before, "refused", f"the history was changed by a refused start: {job.refusal}")
         return False
+
+    def _draw_ranks(self) -> int:
+        ranks = self.world.shape.ranks
+        return self.random.choice((1, ranks, ranks + 1)) if self._resizing else ranks
 
     def _catch_up(self) -> None:
         """Take the cure for each refusal, until an attempt has got further than any other."""
@@ -154,7 +161,7 @@ class ProgramTrial(Trial):
         closing = _CLOSING.search(refused.refusal)
         if not closing:
             world.mark("cured by revise")
-            self._launch.revise = tuple(it.index for it in self._history() if not it.outcome or not it.outcome.action)
+            self._revising = True
         elif self._skipping and self.random.random() < 0.3:
             world.mark("closing cured by skip")
             skip = tuple(map(int, closing[1].split(",")))
@@ -178,13 +185,14 @@ class ProgramTrial(Trial):
         return [it for job in self.world.jobs for it in (*job.checkpoints, *job.around_closing)]
 
     def _check_refusal(self, job: Job, before: list[Record]) -> None:
-        """An attempt may be stopped by a closing, or by a command that a skip has made end otherwise."""
+        """An attempt may be stopped by a closing, or by a command that a skip or other ranks have made end otherwise."""
         if _CLOSING.search(job.refusal):
             self.world.mark("closing not passed")
         else:
             self.world.mark("difference refused")
-            require(self._first_skipped < _AIMLESS and "revise" in job.refusal, "refused", job.refusal)
-        if not self._launch.revise:
+            has_cause = self._has_skipped or (self._resizing and "on other ranks" in job.refusal)
+            require(has_cause and "revise=" in job.refusal and not job.revise, "refused", job.refusal)
+        if not job.revise:
             now = {_name(it): _verdict(it.outcome) for it in self._history() if it.outcome}
             for it in before:
                 if it.outcome and it.outcome.status in RAN:
@@ -199,11 +207,12 @@ class ProgramTrial(Trial):
         if not healthy:
             return
         self._require_states(job, records)
-        if all(job.step > it.step for it in world.jobs[:-1]):
-            left = [it for it in records if it.index > index]
-            require(not left, "lost", f"a healthy run has ended without {left}")
         has_boundary = (job.step, False) in job.ranks[0].trace
         closings = [it for it in records if it.outcome and it.outcome.closing and it.outcome.step == job.step]
+        if all(job.step > it.step for it in world.jobs[:-1]):
+            left = [it.index for it in records if it.index > index]
+            require(not left, "lost", f"a healthy run has ended without commands {left}")
+            require(not (closings and job.ranks[0].names_last), "closing", "the last apply has left work for close")
         if job.ranks[0].names_last and has_boundary and not closings:
             self._require_last_step_shown(job)
 
@@ -235,29 +244,33 @@ class ProgramTrial(Trial):
             if "skipped" in (told.status, now.status) or told.status == "not_applied":
                 continue
             require(now.step == told.step, "told", f"a client was told {told}, and the history has {now}")
-            may_change = self._first_skipped < _AIMLESS and told.status in RAN and now.revised
+            may_change = self._has_skipped and told.status in RAN and now.revised
             require(now.status == told.status or may_change, "told", f"{told} became {now}")
 
     def _check_replays(self) -> None:
         """From the beginning, and from checkpoints of any attempt."""
         world, records, checkpoints = self.world, self._history(), self._checkpoints_so_far()
-        self._launch.revise = ()
         own = [*world.job.checkpoints, *world.job.around_closing]
         for checkpoint in (None, *self.random.sample(checkpoints, min(len(checkpoints), _REPLAYS_MAX))):
             self._launch.names_last = self.random.random() < 0.5
-            job = world.replay(world.job.step, checkpoint)
+            job = self._replay(world.job.step, checkpoint, records)
             if "contradicts" in job.refusal:
                 require(checkpoint and not any(checkpoint is it for it in own), "refused", job.refusal)
                 world.mark("replay refused")
                 continue
             while closing := _CLOSING.search(job.refusal):
                 world.mark("replay in parts")
-                part = world.replay(int(closing[2]), job.resume)
+                part = self._replay(int(closing[2]), job.resume, records)
                 require(not part.refusal, "cure", part.refusal)
                 self._require_states(part, records)
-                job = world.replay(world.job.step, part.around_closing[1])
+                job = self._replay(world.job.step, part.around_closing[1], records)
             require(not job.refusal, "replay", job.refusal)
             self._require_states(job, records)
+
+    def _replay(self, last_step: int, checkpoint: Checkpoint | None, records: list[Record]) -> Job:
+        """A handler that fails where one patch is does so on another rank if their number differs."""
+        failed = [it.index for it in records if it.outcome.status == "failed" and self._resizing]
+        return self.world.replay(last_step, checkpoint, revise=failed, ranks=self._draw_ranks())
 
     def _mark_outcomes(self) -> None:
         mark = self.world.mark

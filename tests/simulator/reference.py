@@ -7,6 +7,7 @@ still shows.
 
 from __future__ import annotations
 
+import math
 from collections import defaultdict
 from collections.abc import Callable
 from copy import deepcopy
@@ -146,7 +147,11 @@ class Reference:
 
     def _run_record(self, record: Record) -> None:
         parts, outcome = record.command.parts or (record.command,), record.outcome
-        require(all(it.key in self._objects for it in parts), "history", f"{describe(record)} ran on an object that was gone")
+        require(
+            all(it.key in self._objects for it in parts),
+            "history",
+            f"{describe(record)} ran on an object that was gone",
+        )
         for part in parts:
             if check := self._objects[part.key].checks.get(part.name):
                 try:
@@ -155,11 +160,17 @@ class Reference:
                     require(False, "history", f"{describe(record)} ran, though its check refuses")
         put_backs = [it.keep() for it in self._objects.values()]
         failed_at = next((place for place, part in enumerate(parts, 1) if not self._run_part(part)), 0)
-        require(bool(failed_at) == (outcome.status == "failed"), "history", f"{describe(record)} fails at part {failed_at}")
+        require(
+            bool(failed_at) == (outcome.status == "failed"), "history", f"{describe(record)} fails at part {failed_at}"
+        )
         is_named = len(parts) == 1 or not failed_at or outcome.part == failed_at
         require(is_named, "history", f"{describe(record)} names another part than {failed_at}")
         if outcome.undone:
-            require(all(it.stock for it in parts[: failed_at - 1]), "history", f"{describe(record)} undid the solver's own work")
+            require(
+                all(it.stock for it in parts[: failed_at - 1]),
+                "history",
+                f"{describe(record)} undid the solver's own work",
+            )
             for put_back in put_backs:
                 put_back()
 
@@ -190,15 +201,20 @@ def describe(record: Record) -> str:
 def _batches(records: list[Record]) -> dict[tuple[int, bool], list[Record]]:
     """What ran, by step and by whether `close()` ran it. Actions go first, but not before their own schedules."""
     ran = [it for it in records if it.outcome and it.outcome.status in RAN]
-    entries = {it.index: it.outcome for it in ran if not it.outcome.action}
+    entries = {it.index: it for it in ran if not it.outcome.action}
+
+    def turn(action: Record) -> tuple[float, float]:
+        args = entries[action.index].command.args
+        return args.get("at_step", math.inf), args.get("at_time", math.inf)
+
     waited, rest = defaultdict(list), defaultdict(list)
     for record in ran:
-        step, entry = record.outcome.step, entries[record.index]
+        step, entry = record.outcome.step, entries[record.index].outcome
         if entry.step == step:
             rest[step, entry.closing].append(record)
         else:
             waited[step, False].append(record)
-    return {key: waited[key] + rest[key] for key in {*waited, *rest}}
+    return {key: sorted(waited[key], key=turn) + rest[key] for key in {*waited, *rest}}
 
 
 def expected_states(program: Program, records: list[Record], steps: list[int]) -> dict[tuple[int, bool], State]:

@@ -178,12 +178,18 @@ class World(contextlib.ExitStack):
         return self.job
 
     def replay(
-        self, last_step: int, resume: Checkpoint | None = None, skip: tuple[int, ...] = (), revise: Iterable[int] = ()
+        self,
+        last_step: int,
+        resume: Checkpoint | None = None,
+        skip: tuple[int, ...] = (),
+        revise: Iterable[int] = (),
+        ranks: int = 0,
     ) -> Job:
         """Run a replay of the log as it is now, to its end. It is not among `jobs`."""
         self.say(f"replay, from step {resume.step if resume else None}")
         with patch.object(WholeLog, "read", lambda _: WholeLog(self.cluster.run_id, list(self.disk.records))):
-            job = Job(self, self.cluster.nodes[:2], resume, skip, replays=True, revise=revise)
+            nodes = self.cluster.nodes[:1] * ranks or self.cluster.nodes[:2]
+            job = Job(self, nodes, resume, skip, replays=True, revise=revise)
             job.last_step = last_step
             self.until(lambda: job.ended, "the replay has not ended", 20 + 2 * last_step * self.shape.step_s)
         return job

@@ -218,20 +218,25 @@ def _last_to_move(draft: Draft, past: Past, progress: Progress, skipped: frozens
     """The last entry that the checkpoint lacks because an old closing applied it afterwards. Otherwise 0.
 
     Before format 4, the fork moved those to the resumed run's first boundary, and such logs keep that meaning. A later
-    closing stays where it is, for the resumed run's `close()` to repeat.
+    closing stays where it is, for the resumed run's `close()` to repeat. That is exact only if the checkpoint has none
+    of it, as it may if a second attempt has closed at that step with further commands.
     """
     last = 0
+    held = [it for it in past.outcomes if it.index <= progress.index and it.step == progress.step]
+    is_closed = any(it.closing and it.status in RAN for it in held)
     for outcome in past.outcomes:
         if outcome.index <= progress.index or outcome.index in skipped:
             continue
         if not _is_by(outcome, progress.step):
             break
         by_closing = (outcome.closing and not outcome.moved) or outcome.index <= draft.state.unmarked
-        if outcome.step != progress.step or not by_closing:
+        is_old = outcome.index <= max(draft.state.last_closing, draft.state.unmarked)
+        splits = is_closed and not is_old and outcome.status in RAN
+        if outcome.step != progress.step or not by_closing or splits:
             raise _contradiction(
                 f"it is from step {progress.step} and lacks command {outcome.index}, applied at step {outcome.step}"
             )
-        if outcome.index <= max(draft.state.last_closing, draft.state.unmarked):
+        if is_old:
             last = outcome.index
     return last
 

@@ -76,6 +76,7 @@ class Commands:
         self.resumed = resumed = opening.progress or Progress(script.run_id, -1, 0, genesis(script.run_id))
         self.incarnations = dict(resumed.incarnations)  # by name: how often an object has been deleted
         self.untimed_call = False  # True if the last `apply` was given no time.
+        self.is_last = False  # `apply_rest` follows this `apply`, and raises or returns for both.
         self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
         self.changes = 0  # grows whenever a command has run, so that a frame is no longer up to date
         self._comm, self._attempt = Counting(comm), opening.attempt
@@ -193,10 +194,11 @@ class Commands:
         self.untimed_call |= self._time is None  # Another rank may have given none.
         if self._has_next(last) or self._due_actions():
             self._run_batch(last, allowed_s)
-            self._raise_held()
+            if not self.is_last:
+                self._raise_held()
         if self._schedules.waiting:
             self._revise_actions(self._step + (not self.untimed_call))
-        return self.take_effects()
+        return NOTHING if self.is_last else self.take_effects()
 
     def note_cost(self, batch_s: float) -> None:
         """A receipt's own clock runs on while other processes have the core, and this one doesn't."""
@@ -272,7 +274,7 @@ class Commands:
         """In the last `apply`: seal the log, apply all that it has acked, and return the effects. Collective."""
         if not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
             self._drain()
-            self._raise_held()
+        self._raise_held()
         return self.take_effects()
 
     def close(self) -> None:

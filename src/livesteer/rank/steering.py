@@ -22,7 +22,7 @@ from livesteer.model.units import changed_unit, units_of_values
 from livesteer.rank.boundary import Boundary
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator, Timed, adapt, release
-from livesteer.rank.commands import Commands
+from livesteer.rank.commands import NOTHING, Commands
 from livesteer.rank.declare import declaring, model_time, spatial_spec
 from livesteer.rank.objects import Mesh, Points, Steerable
 from livesteer.rank.opening import AttemptStart, LogSource, Wishes, open_run
@@ -85,7 +85,7 @@ class Steering:
         self._declared: set[str] = set()  # The names that this rank has declared before the first step.
         self._time = 0.0
         self._begun = self._closed = False
-        self._finished = False  # `apply` has been told that its boundary is the last
+        self._closing_ran = False  # `close` has run commands.
         self._unsaved, self._pid, self._upgraded = opening.unsaved, os.getpid(), opening.script.upgraded
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
@@ -229,7 +229,7 @@ class Steering:
         """The minimum of `value` over all ranks, in the one reduction that also carries the ballot. Collective."""
         if self._commands.applying:
             return self._commands.agree(value)
-        if not self._finished and not math.isnan(least := self._boundary.agree(value, self.step)):
+        if not self._commands.is_last and not math.isnan(least := self._boundary.agree(value, self.step)):
             return least
         # No ballot is cast after the last boundary, and a ballot can't tell NaN from minus infinity.
         self._comm.minimum(votes := np.array([value, 1.0] if value == value else [0.0, 0.0], np.float64))
@@ -243,7 +243,7 @@ class Steering:
         Pass `last` on all ranks at the step with which the job ends. The log then takes no more commands, all that it
         has acked apply here, and `publish` keeps this step for clients. That waits 8 s at most for a gateway.
         """
-        if self._finished and not self._closed:
+        if self._commands.is_last and not self._closed:
             raise UsageError(f"apply({step}) follows apply({self.step}, last=True); pass last only at the final step")
         if self._closed or step <= self.step:
             raise UsageError(
@@ -262,11 +262,11 @@ class Steering:
         self.step, self._begun = step, True
         if not last or self._was_excused():
             return self._boundary.apply(step, time)
-        effects = self._boundary.apply(step, time)
-        self._finished = True
+        self._commands.is_last = True
+        self._boundary.apply(step, time)
         self._boundary.prepare_last()
         with self._publisher.bindings:
-            return effects | self._commands.apply_rest()
+            return self._commands.apply_rest()
 
     def publish(self, step: int, time: float) -> None:
         """Show the objects as they are now: keep a frame or answer queries, if either is due. Call it after `apply`."""
@@ -301,13 +301,16 @@ class Steering:
         no step for clients, and no later attempt can pass those commands without a checkpoint from after this call.
         """
         self._end()
-        return self._commands.take_effects()
+        # Other effects stay in the checkpoint, since an attempt that passes this step gets them from its next `apply`.
+        return self._commands.take_effects() if self._closing_ran else NOTHING
 
     def _end(self) -> None:
         if self._closed or self._is_in_a_fork():
             return
         self._closed = True
+        changes = self._commands.changes
         self._boundary.close(self.step, self._time)
+        self._closing_ran = self._commands.changes != changes
         self._commands.finish()
         self._publisher.close()
         if self._writer:
