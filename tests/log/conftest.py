@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from livesteer.log import CommandLog, open_log, state
+from livesteer.log import CommandLog, open_log, records, state
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.log.sqlite import SqliteStore
 from livesteer.model.cluster import Cluster, LogPlace
@@ -64,3 +64,9 @@ async def log(reopen: Opener) -> CommandLog:
 @pytest.fixture
 def frequent_snapshots(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(state, "SNAPSHOT_EVERY_BYTES", 100 * state.RECORD_WEIGHT)
+
+
+@pytest.fixture
+def old_closings(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Closings count as those of format 3, which a resume may move."""
+    monkeypatch.setattr(records, "FIRM_CLOSINGS_FORMAT", records.FORMAT + 1)

@@ -18,6 +18,7 @@ async def holding(log, step: int, index: int, outcomes=()) -> Progress:
     return Progress(log.run_id, step, index, await log.hash_at(index), outcomes=list(outcomes), attempt=log.attempt)
 
 
+@pytest.mark.usefixtures("old_closings")
 async def test_a_checkpoint_is_refused_for_a_move_that_is_older_than_what_it_lists(log):
     await fill(log, 2)
     await log.save_outcomes(1, [Outcome(1, 100, closing=True), Outcome(2, 150)])

@@ -66,6 +66,7 @@ async def test_a_skip_is_a_fork_that_later_attempts_and_replays_keep(log, reopen
     assert (len(script.entries), script.steps, script.skipped) == (2, [10, 20], [2])
 
 
+@pytest.mark.usefixtures("old_closings")
 async def test_what_closing_applied_after_the_last_checkpoint_moves_to_the_next_step(log, tmp_path):
     await fill(log, 3, [50])
     await log.save_outcomes(1, [Outcome(index, 50, closing=True) for index in (2, 3)])
@@ -79,6 +80,7 @@ async def test_what_closing_applied_after_the_last_checkpoint_moves_to_the_next_
     assert await log.begin_attempt("c", await checkpoint(log, 60, [50, 51, 51]), []) == 4
 
 
+@pytest.mark.usefixtures("old_closings")
 async def test_a_skipped_commands_later_step_does_not_hide_what_closing_applied_behind_it(log, monkeypatch):
     monkeypatch.setattr("livesteer.log.resume.BACKLOG_MAX", 2)  # the first page ends with it
     await fill(log, 3, [10, 90])

@@ -127,11 +127,10 @@ def test_a_reaction_that_fails_at_the_last_step_loses_no_command_and_no_effect(b
 
     world = boot(toy=Failing)
     user, job = world.user("ann").ready(), world.job
-    step = job.last_step = job.step + 20
+    step = job.last_step = job.step + 60
     done(user, lambda run: run.schedule("pump", "set", {"rate": 1}, at_step=step))
     for number in range(3):
         world.freeze(f"agent{number}")  # so that the command can come only from the sealed log
-    world.until(lambda: job.step == step - 3, "the step has not come")
     user.call(lambda run: run["gate"].set(opening=5))
     world.until(lambda: job.ended, "the run has not ended")
     assert job.ranks[0].seen[step] == 5 and not job.ranks[0].closing_effects

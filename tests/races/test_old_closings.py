@@ -7,7 +7,7 @@ import pytest
 import livesteer
 from livesteer.log import records
 from tests.races.support import acked, outcome, restart_ranks
-from tests.races.test_resumes import Lingering, Untimed, close_with, last_seen, resume_to, saved
+from tests.races.test_resumes import Lingering, close_with, last_seen, resume_to, saved
 from tests.races.test_schedules import actions, listed, run_to, widen_at
 from tests.simulator.checks import history
 
@@ -76,7 +76,7 @@ def test_a_command_that_moves_never_reaches_a_later_object_of_its_name(boot):
     world = boot(toy=Remaking)
     user = world.user("ann").ready()
     _, before, _ = close_with(world, lambda: user.call(lambda run: run["gate"].set(opening=5)))
-    assert last_seen(resume_to(world, before, before.step + 3)) == 0
+    assert last_seen(resume_to(world, before, before.step + 3, revise=[1])) == 0
     assert [(it.status, it.revised) for it in saved(user)] == [("deleted", True)]
 
 
@@ -110,7 +110,7 @@ def test_a_start_with_too_few_declarations_does_not_decide_a_command_that_moves(
     world.run(1)
     job.kill()
     resume_to(world, before, before.step + 3)
-    assert "declare the same objects" in job.refusal and saved(user)[0].status == "applied"
+    assert "Nothing has been saved" in job.refusal and saved(user)[0].status == "applied"
 
 
 def test_a_new_command_comes_after_a_repeated_closing_and_spoils_no_checkpoint(boot):
@@ -126,8 +126,7 @@ def test_a_new_command_comes_after_a_repeated_closing_and_spoils_no_checkpoint(b
 
 
 def test_a_replay_decides_what_closing_applied_as_closing_did(boot):
-    # The action runs in `publish`, and so before closing's commands.
-    world = boot(toy=Untimed)
+    world = boot(toy=Lingering)
     user = world.user("ann").ready()
     step = world.job.step + 20
     widen_at(user, at_time=step / 10)
@@ -138,13 +137,13 @@ def test_a_replay_decides_what_closing_applied_as_closing_did(boot):
         user.call(lambda run: run.schedule("pump", "set", {"rate": 1}, at_time=1e6))
 
     _, _, closed = close_with(world, send)
-    assert [it.status for it in saved(user)] == ["applied", "applied", "rejected"]
+    assert [it.status for it in saved(user)] == ["applied"] * 3
     assert last_seen(world.job) == last_seen(world.replay(step)) == 5
     assert last_seen(resume_to(world, closed, step + 5)) == last_seen(world.replay(step + 5)) == 5
 
 
 def test_skipping_what_closing_applied_leaves_the_next_steps_time_alone(boot):
-    world = boot(toy=Untimed)
+    world = boot(toy=Lingering)
     user = world.user("ann").ready()
     step = world.job.step + 20
     plan = widen_at(user, at_time=step / 10)

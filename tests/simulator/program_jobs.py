@@ -59,7 +59,8 @@ class Generated(Toy):
         solver = Solver(self.launch.program, self.steering, self.rank, len(job.nodes), self._exchange, saved)
         while self.step < job.last_step:
             self.step = shape.step_after(self.step)
-            self.process.sleep(shape.step_s * self._random.uniform(1 - shape.unevenness, 1))
+            if not job.replays:
+                self.process.sleep(shape.step_s * self._random.uniform(1 - shape.unevenness, 1))
             solver.advance()
             if last := self._is_last():
                 self.phase = "ending"
@@ -95,10 +96,11 @@ async def steer(user: User, random: Random, told: list[Outcome]) -> None:
         draw = random.random()
         parts = _draw_group(random) if random.random() < 0.35 else [_draw_command(random)]
         action = [parts] if len(parts) > 1 else parts[0]
-        if draw < 0.6:
-            ticket = await (
-                run.command_all(parts) if len(parts) > 1 else run[action[0]].command(action[1], **action[2])
-            )
+        if draw < 0.6 and len(parts) > 1:
+            ticket = await run.command_all(parts)
+        elif draw < 0.6:
+            name, command, args = parts[0]
+            ticket = await run[name].command(command, **args)
         elif draw < 0.75:
             ticket = await run.schedule(*action, at_step=world.job.step + random.randint(0, 10 * world.shape.stride))
         elif draw < 0.9 or not (waiting := await run.schedules()):
@@ -107,6 +109,11 @@ async def steer(user: User, random: Random, told: list[Outcome]) -> None:
         else:
             ticket = await run.cancel(random.choice(waiting).index)
         told.append(await ticket.wait(30))
+
+
+async def ask(user: User, replies: list[Any]) -> None:
+    with contextlib.suppress(SteeringError):
+        replies.append(await user.run["row"].sum("level", timeout=3))
 
 
 def _draw_group(random: Random) -> list[tuple[str, str, dict[str, Any]]]:

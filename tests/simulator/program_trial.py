@@ -10,17 +10,18 @@ import re
 import traceback
 from dataclasses import replace
 from random import Random
+from typing import Any
 
 from livesteer.model.entries import RAN, Outcome, Progress
 from livesteer.wire import codec
 from livesteer.wire.api import Record
 from tests.simulator.checks import require
 from tests.simulator.loop import Violation
-from tests.simulator.program_jobs import Generated, Launch, steer
+from tests.simulator.program_jobs import Generated, Launch, ask, steer
 from tests.simulator.programs import Program, State
 from tests.simulator.reference import describe, expected_states
 from tests.simulator.toy import PATCHES, Checkpoint, Job
-from tests.simulator.trial import HEALED_S, Result, Trial, random_shape
+from tests.simulator.trial import HEALED_S, Result, Trial, Undo, random_shape
 from tests.simulator.world import World
 
 _CLOSING = re.compile(r"close\(\) applied the commands \[(.*?)\] after step (\d+)")
@@ -33,6 +34,7 @@ class ProgramTrial(Trial):
         super().__init__(world, random)
         self._launch = launch
         self._told: list[Outcome] = []
+        self._replies: list[Any] = []
         self._loaded = False
         self._has_skipped = False
         self._revising = False  # Attempts may change any outcome, as a refusal has advised.
@@ -55,6 +57,7 @@ class ProgramTrial(Trial):
         self._settle()
         self._check_job(world.job, healthy=True)
         self._check_told()
+        self._check_replies()
         self._check_replays()
         self._mark_outcomes()
 
@@ -68,6 +71,8 @@ class ProgramTrial(Trial):
     def _steer(self) -> None:
         user = self.random.choice(self.world.users)
         user.process.create_task(steer(user, Random(self.random.random()), self._told))
+        if self.random.random() < 0.2:
+            user.process.create_task(ask(user, self._replies))
 
     def _live(self) -> None:
         """Let the present attempt run for a while, perhaps under a fault, and then end or die."""
@@ -78,7 +83,12 @@ class ProgramTrial(Trial):
         if hurt := random.random() < 0.3:
             self._inject(random.choice([self._crash, self._freeze, self._cut, self._reset, self._slow]))
             world.run(random.uniform(0, 0.5))
-        if random.random() < 0.7:
+        if not job.ended and random.random() < 0.1:
+            hurt = True
+            self._inject(self._black_out)
+            self._end()
+            world.mark("ended in a blackout")
+        elif random.random() < 0.7:
             self._end()
         elif not job.ended:
             world.mark("kill")
@@ -97,6 +107,13 @@ class ProgramTrial(Trial):
         for _ in range(4):
             world.scheduler.later(self.random.uniform(0, 1.5 * world.shape.step_s), self._steer)
         self._until(lambda: job.ended, "the ranks have not closed", world.now + 60)
+
+    def _black_out(self) -> Undo:
+        """With every gateway dead, the ranks end on what has reached their nodes, and only checkpoints say so."""
+        names = [name for name in self.world.names if name.startswith("gateway")]
+        for name in names:
+            self.world.kill(name)
+        return lambda: [self.world.start(name) for name in names]
 
     def _settle(self) -> None:
         self._loaded = False
@@ -185,7 +202,7 @@ class ProgramTrial(Trial):
         return [it for job in self.world.jobs for it in (*job.checkpoints, *job.around_closing)]
 
     def _check_refusal(self, job: Job, before: list[Record]) -> None:
-        """An attempt may be stopped by a closing, or by a command that a skip or other ranks have made end otherwise."""
+        """Only a closing may stop an attempt, or a command that a skip or other ranks have made end otherwise."""
         if _CLOSING.search(job.refusal):
             self.world.mark("closing not passed")
         else:
@@ -219,7 +236,7 @@ class ProgramTrial(Trial):
     def _require_last_step_shown(self, job: Job) -> None:
         reply = self.world.user(f"user{len(self.world.users)}").call(lambda run: run["row"].sum("level"))
         self.world.users.pop()
-        level = sum(_merged(job, (job.step, False))["level", patch] for patch in range(PATCHES))
+        level = _level(job, job.step)
         shown = reply.step, reply.value, reply.ended
         require(shown == (job.step, level, True), "last step", f"{reply!r} should be {level} at step {job.step}")
         self.world.mark("last step shown")
@@ -246,6 +263,12 @@ class ProgramTrial(Trial):
             require(now.step == told.step, "told", f"a client was told {told}, and the history has {now}")
             may_change = self._has_skipped and told.status in RAN and now.revised
             require(now.status == told.status or may_change, "told", f"{told} became {now}")
+
+    def _check_replies(self) -> None:
+        for reply in self._replies:
+            (job,) = [it for it in self.world.jobs if it.attempt == reply.attempt]
+            if all((reply.step, False) in it.trace for it in job.ranks):  # Or else a rank was killed in that step.
+                require(reply.value == _level(job, reply.step), "wrong answer", repr(reply))
 
     def _check_replays(self) -> None:
         """From the beginning, and from checkpoints of any attempt."""
@@ -305,6 +328,11 @@ def _merged(job: Job, moment: tuple[int, bool]) -> State:
     return merged
 
 
+def _level(job: Job, step: int) -> float:
+    state = _merged(job, (step, False))
+    return sum(state["level", patch] for patch in range(PATCHES))
+
+
 def run_program_trial(seed: int) -> Result:
     random = Random(f"program {seed}")
     launch = Launch(Program.draw(random))
@@ -326,4 +354,5 @@ def run_program_trial(seed: int) -> Result:
             kind = violation.kind
             detail = "".join(traceback.format_exception(violation.__cause__ or violation, limit=-4))
     counts = {"faults": trial.faults, "attempts": len(world.jobs), "outcomes": len(trial._told)}
+    counts["replies"] = len(trial._replies)
     return Result(seed, kind, detail, world.marks, counts, world.network.digest, world.story)

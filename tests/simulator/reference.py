@@ -17,7 +17,7 @@ import numpy as np
 
 from livesteer.model.entries import RAN, Command
 from livesteer.wire.api import Record
-from tests.simulator.checks import require
+from tests.simulator.loop import Violation
 from tests.simulator.programs import PLANNED, Program, Solver, State, first_state
 
 
@@ -51,6 +51,14 @@ class _Object:
         if self.on_edit:
             self.on_edit(field, None)
         return self[field]
+
+    def accepts(self, command: Command) -> bool:
+        try:
+            if check := self.checks.get(command.name):
+                check(self, **command.args)
+        except ValueError:
+            return False
+        return True
 
     def run(self, command: Command) -> None:
         args = command.args
@@ -147,30 +155,19 @@ class Reference:
 
     def _run_record(self, record: Record) -> None:
         parts, outcome = record.command.parts or (record.command,), record.outcome
-        require(
-            all(it.key in self._objects for it in parts),
-            "history",
-            f"{describe(record)} ran on an object that was gone",
-        )
-        for part in parts:
-            if check := self._objects[part.key].checks.get(part.name):
-                try:
-                    check(self._objects[part.key], **part.args)
-                except ValueError:
-                    require(False, "history", f"{describe(record)} ran, though its check refuses")
+
+        def insist(holds: bool, complaint: str) -> None:
+            if not holds:
+                raise Violation("history", f"{describe(record)} {complaint}")
+
+        insist(all(it.key in self._objects for it in parts), "ran on an object that was gone")
+        insist(all(self._objects[it.key].accepts(it) for it in parts), "ran, though its check refuses")
         put_backs = [it.keep() for it in self._objects.values()]
         failed_at = next((place for place, part in enumerate(parts, 1) if not self._run_part(part)), 0)
-        require(
-            bool(failed_at) == (outcome.status == "failed"), "history", f"{describe(record)} fails at part {failed_at}"
-        )
-        is_named = len(parts) == 1 or not failed_at or outcome.part == failed_at
-        require(is_named, "history", f"{describe(record)} names another part than {failed_at}")
+        insist(bool(failed_at) == (outcome.status == "failed"), "fails" if failed_at else "does not fail")
+        insist(len(parts) == 1 or not failed_at or outcome.part == failed_at, f"fails at part {failed_at}")
         if outcome.undone:
-            require(
-                all(it.stock for it in parts[: failed_at - 1]),
-                "history",
-                f"{describe(record)} undid the solver's own work",
-            )
+            insist(all(it.stock for it in parts[: failed_at - 1]), "has undone the solver's own work")
             for put_back in put_backs:
                 put_back()
 

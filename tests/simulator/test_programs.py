@@ -1,0 +1,85 @@
+"""Generated solver programs: a quick batch of seeds, and evidence that it reaches rare branches and notices bugs."""
+
+from __future__ import annotations
+
+import gc
+import inspect
+from types import FunctionType, ModuleType
+from typing import Any
+
+import pytest
+
+from livesteer.rank import repeats, schedules, undo
+from livesteer.rank.commands import Commands
+from livesteer.rank.ending import Sealer
+from livesteer.rank.repeats import Repeats
+from livesteer.rank.undo import Undo
+from tests.simulator.program_trial import run_program_trial
+from tests.simulator.trial import Result
+
+# Any change of timing gives a seed another story, so a batch goes on until it has reached all that it must.
+SEEDS_MIN, SEEDS_MAX = 20, 200  # `python -m tests.simulator --programs` runs any number.
+ELSEWHERE = set()
+RARE = {"kill", "skip", "revision", "replay refused", "difference refused", "cured by revise"}
+RARE |= {"closing not passed", "closing repeated", "replay in parts", "last step shown", "ended in a blackout"}
+RARE |= {"undone", "action undone", "failed in handler", "failed in reaction", "action cancelled"}
+RARE |= {
+    f"{kind} {status}"
+    for kind in ("command", "all", "action")
+    for status in ("applied", "rejected", "failed", "deleted", "skipped")
+}
+
+
+def trial(seed: int) -> Result:
+    result = run_program_trial(seed)
+    gc.collect(1)
+    return result
+
+
+def watch_calls(monkeypatch: pytest.MonkeyPatch, module: ModuleType) -> set[str]:
+    """The names of the module's functions and methods. Each leaves the set when it is first called."""
+    unreached = set()
+
+    def watch(owner: Any, name: str, function: FunctionType) -> None:
+        def first_call(*args: Any, **named: Any) -> Any:
+            unreached.discard(function.__qualname__)
+            setattr(owner, name, function)
+            return function(*args, **named)
+
+        unreached.add(function.__qualname__)
+        monkeypatch.setattr(owner, name, first_call)
+
+    classes = [it for it in vars(module).values() if inspect.isclass(it) and it.__module__ == module.__name__]
+    for owner in (module, *classes):
+        for name, it in list(vars(owner).items()):
+            if inspect.isfunction(it) and it.__module__ == module.__name__ and not name.startswith("__"):
+                watch(owner, name, it)
+    return unreached
+
+
+def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_branches(monkeypatch):
+    unreached = [watch_calls(monkeypatch, it) for it in (undo, schedules, repeats)]
+    marks = set()
+    for result in map(trial, range(SEEDS_MAX)):
+        assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
+        marks |= result.marks
+        missing = (RARE - marks).union(*unreached) - ELSEWHERE
+        if result.seed >= SEEDS_MIN and not missing:
+            break
+    assert not missing
+
+
+BUGS = {
+    "a group is said to be taken back, and is not": (Undo, "run", lambda *_: None, "state"),
+    "a closing may be passed": (Repeats, "closing_step", float("inf"), "state"),
+    "the log is never sealed": (Sealer, "seal", lambda *_: None, "lost"),
+    "the last apply leaves its work to close": (Commands, "apply_rest", Commands.take_effects, "closing"),
+    "an action has the last entry's index": (Commands, "index", property(lambda it: it.ledger.applied), "state"),
+}
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_noticed(monkeypatch, bug):
+    *where, kind = BUGS[bug]
+    monkeypatch.setattr(*where)
+    assert any(trial(seed).kind == kind for seed in range(SEEDS_MAX))
