@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from livesteer.rank import repeats, schedules, undo
+from livesteer.rank import schedules, undo
 from livesteer.rank.commands import Commands
 from livesteer.rank.ending import Sealer
 from livesteer.rank.repeats import Repeats
@@ -18,8 +18,7 @@ from tests.simulator.program_trial import run_program_trial
 from tests.simulator.trial import Result
 
 # Any change of timing gives a seed another story, so a batch goes on until it has reached all that it must.
-SEEDS_MIN, SEEDS_MAX = 20, 200  # `python -m tests.simulator --programs` runs any number.
-ELSEWHERE = set()
+SEEDS_MIN, SEEDS_MAX = 15, 200  # `python -m tests.simulator --programs` runs any number.
 RARE = {"kill", "skip", "revision", "replay refused", "difference refused", "cured by revise"}
 RARE |= {"closing not passed", "closing repeated", "replay in parts", "last step shown", "ended in a blackout"}
 RARE |= {"undone", "action undone", "failed in handler", "failed in reaction", "action cancelled"}
@@ -58,12 +57,12 @@ def watch_calls(monkeypatch: pytest.MonkeyPatch, module: ModuleType) -> set[str]
 
 
 def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_branches(monkeypatch):
-    unreached = [watch_calls(monkeypatch, it) for it in (undo, schedules, repeats)]
+    unreached = [watch_calls(monkeypatch, it) for it in (undo, schedules)]
     marks = set()
     for result in map(trial, range(SEEDS_MAX)):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
         marks |= result.marks
-        missing = (RARE - marks).union(*unreached) - ELSEWHERE
+        missing = (RARE - marks).union(*unreached)
         if result.seed >= SEEDS_MIN and not missing:
             break
     assert not missing

@@ -462,8 +462,10 @@ class Commands:
         return Result(saved.status, True, 0, saved.ranks[:1], saved.error, saved.cause, saved.part)
 
     def _for_present_objects(self, command: Command, saved: Outcome | None) -> Command:
-        """One that has run at this step found the object that has its name, however often that has been deleted."""
-        if not (saved and not saved.moved and saved.step == self._step and self._repeats.binds(saved)):
+        """Earlier releases could miscount deletions, so one of their commands that ran at this step goes by name."""
+        if command.format or not (
+            saved and not saved.moved and saved.step == self._step and self._repeats.binds(saved)
+        ):
             return command
         if name := name_in(command.key):
             return replace(command, key=f"{name}#{self.incarnations.get(name, 0)}")
