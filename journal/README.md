@@ -20,6 +20,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | How does a log know that it has lost its end, or that a disk is sound? | [log-marks](log-marks.md), [log-reading-disks](log-reading-disks.md) |
 | What does a resume repeat, and what may closing move? | [history-states-facts](history-states-facts.md), [resume-repeats-outcomes](resume-repeats-outcomes.md), [closing-is-recorded](closing-is-recorded.md), [failing-again](failing-again.md) |
 | What do the ranks settle before a command writes? | [commands-agreeing](commands-agreeing.md), [memory-edits-keep-the-array](memory-edits-keep-the-array.md), [handlers-arrays](handlers-arrays.md) |
+| Which array is a field, and what if the solver's word is untrue? | [bindings-are-functions](bindings-are-functions.md), [audits](audits.md) |
 | What does work of unknown cost pay? | [budget-prices](budget-prices.md) |
 | Where do a run's last commands apply, and which step is kept? | [the-last-boundary](the-last-boundary.md) |
 | In which order does a run end? | [launch-ending](launch-ending.md) |
@@ -35,7 +36,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Very short steps, and compiled solvers](short-steps.md)
 - [What a kept frame costs](frames-cost.md)
 - [Which frames a rank keeps, and where](frames-memory.md)
-- [Solvers that swap their arrays](binding.md)
+- [Solvers that swap their arrays](binding.md), before [a changing field became a function](bindings-are-functions.md)
 - [Finding small writes that the solver didn't announce](frames-sweeps.md)
 - [Ballots for ranks that drift](codes-drift.md)
 - [Real codes: what tripped, and what steering costs them](codes-real.md)

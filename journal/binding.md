@@ -1,5 +1,7 @@
 # Solvers that swap their arrays
 
+All of this has been deleted, now that [a changing field is a function](bindings-are-functions.md).
+
 ## The problem
 
 After `u = u + dt * f(u)`, the library still held the first array. Queries gave old values under new step numbers, and commands

@@ -1,6 +1,8 @@
 # Bug 213: A handler's new array silently replaced the solver's
 
-State: partly fixed
+State: fixed
+
+[A rule](bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, testing the fix of bug 49. With a named array, a view or a list, `target["h"] = new` was `applied`, the solver never
 got it, and every later reply showed that array. The fix had judged the assignment as it was made, by the array's kind.

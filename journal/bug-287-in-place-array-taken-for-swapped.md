@@ -1,6 +1,8 @@
 # Bug 287: an array that was only updated in place was refused for good
 
-State: partly fixed
+State: fixed
+
+[A rule](bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, testing with solvers in ordinary styles, in three forms.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+[An earlier check](audits.md) has been added since this page was written.
+
 The project's records admitted it, and a model showed it with a solver of its own, in both lanes: 80, where a cell held 1080.
 
 Each patch that is read is now compared with its bound. If one exceeds it by over a millionth, the node answers again with no bounds. That mends bounds that are a step old in a growing field, or of the wrong field or sign.

@@ -1,6 +1,8 @@
 # Bug 339: points whose ids are renumbered take commands that were meant for others
 
-State: shown to be impossible
+State: partly fixed
+
+[An earlier check](audits.md) has been added since this page was written.
 
 The project's records admitted it, and a model showed it. The solver sorted its points at every step, and gave `range(n)` as their ids. After `set(ids=[1])`, that id named points that hadn't been set.
 

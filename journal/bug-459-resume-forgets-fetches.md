@@ -1,6 +1,8 @@
 # Bug 459: a resume forgets that the solver fetches a field, so a handler's new array ends otherwise
 
-State: partly fixed
+State: fixed
+
+[A rule](bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, trying to break the day's fixes in the ranks.
 

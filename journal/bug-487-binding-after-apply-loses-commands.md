@@ -1,6 +1,8 @@
 # Bug 487: a solver that binds a new array only after `apply` loses commands, with no error
 
-State: tried and failed
+State: fixed
+
+[A rule](bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
 
 A model suspected it from reading, and another showed it on one rank, for a solver that swaps two arrays and for one that makes new ones. The manual says to bind before `apply`.
 

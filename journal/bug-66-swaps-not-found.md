@@ -1,6 +1,8 @@
 # Bug 66: Swapped or replaced arrays didn't get the promised error
 
-State: partly fixed
+State: fixed
+
+[A rule](bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, testing with solvers of its own. Seven solvers got stale replies with no error.
 

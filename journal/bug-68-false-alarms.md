@@ -1,6 +1,8 @@
 # Bug 68: Correct solvers got the error for a swapped or dropped array
 
-State: partly fixed
+State: fixed
+
+[A rule](bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, testing with solvers of its own. There were three.
 

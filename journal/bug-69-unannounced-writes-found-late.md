@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+[An earlier check](audits.md) has been added since this page was written.
+
 Found by a model, testing with solvers of its own, in two forms. Both scripts now pass.
 
 **Half of a static list of 2,000 small patches** was written with no `edit`, and replies were wrong for 8 s where the manual says 0.75. One patch stood for the list in the sample, and the

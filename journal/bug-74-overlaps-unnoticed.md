@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+[An earlier check](audits.md) has been added since this page was written.
+
 A known limit, which a model repeated in three forms, testing queries. Each gave a whole reply that the manual says is refused.
 
 **Beside a larger hole,** areas show nothing. Painting a window or a line now notices a sample that two patches hold, and a probe does too, within a nested level as well.

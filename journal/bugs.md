@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 not reached, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 526: 494 fixed, 24 partly fixed, 4 shown to be impossible, 3 not reached, 1 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -10,8 +10,6 @@ some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 no
 | [30](bug-30-commands-left-at-the-end.md) | partly fixed | Acked commands were left at the end, and after a short resume the history still said `applied` |
 | [31](bug-31-told-step-changes.md) | partly fixed | The step that a client was told can change on a resume |
 | [38](bug-38-two-members-cannot-reopen.md) | partly fixed | Two sound members couldn't reopen the log, and with two disks gone the repair lost commands |
-| [66](bug-66-swaps-not-found.md) | partly fixed | Swapped or replaced arrays didn't get the promised error |
-| [68](bug-68-false-alarms.md) | partly fixed | Correct solvers got the error for a swapped or dropped array |
 | [69](bug-69-unannounced-writes-found-late.md) | partly fixed | Unannounced writes gave wrong replies for longer than the manual says |
 | [71](bug-71-failed-group-half-applied.md) | partly fixed | A group whose handler raised was half applied |
 | [74](bug-74-overlaps-unnoticed.md) | partly fixed | Overlapping patches went unnoticed |
@@ -25,28 +23,20 @@ some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 no
 | [165](bug-165-traffic-not-charged.md) | partly fixed | An ordinary code on separate machines added 6 to 11%, and was charged 4 |
 | [166](bug-166-high-rates-and-drift-exceed.md) | partly fixed | High query rates exceed 5%, and drifting ranks are made to wait |
 | [167](bug-167-late-service-after-faults.md) | partly fixed | At the default budget, service comes back late after a fault |
-| [213](bug-213-handlers-array-replaces-function.md) | partly fixed | A handler's new array silently replaced the solver's |
 | [244](bug-244-timed-schedule-makes-ranks-meet.md) | partly fixed | A schedule that waits for a model time made ranks with no `agree` meet at every step |
 | [265](bug-265-distant-schedule-keeps-looking.md) | partly fixed | A distant schedule for a field keeps `looking` true |
 | [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
-| [287](bug-287-in-place-array-taken-for-swapped.md) | partly fixed | An array that was only updated in place was refused for good |
 | [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
-| [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
+| [339](bug-339-renumbered-ids.md) | partly fixed | Points whose ids are renumbered take commands that were meant for others |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
-| [459](bug-459-resume-forgets-fetches.md) | partly fixed | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
-| [464](bug-464-stored-array-never-arrives.md) | partly fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
-| [487](bug-487-binding-after-apply-loses-commands.md) | tried and failed | A solver that binds a new array only after `apply` loses commands, with no error |
 | [510](bug-510-held-view-blocks-stock-queries.md) | not reached | A view that is held back blocks its connection's stock queries |
 | [511](bug-511-waiting-view-counts-as-slow.md) | partly fixed | Polling a cheap view during one slow call has all own views refused |
-| [516](bug-516-steady-new-array-is-refused.md) | partly fixed | A field was refused for good after a handler had given the solver a steady new array |
 | [517](bug-517-timed-out-view-counts-as-slow.md) | not reached | A cheap view that times out behind one slow call has all own views refused |
-| [521](bug-521-later-commands-read-both-arrays.md) | not reached | After a handler has replaced a steady field's array, each later command reads both arrays |
-| [522](bug-522-new-patch-overwrites-stored-one.md) | not reached | A handler's list with some new patches overwrites the stored ones |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [526](bug-526-backlog-behind-a-reaction.md) | not reached | Acked commands pile up behind a reaction that runs once a step |
 
@@ -116,7 +106,9 @@ some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 no
 | [63](bug-63-node-left-out-by-negative-zero.md) | fixed | A node that declared -0.0 was silently left out |
 | [64](bug-64-compiled-swaps-only-warned.md) | fixed | A compiled solver that swapped pointers got stale replies, and only a warning |
 | [65](bug-65-command-on-lent-array-dropped.md) | fixed | A command on a lent array was applied and dropped |
+| [66](bug-66-swaps-not-found.md) | fixed | Swapped or replaced arrays didn't get the promised error |
 | [67](bug-67-check-clears-dropped-array.md) | fixed | A command's check cleared the error of a dropped array |
+| [68](bug-68-false-alarms.md) | fixed | Correct solvers got the error for a swapped or dropped array |
 | [70](bug-70-fork-shares-arrays.md) | fixed | A forked child shared the solver's arrays |
 | [72](bug-72-deleted-command-has-effects.md) | fixed | A `deleted` command still had its effects |
 | [73](bug-73-scatter-clipped-on-resume.md) | fixed | A scatter was silently clipped after a resume with a narrower range |
@@ -248,6 +240,7 @@ some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 no
 | [210](bug-210-returned-arrays-taken-for-swap.md) | fixed | `h, dye = set_up()` was taken for a swap |
 | [211](bug-211-loop-variable-taken-for-swap.md) | fixed | Binding through a loop's variable was taken for binding before the swap |
 | [212](bug-212-sub-cycled-compiled-field-refused.md) | fixed | A compiled solver that updates a field at every second step is refused |
+| [213](bug-213-handlers-array-replaces-function.md) | fixed | A handler's new array silently replaced the solver's |
 | [214](bug-214-write-to-refilled-buffer-lost.md) | fixed | `+=` through a function that refills one buffer was applied, and lost |
 | [215](bug-215-moving-points-stale-at-close.md) | fixed | A solver that also set its table whenever looking closed with an old step |
 | [216](bug-216-close-samples-too-little.md) | fixed | `close()` missed a change to a small area, or to another field |
@@ -318,6 +311,7 @@ some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 no
 | [284](bug-284-free-slot-ends-a-sharing-run.md) | fixed | A static list with a `None` slot ended a run that shared any array |
 | [285](bug-285-other-ranks-checkpoint-lacks-parameters.md) | fixed | With parameters on rank 0 only, another rank's checkpoint lost a confirmed `set` |
 | [286](bug-286-seterr-fails-a-scatter.md) | fixed | The solver's `np.seterr` failed a stock scatter halfway |
+| [287](bug-287-in-place-array-taken-for-swapped.md) | fixed | An array that was only updated in place was refused for good |
 | [288](bug-288-patches-bound-one-by-one-forgotten.md) | fixed | A release, or a second bind of one patch, forgot a field's other patches |
 | [289](bug-289-open-mpi-program-starts-as-copies.md) | fixed | `livesteer run --ranks 2` started a program built with Open MPI as two separate copies |
 | [290](bug-290-withdrawal-timeout-promises-too-much.md) | fixed | A `withdraw()` that timed out said both "not known" and "will never apply" |
@@ -482,10 +476,12 @@ some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 no
 | [456](bug-456-delayed-trap-finds-no-solver.md) | fixed | A trap that is made to wait finds its solver gone |
 | [457](bug-457-driver-misses-last-output.md) | fixed | A Python driver never reads its solver's last output after SIGTERM |
 | [458](bug-458-read-after-close-takes-values-back.md) | fixed | Reading a field after `close()` takes a command's values out of the solver's array |
+| [459](bug-459-resume-forgets-fetches.md) | fixed | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
 | [460](bug-460-leaderless-group-hangs-run.md) | fixed | `run` never ends if its script leaves a rank in a group whose leader has gone |
 | [461](bug-461-solver-awaits-paused-driver.md) | fixed | A solver that computes until its Python driver answers never ends after SIGTERM |
 | [462](bug-462-long-reason-taken-for-another.md) | fixed | A group that fails with a long message is taken back in a replay, though the run kept it |
 | [463](bug-463-sighup-in-a-turn.md) | fixed | A saving solver behind `timeout` dies of SIGHUP when its Python driver ends |
+| [464](bug-464-stored-array-never-arrives.md) | fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
 | [465](bug-465-dead-learner-blocks-a-restart.md) | fixed | If the third log member dies while it copies, a restart of another stops commands |
 | [467](bug-467-looking-asked-twice.md) | fixed | If `looking` is asked after each of two `agree` calls, confirmed writes are lost |
 | [468](bug-468-variable-scattered-untransposed.md) | fixed | An xarray Variable with dimensions (x, y) was scattered untransposed |
@@ -507,6 +503,7 @@ some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 no
 | [484](bug-484-map-csv-omits-total.md) | fixed | The CSV of the console's map held 10,000 of 12,000 points, and didn't say so |
 | [485](bug-485-taking-back-touches-deleted-memory.md) | fixed | Taking a group back touched the memory of an object that had been deleted |
 | [486](bug-486-fortran-without-realloc-lhs.md) | fixed | The Fortran module failed under `-fno-realloc-lhs` |
+| [487](bug-487-binding-after-apply-loses-commands.md) | fixed | A solver that binds a new array only after `apply` loses commands, with no error |
 | [488](bug-488-no-objects-after-emptying.md) | fixed | If shared memory was emptied just before an attempt's first step, clients were told that the run had no objects |
 | [489](bug-489-functions-that-fetch-hang-a-command.md) | fixed | A command hung the solver if two fields' functions read a third from the object |
 | [490](bug-490-doubtful-command-before-the-step-seen.md) | fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
@@ -533,8 +530,11 @@ some of them. Of 526: 484 fixed, 30 partly fixed, 5 shown to be impossible, 5 no
 | [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
 | [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed | A background `timeout` that kept its script's input lost its solver's save |
 | [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
+| [516](bug-516-steady-new-array-is-refused.md) | fixed | A field was refused for good after a handler had given the solver a steady new array |
 | [518](bug-518-action-deleted-on-a-prediction.md) | fixed | After a resume, a waiting action ends as `deleted` though its object is still there |
 | [519](bug-519-index-after-a-skip-in-an-upgraded-run.md) | fixed | In an upgraded run, `steering.index` differs from the replay's after a skip and a second resume |
 | [520](bug-520-write-reaches-the-earlier-object.md) | fixed | A write for a later object reaches the earlier one, if a resume skips the replacing command |
+| [521](bug-521-later-commands-read-both-arrays.md) | fixed | After a handler has replaced a steady field's array, each later command reads both arrays |
+| [522](bug-522-new-patch-overwrites-stored-one.md) | fixed | A handler's list with some new patches overwrites the stored ones |
 | [523](bug-523-fortran-error-is-empty.md) | fixed | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |

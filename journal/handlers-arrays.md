@@ -1,5 +1,7 @@
 # A handler's new array
 
+All of this has been deleted, now that [a changing field is a function](bindings-are-functions.md).
+
 `target["h"] = new` in a handler is meant for the solver, which may compute in its own array, fetch the field, or work on a device. Three fixes tried to tell those apart, and each failed the command or lost it for one of them: bugs 208, 213, 276 and 340.
 
 **A solver that has never fetched the field is now served whichever it is.** Once the handler has returned, the values are copied into the old array, with `edit`, as a stock `set` would do.

@@ -109,7 +109,7 @@ class Abacus:
                 name, domain=shapes.DOMAIN, cells=cells, fields=FIELDS, levels=levels, nested=levels > 1
             )
         elif name != "lone" or comm.rank == comm.size - 1:
-            target = steering.points(name, domain=shapes.DOMAIN, fields=FIELDS)
+            target = steering.points(name, domain=shapes.DOMAIN, fields=FIELDS, ids=True)
         else:
             return
         self._objects[name] = target

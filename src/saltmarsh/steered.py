@@ -124,7 +124,7 @@ class Steered:
         self._water.on_edit = self._note_edit
         if model.patches.full:
             self._water.view("volume", "saltmarsh.views:Volume")
-        self._gauges = steering.points("gauges", fields=_GAUGES, **_SPACE)
+        self._gauges = steering.points("gauges", fields=_GAUGES, ids=True, **_SPACE)
         self._gauges.view("series", "saltmarsh.views:Series")
         params = {
             name: Param(model.breach[name], unit, low=low, high=high, doc=doc)

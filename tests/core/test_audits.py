@@ -1,12 +1,19 @@
-"""Bounds that are not true are found out, and then left unused."""
+"""What the solver states is audited: its bounds, its static and shared arrays, and its ids."""
 
 import itertools
 
 import numpy as np
 import pytest
 
-from livesteer.rank import objects
-from tests.core.scene import KEY, Scene
+import livesteer
+from livesteer import Field
+from livesteer.frames import control
+from livesteer.model.entries import Command
+from livesteer.rank import objects, publisher
+from livesteer.rank.audit import Audit
+from livesteer.views.points import matching
+from tests.core.scene import KEY, Scene, field
+from tests.core.test_last_step import Run
 
 BOUNDS = np.array([np.nan, 1, 1, 1, 1, 1])  # the first patch holds a NaN
 
@@ -40,8 +47,107 @@ def test_a_bound_that_stays_untrue_is_found_within_a_lap(tmp_path, monkeypatch, 
     assert f"a cell of {cell}.0 in row 5" in scene.frames.problem()
 
 
-@pytest.mark.xfail(strict=True, reason="bug 338: a bound that is not true is used until the audit comes to its patch")
-def test_a_bound_that_is_not_true_is_never_used(tmp_path, monkeypatch):
-    scene, level = make(tmp_path, monkeypatch, 256)
+@pytest.mark.parametrize("listed", [False, True])
+@pytest.mark.parametrize("cells", [4, 256])
+def test_bounds_that_are_not_true_at_first_are_never_used(tmp_path, monkeypatch, cells, listed):
+    scene, level = make(tmp_path, monkeypatch, cells, listed)
     level[5, -2, -2] = 2
     assert not bounds_shown(scene, high=BOUNDS)
+
+
+@pytest.mark.parametrize("cells", [4, 256])
+@pytest.mark.parametrize("late", [False, True])
+def test_a_derived_fields_bounds_are_audited_too(tmp_path, monkeypatch, cells, late):
+    monkeypatch.setattr(objects, "monotonic", itertools.count(1).__next__)
+    fields = {"u": "m/s", "v": "m/s", "speed": Field(derive="numpy:hypot", inputs=("u", "v"))}
+    mesh = livesteer.attach().mesh("sea", domain=(0, 0, 2, 1), cells=(2 * cells, cells), fields=fields)
+    mesh.set_layout([0, 0], [(0, 0), (cells, 0)], [(cells, cells), (2 * cells, cells)])
+    u, v = np.full((2, cells, cells), 3.0), np.full((2, cells, cells), 4.0)
+    mesh["u"] = lambda: u
+    mesh["v"] = lambda: v
+
+    def is_used():
+        mesh.set_bounds("speed", high=np.full(2, 5.0))
+        return mesh.audited_bounds("speed", 1) is not None
+
+    assert all(is_used() for _ in range(8 * late))
+    v[1, -1, -1] = 4.1
+    assert not all(is_used() for _ in range(4 if late else 1))
+
+
+def test_a_later_audit_reads_only_a_part_and_then_rests(tmp_path, monkeypatch):
+    scene, _ = make(tmp_path, monkeypatch, 256)
+    monkeypatch.setattr(objects, "monotonic", lambda: 100 + scene.serial / 100)
+    bounds_shown(scene, high=BOUNDS)
+    read = []
+    monkeypatch.setattr(Audit, "_compare", lambda _, cells, *rest: read.append(cells.nbytes))
+    for _ in range(200):
+        assert bounds_shown(scene, high=BOUNDS)
+    assert sum(read) == 2 << 20
+
+
+@pytest.mark.parametrize("form", [np.array, np.asfortranarray, list])
+def test_any_write_to_a_small_static_field_is_right_in_the_next_frame(tmp_path, monkeypatch, form):
+    monkeypatch.setattr(publisher.Sweep, "advance", lambda *_: None)
+    for number, cell in enumerate([(0, 1, 1), (3, 40, 7), (5, 70, 70)]):
+        (folder := tmp_path / str(number)).mkdir()
+        scene = Scene(folder, ghosts=1, cells=70)
+        bed = scene.water["bed"] = form(np.zeros(scene.shape))
+        for _ in range(11):
+            bed[2][0, 5] += 1
+            scene.advance()
+        assert not scene.frames.problem()
+        bed[cell[0]][cell[1:]] = 7
+        shown = field(scene.advance(), "bed")
+        assert (np.asarray(getattr(shown, "flat", shown)) == 7).sum() == 1 and "is static" in scene.frames.problem()
+
+
+@pytest.mark.parametrize("announced", [True, False])
+def test_one_cell_that_each_step_writes_before_writing_is_found_at_the_first(tmp_path, monkeypatch, announced):
+    monkeypatch.setattr(publisher.Sweep, "advance", lambda *_: None)
+    scene = Scene(tmp_path, cells=256)
+    level = scene.filled(0.0, in_place=True)
+    scene.water["level"] = lambda: level
+    scene.publish()
+    level[4, 101, 207] += 1000
+    if announced:
+        scene.publisher.writing((level,))
+    frame = scene.publish()
+    level[4, 101, 207] += 1000
+    assert field(frame, "level").max() == 1000 and "no call of steering.writing" in scene.frames.problem()
+
+
+STAYS = [([1, 2], [(1, 0), (2, 0)]), ([2, 1, 3], [(2, 0), (1, 0), (3, 0)]), ([3, 2], [(3, 0), (2, 0)])]
+MOVES = [([1, 2], [(1, 0), (2, 0)]), ([1, 2], [(2, 0), (1, 0)]), ([1, 2], [(2, 0), (1, 0)])]
+ARRIVES_AND_MOVES = [([1, 2], [(1, 0), (2, 0)]), ([0, 1, 2], [(1, 0), (2, 0), (3, 0)])]
+
+
+@pytest.mark.parametrize("ids", [None, True])
+@pytest.mark.parametrize("tables", [STAYS, MOVES, ARRIVES_AND_MOVES])
+def test_requests_by_id_for_points_that_move_need_the_solvers_word(tmp_path, monkeypatch, tables, ids):
+    def add(**where):
+        return Command(
+            "dust#0",
+            "add",
+            {"field": "mass", "value": 1.0, "region": None, "ids": None} | where,
+            stock=True,
+            after_step=-1,
+        )
+
+    run = Run(tmp_path, monkeypatch, last=[add(region=[0, -1, 4, 1]), add(ids=[2])])
+    run.water["level"] = lambda: np.zeros((4, 4))
+    dust = run.steering.points("dust", domain=(0, -1, 4, 1), fields={"mass": "kg"}, ids=ids)
+    for table in tables:
+        dust.set_rows(*table)
+    mass = np.zeros(len(dust.rows.ids))
+    dust["mass"] = lambda: mass
+    run.close()
+    pieces = run.frames.frame(1, run.frames.least(control.NEWEST)).pieces("dust#0")
+    assert len(pieces.select()) == len(mass)
+    if ids or tables is STAYS:
+        assert pieces.take("mass", pieces.select(ids=[2])) == 2
+        return
+    assert (mass == 1).all() and "ids=True" in run.steering._writer.control.receipts.read(0, 2).error
+    for ask in (lambda: pieces.select(ids=[2]), lambda: matching(pieces, {"region": None, "ids": [2]})):
+        with pytest.raises(livesteer.BadRequest, match="ids=True"):
+            ask()

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+import livesteer
 from livesteer import Field, Region, UsageError
 from livesteer.model.entries import Command
 from livesteer.rank.binding import Binding
@@ -199,8 +200,10 @@ def test_functions_that_a_loop_makes_alike_are_refused(tmp_path):
 def test_functions_from_one_line_are_accepted_if_they_can_differ_or_are_one(tmp_path):
     wells = wells_in(tmp_path, a="m", b="m")
     q = {"a": np.zeros(1), "b": np.ones(1)}
+    springs = livesteer.attach().points("springs", domain=DOMAIN, fields={"a": "m", "b": "m"})
     for name in q:
         wells[name] = lambda name=name: q[name]
+        springs[name] = lambda array=q["b"]: array
     assert (wells["a"], wells["b"]) == (0, 1)
     for arrays in (q.values(), reversed(q.values())):
         for name, array in zip(q, arrays, strict=True):

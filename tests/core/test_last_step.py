@@ -8,7 +8,6 @@ from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control
 from livesteer.model.cluster import Cluster, GatewayPlace
 from livesteer.model.entries import SCHEDULE, Command, Script
-from livesteer.rank.boundary import Boundary
 from livesteer.rank.comm import Alone
 from livesteer.rank.ending import Sealer
 from livesteer.rank.opening import AttemptStart, LogSource
@@ -27,7 +26,6 @@ class Run:
         monkeypatch.setenv("LIVESTEER_LANE", "boundary")
         monkeypatch.setattr(Sealer, "seal", seal)
         monkeypatch.setattr(Sealer, "finish", lambda *_: None)
-        monkeypatch.setattr(Boundary, "_is_due", lambda _: self.steering.step < 4)
         cluster = Cluster("run", "", [GatewayPlace("", "")], [], [], shm_dir=str(folder))
         self.steering = livesteer.Steering(
             Alone(), AttemptStart(Script("run"), None, 1, cluster), LogSource(None, None), "n"

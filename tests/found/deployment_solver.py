@@ -27,7 +27,7 @@ def main() -> None:
     steering = livesteer.attach(resume=saved.get("steering"), replay=given.replay)
     plate = steering.mesh("plate", domain=(0, 0, 1, 1), cells=(256, 256), fields={"heat": livesteer.Field("K")})
     plate.set_layout(level=0, lo=(0, 0), hi=(256, 256))
-    plate["heat"] = lambda: heat
+    plate["heat"] = (lambda: heat) if hasattr(plate, "bound") else heat  # The first release took no functions.
     tally = steering.parameters("tally", level=livesteer.Param(0.0))
 
     @tally.command

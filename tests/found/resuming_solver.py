@@ -24,7 +24,8 @@ class Solver:
         self.steering = livesteer.attach(resume=resume, replay=options.get("replay"), skip=options.get("skip", ()))
         water = self.steering.mesh("water", domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": "m"})
         water.set_layout(0, (0, 0), (4, 4))
-        water["level"] = lambda: self.level
+        takes_functions = hasattr(water, "bound")  # The first release did not.
+        water["level"] = (lambda: self.level) if takes_functions else self.level
         job = self.steering.parameters("job")
         job.command(lambda target: None, name="drain", effects=("drain",))
         job.command(lambda target: None, name="open_pump", effects=("pump",))

@@ -22,7 +22,7 @@ parts = [steering.mesh(name, domain=(0, 0, 4, 4), cells=(4, 4), fields={"level":
 levels = [np.zeros((4, 4)), np.zeros((4, 4))]
 for part, level in zip(parts, levels):
     part.set_layout([0], [(0, 0)], [(4, 4)])
-    part["level"] = lambda: level
+    part["level"] = lambda level=level: level
 
 for step in range(1, 10**6):
     for at, part in enumerate(parts):

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import pytest
 
+import livesteer
 from tests.found.bound_arrays_support import look, start_solver
+from tests.support import wait_until
 
-RENUMBERED = pytest.mark.xfail(strict=True, reason="bug 339: renumbered points look like points that have moved")
 BOUNDED = """
     water = steering.mesh("water", domain=(0, 0, 64, 8), cells=(64, 8), fields={{"h": ""}})
     water.set_layout([0] * 8, [(8 * at, 0) for at in range(8)], [(8 * at + 8, 8) for at in range(8)])
@@ -44,11 +45,11 @@ def test_bounds_that_are_not_true_spoil_no_maximum(start_cluster, tmp_path, monk
         assert seen[1] == seen[2]
 
 
-@pytest.mark.parametrize("ids", ["state.names", pytest.param("range(3)", marks=RENUMBERED)])
-def test_a_command_by_id_reaches_the_point_that_was_shown_with_it(start_cluster, tmp_path, ids):
+@pytest.mark.parametrize(("ids", "lasting"), [("state.names", True), ("range(3)", None)])
+def test_a_command_by_id_reaches_its_point_or_is_refused(start_cluster, tmp_path, ids, lasting):
     """The solver sorts its points afresh at every step."""
     body = f"""
-    dust = steering.points("dust", domain=(0, 0, 8, 8), fields={{"name": "", "mass": ""}})
+    dust = steering.points("dust", domain=(0, 0, 8, 8), fields={{"name": "", "mass": ""}}, ids={lasting})
     state.names, state.mass = np.arange(3), np.zeros(3)
     dust["name"] = lambda: state.names * 1.0
     dust["mass"] = lambda: state.mass
@@ -60,7 +61,14 @@ def test_a_command_by_id_reaches_the_point_that_was_shown_with_it(start_cluster,
     run(advance, lambda: 0)
     """
     with start_solver(start_cluster, tmp_path, body).connect(timeout=60) as run:
-        assert run["dust"].set("mass", 5.0, ids=[1]).wait().status == "applied"
+        wait_until(lambda: (run.status().step or 0) > 3)
+        outcome = run["dust"].set("mass", 5.0, ids=[1]).wait()
+        assert outcome.status == ("applied" if lasting else "rejected")
+        if not lasting:
+            with pytest.raises(livesteer.BadRequest, match="ids=True"):
+                run["dust"].values("mass", ids=[1])
+            assert "ids=True" in outcome.error and run["dust"].sum("mass").value == 0
+            return
         steps = set()
         while len(steps) < 3:
             steps.add((reply := run["dust"].values("mass", ids=[1])).step % 3)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from unittest.mock import patch
 
 import numpy as np
@@ -166,6 +167,21 @@ def test_areas_prove_no_reply_whole_if_a_silent_node_holds_a_copy(boot, lane, co
     world.run(4)
     with pytest.raises(livesteer.Incomplete):
         user.call(lambda run: run["plate"].sum("level"))
+
+
+def test_the_steps_in_doubt_are_reported_when_a_node_that_made_a_copy_while_silent_returns(boot):
+    world = boot(toy=type("Copied", (Copied,), {"copies_at": 60}))
+    user = world.user("ann").ready()
+    world.run(1)
+    thaw = world.freeze("agent1")
+    world.run(4)
+    doubtful = user.call(lambda run: run["plate"].sum("level"))
+    assert doubtful.step > 60 and not any("overlap" in it for it in user.call(lambda run: run.status()).problems)
+    thaw()
+    world.run(4)
+    [problem] = [it for it in user.call(lambda run: run.status()).problems if "patches of plate overlap" in it]
+    first, last = map(int, re.search(r"steps (\d+) to (\d+)", problem).groups())
+    assert 0 < first <= 60 and doubtful.step <= last
 
 
 class Holed(Toy):

@@ -33,7 +33,6 @@ from livesteer.wire import codec
 
 _decode_head, _decode_contents = codec.decoder(Head).decode, codec.decoder(head.ContentsIndex).decode
 _decode_form = lru_cache(4096)(codec.decoder(Form).decode)
-_TABLES: dict[int, Any] = {4: Layout, 3: Rows}
 _ARRAYS_MAX = 256
 _NO_BOUNDS = (None, None)
 
@@ -195,7 +194,7 @@ def _table(block: Block, data: bytes) -> Any:
     for dtype, shape in block.columns:
         columns.append(np.ndarray(shape, dtype, data, offset))
         offset += math.prod(shape) * columns[-1].itemsize
-    return _TABLES[len(columns)](*columns)
+    return (Rows if columns[1].dtype.kind == "f" else Layout)(*columns)  # Positions are floats, and corners are not.
 
 
 class Reads:

@@ -57,6 +57,8 @@ class RunState:
         self.allowance = Allowance()
         self.shortest_s, self._answered_step = 0.0, -1  # of the steps between recent answers from the ranks
         self.overlapping: set[str] = set()  # the keys of meshes whose patches had more area than the domain
+        self._weighed_step = -1  # The last at which every node reported its meshes' areas.
+        self._overlap_reports: dict[str, str] = {}  # By key. They last for the attempt, as the replies in doubt do.
         self.published = False
         self.regular = False  # frames are fresh, so the agents answer
         self._stalls: set[str] = set()
@@ -233,7 +235,7 @@ class RunState:
             if mark and (ranks == self.everyone or serial <= vitals.proved):
                 self.mark = mark
                 if ranks == self.everyone:
-                    self._weigh_meshes([child.holdings[serial] for child in children if serial in child.holdings])
+                    self._weigh_meshes([it.holdings[serial] for it in children if serial in it.holdings], mark.step)
                     if lasts:
                         self._take_lasting(mark, now)
                 break
@@ -279,7 +281,8 @@ class RunState:
         return sorted(next(filter(None, suspects), ()))
 
     def problems(self) -> list[str]:
-        return list(dict.fromkeys(f"{it.node}: {it.problem}" for it in self.members if it.problem))[:8]
+        problems = dict.fromkeys(f"{it.node}: {it.problem}" for it in self.members if it.problem)
+        return [*problems, *self._overlap_reports.values()][:8]
 
     def why_no_step(self) -> str:
         """For a query that has waited in vain."""
@@ -328,12 +331,20 @@ class RunState:
                 ranks, tiles = ranks & ~own, tiles | bits.unpack(member.covers[serial][key])
         return None if ranks else tiles
 
-    def _weigh_meshes(self, holdings: list[Holding]) -> None:
+    def _weigh_meshes(self, holdings: list[Holding], step: int) -> None:
+        """While a node is silent, replies are proved by area alone. Its return shows whether that was sound."""
         self.overlapping = {
             key
             for name, key in self.keys.items()
             if (area := sum([it.areas.get(key, 0) for it in holdings])) and area > grid_of(self.specs[name]).area
         }
+        for name, key in self.keys.items() if self.overlapping else ():
+            if key in self.overlapping and key not in self._overlap_reports:
+                self._overlap_reports[key] = (
+                    f"patches of {name} overlap at step {step}. Its replies for steps {self._weighed_step + 1} to "
+                    f"{step} may have left out a second copy of some cells; give each cell one owner"
+                )
+        self._weighed_step = step
 
     def _take_lasting(self, mark: tree.Mark, now: float) -> None:
         if not self.lasting or mark.serial > self.lasting.serial:

@@ -6,7 +6,9 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
+
+from livesteer.model.errors import BadRequest
 
 
 class Packed(Struct, frozen=True):
@@ -35,6 +37,14 @@ class Rows(Struct, frozen=True, eq=False):
     ids: np.ndarray  # int64 (n,)
     positions: np.ndarray  # float64 (n, dim)
     ghost: np.ndarray  # bool (n,): true for a copy of another rank's point
+    doubted: np.ndarray = field(default_factory=lambda: np.zeros(1, bool))  # bool (1,): ids may not follow the points
+
+    def check_ids(self, name: str) -> None:
+        if self.doubted[0]:
+            raise BadRequest(
+                f"the points of {name} move, and the solver has not said that their ids stay with them. Choose them by "
+                "region, or have the solver declare them with ids=True"
+            )
 
 
 class MeshPart(Struct, frozen=True):

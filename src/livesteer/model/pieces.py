@@ -166,6 +166,8 @@ class PointsPieces:
 
     def select(self, region: Region | None = None, ids: Any = None) -> np.ndarray:
         """The numbers of the rows that are in the region and have one of the ids."""
+        for table in () if ids is None else self._tables:
+            table.check_ids(self.spec.name)
         rows = np.arange(self.count) if ids is None else np.flatnonzero(np.isin(self.ids, ids))
         return rows if region is None else rows[region.contains(*self.positions[rows].T)]
 

@@ -79,8 +79,10 @@ class Applier:
         self._is_first_attempt = is_first_attempt
         self._found: set[Hashable] = set()  # The forms of command that some rank has declared.
         self._holders: dict[str, int] = {}  # The first rank with each parameters object that some rank lacks.
-        self._writable: set[tuple[str, Any]] = set()  # The fields that all ranks have found fit for a stock write.
-        self._watched: set[tuple[str, Any]] = set()  # The fields whose stock writes run the solver's code on some rank.
+        self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a stock write.
+        self._watched: set[tuple[str, Any, bool]] = (
+            set()
+        )  # The fields whose stock writes run the solver's code on some rank.
         self._reacted = False  # True if a reaction has run in this group.
         self._memory = bytearray(_ONE_PART.size)
         self._votes = np.frombuffer(self._memory)
@@ -497,13 +499,16 @@ def _check_write(target: Fielded, arguments: dict[str, Any], announced: bool = F
         (target.on_edit and not announced) or all([it.flags.writeable for it in used])
     ):  # `on_edit` may bind a copy
         raise target.misfit(field, "is bound to a read-only array; declare the field with writable=False")
+    if isinstance(target, Points) and arguments.get("ids") is not None:
+        target.check_ids()
     if isinstance(target, Points) and "values" in arguments:
         check_components(field, arguments["values"], array)
 
 
-def _field_of(command: Command) -> tuple[str, Any]:
+def _field_of(command: Command) -> tuple[str, Any, bool]:
+    """Also whether it chooses points by id, which needs one more check."""
     field = command.args.get("field")
-    return command.key, field if command.stock and isinstance(field, str) else None
+    return command.key, field if command.stock and isinstance(field, str) else None, command.args.get("ids") is not None
 
 
 def _first_own(parts: Sequence[Command]) -> int:

@@ -1,40 +1,83 @@
-"""Compares a solver's bounds with its cells, since one that is too tight keeps queries from the patch that shows it."""
+"""Compares a solver's bounds with its cells, since one that is too tight keeps queries from the patch that shows it.
+
+All of a field's bounds are compared before the first reply uses any, which finds a solver that works them out wrongly.
+After that the audit goes round the patches at a fixed rate.
+"""
 
 from __future__ import annotations
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
-from livesteer.rank.sweep import CALL_BYTES, interior, stretch
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.stacks import read_field
+from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
 
-_BYTES_PER_S, _BYTES_AT_ONCE = 1e6, 16 * CALL_BYTES
+_PERIOD_S = 0.5
+_BYTES_A_PERIOD = 2 * STRETCH_BYTES
 _ROUNDING = 1e-6  # as in native/reductions.c
 
 
 class Audit:
-    """Of the low or the high bounds of one field. It goes round the patches, a few stretches at a time."""
+    """Of the low or the high bounds of one field, stored or derived."""
 
-    def __init__(self, high: int, ghosts: int) -> None:
+    def __init__(self, spec: ObjectSpec, field: str, high: int) -> None:
         self.due_at = 0.0
-        self._high, self._ghosts = high, ghosts
-        self._place = self._number = 0  # of the next patch among the rows, and of its next stretch
+        self._spec = spec
+        self._field = field
+        self._high = high
+        self._inputs = spec.fields[field].inputs if spec.fields[field].derive else (field,)
+        self._place = 0  # That of the next patch among the rows.
+        self._number = 0  # That of its next stretch.
 
-    def find_fault(self, now: float, storage: Any, rows: np.ndarray, bounds: np.ndarray) -> str:
-        """Says which bound is not true, if it comes upon one."""
-        spent, left = 0, len(rows)
-        while spent < _BYTES_AT_ONCE and left:
-            row = int(rows[self._place % len(rows)])
-            patch = interior(storage[row], self._ghosts, False)
-            if not (row < len(bounds) and (index := stretch(patch, self._number))):
-                self._place, self._number, left = self._place + 1, 0, left - 1
-                continue
-            self._number, spent = self._number + 1, spent + max(patch[index].nbytes, CALL_BYTES)
-            cell, bound = float((np.fmax if self._high else np.fmin).reduce(patch[index], None)), float(bounds[row])
-            if math.isfinite(bound) and not (finite := np.isfinite(patch[index])).all():
-                return f"has a cell of {patch[index][~finite][0]} in row {row}, beyond its bound of {bound}"
-            if (cell - bound if self._high else bound - cell) > _ROUNDING * abs(bound):
-                return f"has a cell of {cell} in row {row}, beyond its bound of {bound}"
-        self.due_at = now + spent / _BYTES_PER_S
+    def find_fault(self, now: float, array_of: Callable[[str], Any], rows: np.ndarray, bounds: np.ndarray) -> str:
+        """Says which bound is not true, if it comes upon one. Raises whatever reading the field does."""
+        allowed = _BYTES_A_PERIOD if self.due_at else math.inf
+        self.due_at = (now // _PERIOD_S + 1) * _PERIOD_S  # A step waits for its slowest rank, so they audit together.
+        storages = {name: array_of(name) for name in self._inputs}
+        rows = rows[rows < len(bounds)]
+        end = self._place + len(rows)
+        while allowed > 0 and self._place < end:
+            some, cells = self._next_cells(storages, rows)
+            if len(some) and (fault := self._compare(cells.reshape(len(some), -1), some, bounds[some])):
+                return fault
+            allowed -= len(some) and max(cells.nbytes, CALL_BYTES) * len(storages)
+        return ""
+
+    def _next_cells(self, storages: dict[str, Any], rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Some rows and their cells: several small patches of a stack, or else one stretch of one patch."""
+        ghosts = self._spec.ghosts
+        at = self._place % len(rows)
+        first = interior(storages[self._inputs[0]][rows[at]], ghosts, False)
+        if first.nbytes <= STRETCH_BYTES:
+            stacked = all([isinstance(it, np.ndarray) for it in storages.values()])
+            some = rows[at : at + (STRETCH_BYTES // first.nbytes if stacked else 1)]
+            self._place += len(some)
+            picked = {name: it[some] if stacked else it[rows[at]][None] for name, it in storages.items()}
+            return some, self._values({name: interior(it, ghosts) for name, it in picked.items()})
+        if not (index := stretch(first, self._number)):
+            self._place += 1
+            self._number = 0
+            return rows[:0], first
+        self._number += 1
+        picked = {name: interior(it[rows[at]], ghosts, False)[index] for name, it in storages.items()}
+        return rows[at : at + 1], self._values(picked)
+
+    def _values(self, cells: dict[str, np.ndarray]) -> np.ndarray:
+        """A derived field's function gets copies, since it may work in its arguments."""
+        if self._field in cells:
+            return cells[self._field]
+        return read_field(self._spec, self._field, lambda name: np.array(cells[name], np.float64))
+
+    def _compare(self, cells: np.ndarray, rows: np.ndarray, bounds: np.ndarray) -> str:
+        with np.errstate(all="ignore"):
+            extremes = (np.fmax if self._high else np.fmin).reduce(cells, 1).astype(np.float64)
+            beyond = (extremes - bounds if self._high else bounds - extremes) > _ROUNDING * abs(bounds)
+        finite = np.isfinite(cells)
+        for at in np.flatnonzero(beyond | (np.isfinite(bounds) & ~finite.all(1)))[:1]:
+            cell = extremes[at] if finite[at].all() else cells[at][~finite[at]][0]
+            return f"has a cell of {cell} in row {rows[at]}, beyond its bound of {bounds[at]}"
         return ""

@@ -184,8 +184,11 @@ def _digest(values: Any, rows: np.ndarray | None) -> int:
 
 
 def _identity(function: Any) -> Hashable:
-    """The same for two functions with one body and the same variables. It is valid while the function lives."""
-    if type(function) is not FunctionType:
+    """The same for two functions with one body and the same variables. It is valid while the function lives.
+
+    One that uses only its own arguments, such as `lambda array=array: array`, can't be misled by a loop, and has none.
+    """
+    if type(function) is not FunctionType or not (function.__closure__ or function.__code__.co_names):
         return None
     given = (*(function.__closure__ or ()), *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())
     return tuple(map(id, (function.__code__, function.__globals__, *given)))

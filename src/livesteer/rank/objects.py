@@ -55,6 +55,17 @@ def _as_ids(given: Any) -> np.ndarray:
     return ids.reshape(-1)
 
 
+def _has_moved(before: Rows, after: Rows) -> bool:
+    """Whether any id that this rank owns in both is at another position. A ghost may be a shifted image."""
+    if np.array_equal(before.ids, after.ids) and np.array_equal(before.ghost, after.ghost):
+        old = new = np.flatnonzero(~after.ghost)
+    else:
+        old, new = np.flatnonzero(~before.ghost), np.flatnonzero(~after.ghost)
+        _, among_old, among_new = np.intersect1d(before.ids[old], after.ids[new], return_indices=True)
+        old, new = old[among_old], new[among_new]
+    return not np.array_equal(before.positions[old], after.positions[new], equal_nan=True)
+
+
 class Mesh(Fielded):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
@@ -106,14 +117,15 @@ class Mesh(Fielded):
         if (given := self.bounds.get(field, (None, None))[side]) is None or field in self._unbounded:
             return None
         bounds = self._checked_bounds(field, given)
-        audit = self._audits.get((field, side)) or self._audits.setdefault((field, side), Audit(side, self.spec.ghosts))
-        if field not in self.stored or (now := monotonic()) < audit.due_at:
+        if not (audit := self._audits.get((field, side))):
+            audit = self._audits[field, side] = Audit(self.spec, field, side)
+        if (now := monotonic()) < audit.due_at or self.is_empty:
             return bounds
         try:
-            storage = self.array(field)
-        except UsageError:  # which is what queries will get
+            fault = audit.find_fault(now, self.array, self.layout.row, bounds)
+        except Exception:  # The field can't be read or derived, which is what queries will be told.
             return bounds
-        if fault := audit.find_fault(now, storage, self.layout.row, bounds):
+        if fault:
             self._unbounded.add(field)
             problem = self.misfit(field, f"{fault}, so replies may have been wrong; its bounds are no longer used")
             self._publisher.report(f"{self.key} bounds {field}", str(problem))
@@ -175,12 +187,16 @@ class Mesh(Fielded):
 class Points(Fielded):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
+        self.ids_last = False  # True if the solver has declared that its ids stay with points that move.
+        self.rows = Rows(np.empty(0, np.int64), np.empty((0, spec.dim)), np.empty(0, bool))
         self.set_rows([] if spec.ids else None, [])
 
     def set_rows(self, ids: Any = None, positions: Any = (), ghost: Any = None) -> None:
         """Say which points this rank holds now. `ghost` marks copies of points that other ranks own.
 
-        An id must name the same point for the whole run. A set that was declared with `ids=False` takes none.
+        An id must name the same point for the whole run. Points that move look just like points that are renumbered,
+        so once one has moved, requests by id are refused unless the set was declared with `ids=True`. A set that was
+        declared with `ids=False` takes none.
         """
         started = thread_time()
         if (ids is None) == self.spec.ids:
@@ -202,15 +218,22 @@ class Points(Fielded):
             raise UsageError(
                 f"{self.spec.name} needs an id, a position and a ghost flag for each point: {error}"
             ) from error
-        self.rows = Rows(ids, positions, ghost)
+        rows = Rows(ids, positions, ghost)
+        if self.spec.ids and not self.ids_last and (self.rows.doubted[0] or _has_moved(self.rows, rows)):
+            rows = Rows(ids, positions, ghost, np.ones(1, bool))
+        self.rows = rows
         self._set_table(self.rows)
         self._publisher.binding_s += thread_time() - started
+
+    def check_ids(self) -> None:
+        """Raise BadRequest if requests by id must be refused."""
+        self.rows.check_ids(self.spec.name)
 
     def part(self) -> PointsPart:
         return super().part()  # type: ignore[return-value]
 
     def columns(self) -> list[np.ndarray]:
-        return [self.rows.ids, self.rows.positions, self.rows.ghost]
+        return [self.rows.ids, self.rows.positions, self.rows.ghost, self.rows.doubted]
 
     def owned_rows(self) -> np.ndarray:
         return (~self.rows.ghost).nonzero()[0]

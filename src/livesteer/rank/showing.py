@@ -3,10 +3,12 @@
 A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
 Static fields and tables are left as they are until they change. A lent one that keeps being edited gets a `Mirror`.
 
-Naming an array, or not copying it again, trusts the solver to say when it writes. A sample of cells finds a large
-write at once. For a small one, two sweeps go through every cell: one compares static fields with their copies, and the
-other sees whether a named array is still as it was published. Where it can, a `Tripwire` tells of any write to a
-copied static field at once. A field that fails is copied into every frame from then on, and clients are told why.
+Naming an array, or not copying it again, trusts the solver to say when it writes. That is audited. Every cell of a
+small static field is compared at each frame, and so is every cell of a shared array in the first frames that name it.
+Otherwise a sample of cells finds a large write at once. For a small one, two sweeps go through every cell: one compares
+static fields with their copies, and the other sees whether a named array is still as it was published. Where it can, a
+`Tripwire` tells of any write to a copied static field at once. A field that fails is copied into every frame from then
+on, and clients are told why.
 """
 
 from __future__ import annotations
@@ -33,6 +35,9 @@ from livesteer.rank.tripwire import Tripwires
 
 INLINE_BYTES = 1 << 14
 _SAMPLED_PATCHES = 16
+_SMALL_BYTES = 1 << 18  # From this size on, a static field can have a tripwire.
+_SMALL_PATCHES = 64
+_PROBATION_FRAMES = 3  # A call of `writing` that is missing or late is usually so at every step.
 _PATCH_BYTES = 256  # the least that a patch of a list counts for in a sweep
 NOTHING = Raw(msgpack.encode(None))
 _THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
@@ -48,6 +53,7 @@ class Sample(Struct, gc=False):
     buffer: Buffer | None
     generation: int
     checksum: int
+    whole: bool = False  # If so, `checksum` is a digest of all the cells, and `rows` holds a flag for each row.
 
 
 class Stretch(Struct, gc=False):
@@ -79,6 +85,7 @@ class Showing:
         self._copies: dict[str, tuple[np.ndarray, bytes | None]] = {}  # of static fields, with where patches start
         self._digests: dict[str, dict[int, int]] = {}  # of the stretches of static fields that are lent
         self._owned: bytes | None = None  # a flag for each row, once it is needed
+        self._named_in_place: dict[str, int] = {}  # How many frames have named each field so, until its probation ends.
         self._wires = Tripwires()
         self._mirrors: dict[str, Mirror] = {}
         self._edited_at: dict[str, int] = {}  # the count of frames when some rows of a field were last edited
@@ -133,7 +140,8 @@ class Showing:
                 del self._samples[field]
                 self._owner.unchanged.discard(field)
             elif thorough or not buffer or buffer.last != UNTIL_DROPPED:
-                if self._checksum(it.arrays, it.rows, it.generation) != it.checksum:
+                found = _digest(it.arrays, it.rows) if it.whole else self._checksum(it.arrays, it.rows, it.generation)
+                if found != it.checksum:
                     self._distrust(field, buffer)
                 elif buffer and not buffer.in_place and buffer.last != UNTIL_DROPPED:
                     del self._samples[field]
@@ -221,7 +229,11 @@ class Showing:
             buffer.last = serial
         if buffer.in_place:
             self.fleeting = True
-            return Ref(buffer.slot, buffer.generation, form, b"", None, self._sample(field, array, buffer))
+            sample = self._sample(field, array, buffer)
+            if (times := self._named_in_place.get(field, 0)) < _PROBATION_FRAMES:
+                self._named_in_place[field] = times + 1
+                self._sample_whole(field, array, buffer)
+            return Ref(buffer.slot, buffer.generation, form, b"", None, sample)
         if field in self._owner.static:
             buffer.last = UNTIL_DROPPED
             self._settle(field, array, buffer, None)
@@ -286,7 +298,7 @@ class Showing:
         """A static field stays as it is, in a lent buffer or as a copy, until the solver says otherwise."""
         self._hold(field, copy)
         self._digests[field] = {}
-        self._sample(field, array, named)
+        (self._sample_whole if self._is_small(array) else self._sample)(field, array, named)
         self._owner.unchanged.add(field)
 
     def _hold(self, name: str, buffer: Buffer | None) -> None:
@@ -321,6 +333,23 @@ class Showing:
         found = self._checksum(arrays, rows, generation)
         self._samples[field] = Sample(arrays, rows, buffer, generation, found)
         return rows, self._ghosts, found
+
+    def _sample_whole(self, field: str, array: Any, buffer: Buffer | None) -> None:
+        if isinstance(array, np.ndarray):
+            arrays = [interior(array, self._ghosts)]
+            owned = self._owned_among(len(array), slice(None))
+        else:
+            arrays = [interior(array[row], self._ghosts, False) for row in self._owner.owned_rows().tolist()]
+            owned = b""
+        self._samples[field] = Sample(
+            arrays, owned, buffer, buffer.generation if buffer else 0, _digest(arrays, owned), True
+        )
+
+    def _is_small(self, array: Any) -> bool:
+        if isinstance(array, np.ndarray):
+            return array.nbytes < _SMALL_BYTES
+        rows = self._owner.owned_rows()
+        return len(rows) <= _SMALL_PATCHES and sum([array[row].nbytes for row in rows.tolist()]) < _SMALL_BYTES
 
     def _checksum(self, arrays: list[np.ndarray], rows: bytes, seed: int) -> int:
         return sum([checksum(it, rows, self._ghosts, seed + at) for at, it in enumerate(arrays)])
@@ -405,6 +434,10 @@ class Showing:
         except UsageError as error:
             return str(error)
         return None if bounds is None else bounds.tobytes()
+
+
+def _digest(arrays: list[np.ndarray], owned: bytes) -> int:
+    return hash(tuple([digest(it, owned) for it in arrays]))
 
 
 def _groups(copy: np.ndarray, starts: bytes | None) -> Iterator[tuple[int, int]]:

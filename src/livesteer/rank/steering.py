@@ -152,12 +152,14 @@ class Steering:
         crs: Any = None,
         unit: str = "",
         time_unit: str = "",
-        ids: bool = True,
+        ids: bool | None = None,
     ) -> Points:
         """Declare a set of points, such as gauges or the centroids of triangles. See `Points.set_rows` for `ids`."""
         with declaring(f"the points {name!r}"), self._boundary.upkeep():
             spec = spatial_spec(name, "points", domain, fields, regions, crs)
-            return self._declare(Points, replace(spec, unit=unit, time_unit=time_unit, ids=ids))
+            made = self._declare(Points, replace(spec, unit=unit, time_unit=time_unit, ids=ids is None or bool(ids)))
+            made.ids_last = bool(ids)
+            return made
 
     def parameters(self, name: str, /, effects: Sequence[str] = (), **declared: Param) -> Parameters:
         """Declare values that clients may set. They start from a checkpoint's, or those that commands have set."""

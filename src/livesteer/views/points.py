@@ -48,6 +48,7 @@ def matching(pieces: PointsPieces, args: dict[str, Any]) -> list[np.ndarray]:
     for part in pieces.parts:
         mask = ~part.rows.ghost
         if args.get("ids") is not None:
+            part.rows.check_ids(pieces.spec.name)
             mask &= np.isin(part.rows.ids, args["ids"])
         if region is not None:
             bounds = struct.pack(f"{len(region.bounds)}d", *region.bounds)

@@ -24,12 +24,13 @@ class Solver:
         self.gauged = np.array(saved["gauged"]) if saved else np.zeros(3)
         water = steering.mesh("water", domain=(0, 0, 160, 80), cells=(2 * SIDE, SIDE), fields={"level": Field("m")})
         water.set_layout([0, 0], [(0, 0), (SIDE, 0)], [(SIDE, SIDE), (2 * SIDE, SIDE)])
-        water["level"] = lambda: self.level
+        takes_functions = hasattr(water, "bound")  # The first release did not.
+        water["level"] = (lambda: self.level) if takes_functions else self.level
         water.command(self.scale, check=self.check_scale)
         water.command(self.stumble)
         gauges = steering.points("gauges", domain=(0, 0, 160, 80), fields={"level": "m"})
         gauges.set_rows(ids=[7, 9, 11], positions=[(10, 10), (90, 40), (150, 70)])
-        gauges["level"] = lambda: self.gauged
+        gauges["level"] = (lambda: self.gauged) if takes_functions else self.gauged
         self.river = steering.parameters("river", inflow=Param(1.0, "m3/s"), name=Param("Ouse"))
 
     def scale(self, water, factor: float) -> int:
