@@ -30,6 +30,7 @@ class Marsh(Run):
                 if name.startswith(("livesteer.rank", "livesteer.frames")) and hasattr(module, clock_name):
                     monkeypatch.setattr(module, clock_name, lambda: self.now + self.cpu_s)
         monkeypatch.setattr(clock, "now_s", lambda: self.now + self.cpu_s)
+        monkeypatch.setattr(clock, "held_s", lambda: self.now + self.cpu_s)
         monkeypatch.setattr(clock, "cpu_s", lambda: self.cpu_s)
         monkeypatch.setattr(clock, "queued_s", float)
         self.start()

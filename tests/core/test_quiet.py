@@ -80,6 +80,7 @@ class Run(Alone):
 def run(tmp_path, monkeypatch):
     made = Run(tmp_path)
     monkeypatch.setattr(clock, "now_s", made.wall_time)
+    monkeypatch.setattr(clock, "held_s", made.wall_time)
     monkeypatch.setattr(clock, "cpu_s", made.cpu_time)
     monkeypatch.setattr(clock, "queued_s", float)
     made.start()

@@ -163,6 +163,7 @@ class Agent:
         if link := self._uplink.link:
             reported = self._reporter.report(self._uplink, in_full)  # first, or outcomes would wait behind megabytes
             for message in answers:
+                self.meter.charge()  # which may move the agent, so that no one core pays for all of them
                 send_up(link, message)
             if not reported:
                 return self._look(in_full)

@@ -1,8 +1,8 @@
 """Where an agent with no core of its own runs.
 
 All ranks but the slowest wait in the reduction, and mostly the same ones from step to step. That wait is their core's
-slack, and what the agent takes within it delays nobody. So it runs on a core that has slack left in this step. When
-none has, it takes a little from each in turn, since the step waits only for the core that is furthest overdrawn.
+slack, and what the agent takes within it delays nobody. So it runs on the core that has most slack left in this
+step, and so takes a little from each in turn, since the step waits only for the core that is furthest overdrawn.
 """
 
 from __future__ import annotations
@@ -37,7 +37,7 @@ class Slack:
         if core not in left_s:  # somebody else has moved it
             return
         left_s[core] = here_s = left_s[core] - cpu_s
-        if here_s < _VISIT_S and here_s < (most_s := max(left_s.values())) - _VISIT_S:
+        if here_s < (most_s := max(left_s.values())) - _VISIT_S:
             move([core for core, it in left_s.items() if it > most_s - _VISIT_S / 2])
 
 

@@ -6,8 +6,6 @@ and one that is lost does no harm.
 
 from __future__ import annotations
 
-from livesteer.budget import clock
-
 # The words of a row: the ranks' time in the library, and that of the agent's event loop and of its threads.
 RANKS, AGENT, BACKGROUND = range(3)
 # The first row has the agent's time that slows the ranks although it is on none of their cores.
@@ -20,7 +18,3 @@ BYTES = 8 * _ROW_WORDS * (1 + _CORES)
 
 def row_of(core: int) -> int:
     return _ROW_WORDS * (1 + core % _CORES)
-
-
-def own_row() -> int:
-    return _ROW_WORDS * (1 + clock.core() % _CORES)

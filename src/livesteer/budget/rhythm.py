@@ -11,7 +11,7 @@ import math
 from livesteer.budget.controller import RECENT_S, Controller
 from livesteer.budget.reading import Reading
 
-PERIOD_S = 0.25  # the ranks compare their readings this often, and at most once a ballot
+PERIOD_S = 0.5  # the ranks compare their readings this often, or in half the time once they have spent its budget
 FRESH_S = 0.05  # ballots and frames are never further apart than this, unless one step is longer
 # Shares of the budget.
 BALLOTS_SHARE = 0.1
@@ -27,6 +27,7 @@ _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
 _RELAXED = 0.65  # the pressure under which there is room to answer at every step again
+_SHARED_STEP_S_MAX = 0.25  # with longer steps, a boundary's fixed cost is not worth a wait
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -66,7 +67,7 @@ class Rhythm:
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
         self.frugal = controller.pressure > (_RELAXED if self.frugal else 1.0)
-        self.answer_steps = 2 if self.frugal and step_s < PERIOD_S else 1
+        self.answer_steps = 2 if self.frugal and step_s < _SHARED_STEP_S_MAX else 1
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
         self._choose_lane(reading, controller)

@@ -28,6 +28,7 @@ from livesteer.budget.reading import Reading, Signals, Spent
 
 # The kinds of a rank's own work, as they are placed in `Spent`.
 UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, _AGENTS, _BACKGROUND = range(len(Spent._fields))
+_FAR_AGENT, _FAR_BACKGROUND = ELSEWHERE + AGENT, ELSEWHERE + BACKGROUND
 NEIGHBOURS = 8  # that a late rank holds up; the slowest rank is among them by chance
 # A call with nothing to do is timed by the wall clock alone. If it seems to take longer, the rank has lost its core.
 QUICK_S_MAX = 3e-4
@@ -40,16 +41,16 @@ class Sensor:
 
     __slots__ = (
         *("_aside_until", "_ballots", "_began", "_blocked_s", "_commanded_s", "_cpu_s", "_delay_s", "_drift_s"),
-        *("_first", "_mates_s", "_most_s", "_neighbourly", "_queued_s", "_quick_s", "_recent", "_row", "_seen"),
-        *("_slack_s", "_spent_s", "_stopped_at", "_waits", "cast_at", "copy_s", "elapsed_s", "frame_s", "left_at"),
-        *("_period_s", "steps", "table"),
+        *("_first", "_mates_s", "most_s", "_neighbourly", "_queued_s", "_quick_s", "_recent", "_row", "_seen"),
+        *("_slack_s", "_spent_s", "_stopped", "_waits", "cast_at", "copy_s", "elapsed_s", "frame_s", "left_at"),
+        *("_core", "_period_s", "steps", "table"),
     )
 
     def __init__(self, rank: int, size: int) -> None:
         self.table: Any = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
         self._first = float(rank == 0)
         self._neighbourly = min(NEIGHBOURS / size, 1.0)
-        self._stopped_at: float | None = None
+        self._stopped: tuple[float, tuple[float, ...]] | None = None  # when, and the table's words then
 
         # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
         self._began = (0.0, 0.0)
@@ -61,7 +62,8 @@ class Sensor:
         self.cast_at = self.left_at = clock.now_s()  # when it entered that ballot's reduction, and left it
         self._cpu_s = 0.0
         self._blocked_s = 0.0
-        self._row = cores.own_row()
+        self._core = clock.core()
+        self._row = cores.row_of(self._core)
         self._seen: tuple[float, ...] = self._look()  # the table's words for that core, then the agent's elsewhere
         self._queued_s = 0.0
 
@@ -81,7 +83,7 @@ class Sensor:
         self._ballots = 0
         self.elapsed_s = 0.0
         self._delay_s = 0.0  # that steering would have added if ranks waited for each other only in ballots
-        self._most_s = 0.0  # the sum, over ballots, of the most that was taken from any rank
+        self.most_s = 0.0  # the sum, over ballots, of the most that was taken from any rank
 
     @property
     def slack_s(self) -> float:
@@ -148,34 +150,31 @@ class Sensor:
         self.frame_s = frame_s if afresh or not usual_s else usual_s + (min(frame_s, 3 * usual_s) - usual_s) / 6
 
     def stop(self) -> None:
-        if self._stopped_at is None:
-            self._stopped_at = clock.now_s()
-            self._seen = tuple([now - then for now, then in zip(self._look(), self._seen, strict=True)])
+        if not self._stopped:
+            self._stopped = clock.now_s(), self._look()
 
     def start(self) -> None:
         """Go on as if no time had passed since `stop`, and steering had done nothing."""
-        if self._stopped_at is not None:
-            stopped_s, self._stopped_at = clock.now_s() - self._stopped_at, None
-            self.cast_at += stopped_s
-            self.left_at += stopped_s
-            self._seen = tuple([now - owed for now, owed in zip(self._look(), self._seen, strict=True)])
+        if self._stopped:
+            (stopped_at, then), self._stopped = self._stopped, None
+            self.cast_at += clock.now_s() - stopped_at
+            self.left_at += clock.now_s() - stopped_at
+            self._seen = tuple([seen + now - it for seen, now, it in zip(self._seen, self._look(), then, strict=True)])
 
     def cast(self, now: float) -> tuple[float, float, float]:
         """As a rank enters a ballot: the time since the last, its busy time in that, and what steering took of it."""
-        quick_s, self._quick_s = self._quick_s, 0.0
-        self.table[self._row + RANKS] += quick_s
-        self._spent_s[UPKEEP] += quick_s
-        cpu_s, blocked_s = self._cpu_s + quick_s, self._blocked_s
-        self._cpu_s = self._blocked_s = 0.0
-        seen, self._seen = self._seen, self._look()
-        mates_s = self._seen[0] - seen[0] - cpu_s
-        taken_s = cpu_s + blocked_s
-        if mates_s > 1e-9 or self._seen[1:] != seen[1:]:
-            taken_s += self._others_s(max(mates_s, 0.0), blocked_s, seen)
-        if (row := cores.own_row()) != self._row:
-            self._row = row
+        self.table[self._row + RANKS] += self._quick_s
+        self._spent_s[UPKEEP] += self._quick_s
+        cpu_s = self._cpu_s + self._quick_s
+        before, self._seen = self._seen, self._look()
+        taken_s = cpu_s + self._blocked_s + self._others_s(before, cpu_s + self._blocked_s)
+        self._quick_s = self._cpu_s = self._blocked_s = 0.0
+        if (core := clock.core()) != self._core:
+            self._core = core
+            self._row = cores.row_of(core)
             self._seen = self._look()
-        since_s, self.cast_at = now - self.cast_at, now
+        since_s = now - self.cast_at
+        self.cast_at = now
         self._period_s += since_s
         return since_s * self._first, now - self.left_at, taken_s  # one rank's times add up to the clock
 
@@ -184,7 +183,7 @@ class Sensor:
         self._ballots += 1
         self.elapsed_s += since_s
         self._delay_s += busy_s - unsteered_s
-        self._most_s += taken_s
+        self.most_s += taken_s
         if self.left_at > self.cast_at:
             self._slack_s += self.left_at - self.cast_at
 
@@ -207,7 +206,7 @@ class Sensor:
         frame_s, copy_s, drift_s_max, *most = [-it for it in votes[3:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         unslackened = self._neighbourly if in_step else 1.0
-        added_s = unslackened * self._most_s + (1 - unslackened) * self._delay_s
+        added_s = unslackened * self.most_s + (1 - unslackened) * self._delay_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
         # Where ranks must meet, the run loses the time of the one that is held for least.
         spent_s[COMMANDS] = max(spent_s[COMMANDS], commanded_s)
@@ -215,23 +214,35 @@ class Sensor:
         spent = Spent._make(spent_s)
         reading = Reading(self.elapsed_s, self.steps, spent, signals, ballot_s, frame_s, copy_s, drift, drift_s_max)
         self.steps = self._ballots = 0
-        self.elapsed_s = self._delay_s = self._most_s = 0.0
+        self.elapsed_s = self._delay_s = self.most_s = 0.0
         return reading
 
     def _look(self) -> tuple[float, ...]:
         table, row = self.table, self._row
-        elsewhere = table[ELSEWHERE + AGENT], table[ELSEWHERE + BACKGROUND]
-        return table[row + RANKS], table[row + AGENT], table[row + BACKGROUND], *elsewhere
+        return (
+            table[row + RANKS],
+            table[row + AGENT],
+            table[row + BACKGROUND],
+            table[_FAR_AGENT],
+            table[_FAR_BACKGROUND],
+        )
 
-    def _others_s(self, mates_s: float, blocked_s: float, before: tuple[float, ...]) -> float:
-        """What other processes' steering work has taken. A total goes back if the rank has moved to a new board."""
-        _, agent_s, background_s, far_s, far_background_s = [
-            now - then if now > then else 0.0 for now, then in zip(self._seen, before, strict=True)
-        ]
-        mates_s = max(mates_s - blocked_s, 0.0)  # they may have worked while this rank was blocked
+    def _others_s(self, before: tuple[float, ...], own_s: float) -> float:
+        """What other processes' steering work has taken. Other ranks may have worked while this one was blocked."""
+        seen = self._seen
+        mates_s = seen[0] - before[0] - own_s
+        agent_s = seen[1] - before[1]
+        background_s = seen[2] - before[2]
+        far_s = seen[3] - before[3]
+        far_background_s = seen[4] - before[4]
+        if agent_s < 0.0 or background_s < 0.0 or far_s < 0.0 or far_background_s < 0.0:  # the board is a new one
+            return 0.0
+        if mates_s < 1e-9:
+            mates_s = 0.0
         felt = 1.0
         if (here_s := mates_s + agent_s + background_s) and (queued_s := clock.queued_s()) is not None:
-            felt = min(max(queued_s - self._queued_s, 0.0) / here_s, 1.0)
+            if 0.0 <= queued_s - self._queued_s < here_s:
+                felt = (queued_s - self._queued_s) / here_s
             self._queued_s = queued_s
         self._mates_s += felt * mates_s
         self._spent_s[_AGENTS] += felt * agent_s + far_s

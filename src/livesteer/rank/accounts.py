@@ -27,8 +27,9 @@ class Accounts:
         self.sensor = sensor
         self.controller = Controller(budget)
         self.rhythm = Rhythm()
-        # The next ballot settles the accounts once the sensor's period is this long.
-        self.due_s = 0.0
+        # How long the sensor's period is to be, and the budget for that.
+        self._due_s = 0.0
+        self._due_taken_s = 0.0
         # True if this rank could not keep its last frame.
         self.cramped = False
         # The agent's count of requests for a lasting frame: as last seen, and when the last one was kept.
@@ -37,6 +38,11 @@ class Accounts:
         # The last step at which commands may have run: now, and when this rank last voted.
         self.commands_step = self._voted_step = -1
         self._lane = os.environ.get("LIVESTEER_LANE", "")
+
+    def are_due(self) -> bool:
+        """After a ballot: whether the next is to settle them. It is the same on all ranks."""
+        sensor = self.sensor
+        return sensor.elapsed_s >= (self._due_s / 2 if sensor.most_s > self._due_taken_s else self._due_s)
 
     def note_copy(self) -> None:
         self._served = self.wanted
@@ -73,7 +79,8 @@ class Accounts:
         controller.allowance = replace(controller.allowance, commands_step=self._voted_step)
         rhythm.settle(reading, controller)
         ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1))
-        self.due_s = 0.0 if starting else PERIOD_S - 1.5 * ballots_apart_s
+        self._due_s = 0.0 if starting else PERIOD_S - 1.5 * ballots_apart_s
+        self._due_taken_s = PERIOD_S * controller.allowance.budget
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

@@ -195,7 +195,7 @@ class Voter:
         self.eventful = words[_NEWS] < 0.0
         if self.eventful:
             self._count_news(in_step)
-        if words[_CALL] < 0.0 or sensor.elapsed_s >= self._accounts.due_s:
+        if words[_CALL] < 0.0 or self._accounts.are_due():
             self._called = True
             words[_CALL] = 0.0
         if writer := self._writer:
