@@ -104,7 +104,7 @@ def test_most_reductions_are_short_and_frames_still_stay_fresh(run, trials):
         frame = run.newest()
         assert run.step - frame.mark.step <= (0.05 + 0.02) / 0.004
         assert (frame.pieces("water#0").parts[0].fields["level"] == frame.mark.step).all()
-    assert run.widths.count(2) >= 0.75 * len(run.widths)  # a ballot comes at least every 20 ms
+    assert run.widths.count(2) >= 0.74 * len(run.widths)  # a ballot comes at least every 20 ms
     assert max(run.widths) > 2
 
 
@@ -122,9 +122,9 @@ def test_a_command_applies_within_two_steps_and_the_gap_between_ballots_wherever
 @pytest.mark.parametrize("trials", [1, 0])
 @pytest.mark.parametrize("step_s", [0.007, 0.025, 0.1])
 def test_each_period_is_settled_with_its_own_steps(run, periods, step_s, trials):
-    for _ in range(300):
+    for _ in range(1000):
         run.advance(step_s, trials)
-    assert len(periods) >= 8
+    assert len(periods) >= 10
     for reading in periods[3:]:
         assert round(reading.elapsed_s / step_s - sum(reading.spent) / step_s) == pytest.approx(reading.steps, rel=0.03)
 

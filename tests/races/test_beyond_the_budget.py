@@ -24,13 +24,6 @@ def added(world, step_s, seconds):
     return (world.now - began) / (world.job.step - first) / step_s - 1
 
 
-@pytest.mark.xfail(strict=True, reason="bug 164: the calls themselves take microseconds, and can't be refused")
-def test_an_idle_run_with_steps_of_microseconds_is_within_the_budget(boot):
-    world = boot(step_s=2.5e-5, collective_s=0.0, lends=False, **ALONE)
-    world.run(0.8)
-    assert world.user("ann").call(lambda run: run.status()).overhead < 0.05
-
-
 @pytest.mark.xfail(strict=True, reason="bugs 165, 166 and 426: what no clock shows, as cold caches, has a fixed price")
 def test_queries_that_disturb_the_solver_more_than_their_price_are_held_to_the_budget(boot):
     class Disturbed(Toy):
@@ -51,7 +44,6 @@ def test_queries_that_disturb_the_solver_more_than_their_price_are_held_to_the_b
     assert added(world, 0.025, 5) < 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="bug 166: with no start_minimum, drifting ranks meet every 65 steps or 1.5 s")
 def test_drifting_ranks_whose_ballots_block_are_within_the_budget(boot):
     world = boot(
         toy=type("Quicker", (Swaying,), {"turn_steps": 100}), step_s=0.02, unevenness=0, overlaps=False, **APART

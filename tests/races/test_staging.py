@@ -6,9 +6,8 @@ from unittest.mock import patch
 
 import pytest
 
-from livesteer.agent.meter import Meter
+from livesteer.agent import Agent
 from livesteer.agent.staging import Stager
-from livesteer.frames import board
 from livesteer.frames.mailbox import Mailbox
 from tests.races.support import acked, outcome
 from tests.simulator.seams import watch
@@ -43,9 +42,14 @@ def test_the_wakes_of_a_trickle_do_not_hold_its_commands_up(boot):
         assert max(outcome(world, it).step - step for step, it in sent) <= 5
 
 
-def test_a_storms_entries_are_charged_to_commands(boot):
-    world, totals = boot(nodes=1, stations=1, shared_cores=True), set()
+def test_staging_a_storms_entries_is_charged(boot):
+    def burn(process):
+        process.cpu_s += 0.005
+
+    world = boot(nodes=1, stations=1, shared_cores=True)
     user = world.user("ann").ready()
-    with watch(Meter, "charge", before=lambda _, *total, **__: totals.update(total)):
+    world.run(1)
+    with watch(Agent, "_take_entries", before=lambda *_: burn(world.processes["agent0"])):
         outcome(world, [user.send() for _ in range(50)][-1])
-    assert board.AGENT_COMMANDS_S in totals
+    world.run(1)
+    assert user.call(lambda run: run.status()).shares["agents"] > 0.002

@@ -193,6 +193,7 @@ class Agent:
                 if message.slowly:
                     self._ranks.note_frames_missed()
                 self._ranks.board.ints[board.WANTED] += 1
+                self._ranks.board.ints[board.CALLS] += 1
                 self._ranks.note_watched()
         elif isinstance(message, Rewind):
             self._reporter.receipts.rewind(message)
@@ -206,6 +207,7 @@ class Agent:
     def _show_budget(self) -> None:
         if self._ranks.board:
             self._ranks.board.floats[board.BUDGET] = self._budget
+            self._ranks.board.ints[board.CALLS] += 1
 
     def _take_entries(self, message: tree.Entries) -> None:
         self._ranks.note_watched()  # whoever steers will want to look

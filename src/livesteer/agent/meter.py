@@ -23,6 +23,7 @@ from livesteer.frames.reader import RankReader
 # On a core of its own an agent still shares caches and memory with the ranks. This much of its time counts as theirs.
 SPARE_SHARE = 0.03
 _AHEAD_S = 0.5  # bulk transfers may have so many seconds of their pace in hand
+_SPELL_S_MAX = 0.02  # a longer one is charged only as it ends, and may have been on any core and in several steps
 _HALO_STEP_S_MIN = 0.005
 
 
@@ -73,7 +74,9 @@ class Meter:
             if clock.now_s() > self._heard_at + PERIOD_S:
                 self._hear_ranks()
             # On any other core it may hold up a rank's other threads, or use up the job's quota.
-            row, cost_s = cores.row_of(core) if (core := clock.core()) in self._ranks_cores else row, cpu_s
+            core, cost_s = clock.core(), cpu_s
+            if core in self._ranks_cores and cpu_s < _SPELL_S_MAX:
+                row = cores.row_of(core)
             if self._slack:
                 self._slack.use(core, cpu_s)
         with self._lock:

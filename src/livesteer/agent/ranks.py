@@ -17,7 +17,7 @@ from livesteer.views import batch as batches
 from livesteer.wire import codec, tree
 
 _decode_catalogue = codec.decoder(Catalogue).decode
-_SHORT_S = 0.5
+_SHORT_S = 1.0
 _FRAMELESS_S = 10.0
 
 
@@ -60,20 +60,21 @@ class NodeRanks:
 
     def note_watched(self) -> None:
         if self.board:
-            self.board.floats[board.WATCHED_UNTIL] = monotonic() + tree.WATCHED_S
+            self.board.signal(board.WATCHED_UNTIL, monotonic(), tree.WATCHED_S)
 
     def note_followed(self) -> None:
         if self.board:
-            self.board.floats[board.FOLLOWED_UNTIL] = monotonic() + tree.FOLLOWED_S
+            self.board.signal(board.FOLLOWED_UNTIL, monotonic(), tree.FOLLOWED_S)
+            self.note_watched()
 
     def note_short(self) -> None:
         if self.board:
-            self.board.floats[board.SHORT_UNTIL] = monotonic() + _SHORT_S + self.state().step_s
+            self.board.signal(board.SHORT_UNTIL, monotonic(), _SHORT_S + self.state().step_s)
 
     def note_frames_missed(self) -> None:
         """Have the ranks answer for a while, so that each frame that they keep lasts longer."""
         if self.board:
-            self.board.floats[board.FRAMELESS_UNTIL] = monotonic() + _FRAMELESS_S
+            self.board.signal(board.FRAMELESS_UNTIL, monotonic(), _FRAMELESS_S)
 
     def state(self) -> LastBoundary:
         return self.board.read_state() if self.board else LastBoundary()

@@ -47,6 +47,7 @@ class Reading(NamedTuple):
     ballot_s: float = 0.0
     frame_s: float = 0.0
     copy_s: float = 0.0
+    fetch_s: float = 0.0  # binding and fetching the solver's arrays, for one boundary's answers
     # With no `agree`: the share of its time that every rank has lately waited for ballots, and the most that one has
     # waited in this period.
     drift: float = 0.0

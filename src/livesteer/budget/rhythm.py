@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import math
 
+from livesteer.budget.allowance import Allowance
 from livesteer.budget.controller import RECENT_S, Controller
 from livesteer.budget.reading import Reading
 
@@ -17,7 +18,7 @@ FRESH_S = 0.05  # ballots and frames are never further apart than this, unless o
 BALLOTS_SHARE = 0.1
 DRIFT_SHARE = 0.6  # for the waits of ranks that drift apart, before ballots grow longer than a few seconds
 FRAMES_SHARE = 0.4
-FOLLOWED_SHARE = 0.6  # for a frame at each short step, while somebody subscribes
+FOLLOWED_SHARE = 0.7  # in place of that, to show each short step while somebody subscribes
 UNWATCHED_SHARE = 0.04  # for frames that nobody has asked for, so that a hung or dead run can be inspected
 STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile code and fault pages in
 
@@ -33,6 +34,10 @@ _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
 
 
+def _frames_share(reading: Reading) -> float:
+    return FOLLOWED_SHARE if reading.signals.followed else FRAMES_SHARE
+
+
 class Rhythm:
     def __init__(self) -> None:
         self.step_s = 0.0
@@ -41,6 +46,7 @@ class Rhythm:
         self.regular = True  # fresh frames are kept, so agents answer; otherwise the ranks do
         self.frame_steps = 1  # how many steps apart fresh frames are
         self.answer_steps = 1  # how many steps apart the ranks answer, at least
+        self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
         # Steering is at its target. Much of a boundary's cost is the same however many requests it serves, so short
         # steps share one: replies get slower before any is refused.
@@ -67,16 +73,13 @@ class Rhythm:
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
         self.frugal = controller.pressure > (_RELAXED if self.frugal else 1.0)
-        self.answer_steps = 2 if self.frugal and step_s < _SHARED_STEP_S_MAX else 1
+        self._plan_answers(reading, allowance.budget, step_s)
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
         self._choose_lane(reading, controller)
         self._plan_frames(reading, allowance.budget, step_s)
         self._plan_copies(reading, allowance.budget, allowance.background_rate)
-        most_s = RECENT_S * allowance.budget
-        debt_s = self._commands_debt_s - allowance.command_rate * reading.elapsed_s
-        self._commands_debt_s = max(debt_s + reading.spent.commands, 0.0)
-        self.overdrawn = self._commands_debt_s > most_s
+        self._plan_commands(reading, allowance, step_s)
 
     def _follow_steps(self, reading: Reading) -> None:
         """A period counts as only a few steps longer than usual, since it may have had a pause."""
@@ -94,13 +97,25 @@ class Rhythm:
         self.skipped_steps = min(max(int(gap_s / step_s) - 1, 0), _SKIPPED_MAX)
         span = self.span_steps
         if reading.drift > share and reading.drift_s_max > share * reading.elapsed_s:
-            span += 1 + span // 2
+            span += 1 + span // 4
         elif reading.drift < share / 8:
             span -= 1 + span // 8
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
         if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:
             span = min(span, self.span_steps - (reading.drift < share))
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
+
+    def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
+        """Fetching costs the same for one query as for a hundred, so it gets the share that frames would have had."""
+        gap_s = min(reading.fetch_s / (_frames_share(reading) * budget), _SPAN_S_MAX)
+        self.answer_steps = max(math.ceil(gap_s / step_s), 1 + (self.frugal and step_s < _SHARED_STEP_S_MAX))
+
+    def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
+        """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
+        earned_s = allowance.command_rate * reading.elapsed_s
+        self._commands_debt_s = max(self._commands_debt_s + reading.spent.commands - earned_s, 0.0)
+        self.command_steps = math.ceil(FRESH_S / step_s) if self._commands_debt_s and reading.spent.commands else 1
+        self.overdrawn = self._commands_debt_s > RECENT_S * allowance.budget
 
     def _choose_lane(self, reading: Reading, controller: Controller) -> None:
         budget, recent = controller.allowance.budget, controller.recent
@@ -118,7 +133,7 @@ class Rhythm:
     def _plan_frames(self, reading: Reading, budget: float, step_s: float) -> None:
         """After a request has had to wait for a frame they are far apart, so that each outlasts a slow network."""
         self._unwanted_s = 0.0 if reading.signals.wanted else self._unwanted_s + reading.elapsed_s
-        affordable_s = (FOLLOWED_SHARE if reading.signals.followed else FRAMES_SHARE) * budget * step_s
+        affordable_s = _frames_share(reading) * budget * step_s
         every = reading.frame_s <= affordable_s and step_s >= _FRAME_GAP_S and self._unwanted_s >= 1.0
         if self.frugal and self.skipped_steps:
             self.frame_steps = self.skipped_steps + 1

@@ -30,20 +30,21 @@ from livesteer.budget.reading import Reading, Signals, Spent
 UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, _AGENTS, _BACKGROUND = range(len(Spent._fields))
 _FAR_AGENT, _FAR_BACKGROUND = ELSEWHERE + AGENT, ELSEWHERE + BACKGROUND
 NEIGHBOURS = 8  # that a late rank holds up; the slowest rank is among them by chance
-# A call with nothing to do is timed by the wall clock alone. If it seems to take longer, the rank has lost its core.
+# A call with nothing to do is timed by the wall clock alone. If it seems to take longer, the rank has lost its core,
+# and only a little of that time counts.
 QUICK_S_MAX = 3e-4
 
 
 class Sensor:
     """A call with work is timed from `begin` to `end`. A quick one is given to `add_quick`."""
 
-    WIDTH = 6 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 7 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
         *("_aside_until", "_ballots", "_began", "_blocked_s", "_commanded_s", "_cpu_s", "_delay_s", "_drift_s"),
         *("_first", "_mates_s", "most_s", "_neighbourly", "_queued_s", "_quick_s", "_recent", "_row", "_seen"),
         *("_slack_s", "_spent_s", "_stopped", "_waits", "cast_at", "copy_s", "elapsed_s", "frame_s", "left_at"),
-        *("_core", "_period_s", "steps", "table"),
+        *("_core", "fetch_s", "_period_s", "steps", "table"),
     )
 
     def __init__(self, rank: int, size: int) -> None:
@@ -77,6 +78,7 @@ class Sensor:
         self._recent = (0.0, 0.0)  # time passed and such waits, both fading
         self.frame_s = 0.0
         self.copy_s = 0.0
+        self.fetch_s = 0.0
 
         # The same on all ranks, in this period.
         self.steps = 0
@@ -92,7 +94,7 @@ class Sensor:
 
     def add_quick(self, began: float) -> None:
         spent_s = clock.now_s() - (began if began > self._aside_until else self._aside_until)
-        self._quick_s += spent_s if spent_s < QUICK_S_MAX else QUICK_S_MAX
+        self._quick_s += spent_s if spent_s < QUICK_S_MAX else QUICK_S_MAX / 8
 
     def begin(self) -> None:
         self._began = clock.held_s(), clock.cpu_s()
@@ -149,6 +151,10 @@ class Sensor:
         usual_s = self.frame_s
         self.frame_s = frame_s if afresh or not usual_s else usual_s + (min(frame_s, 3 * usual_s) - usual_s) / 6
 
+    def note_fetch(self, fetch_s: float) -> None:
+        """What it has taken to get at the solver's arrays for one boundary's answers."""
+        self.fetch_s += (min(fetch_s, 3 * self.fetch_s + QUICK_S_MAX) - self.fetch_s) / 2
+
     def stop(self) -> None:
         if not self._stopped:
             self._stopped = clock.now_s(), self._look()
@@ -196,14 +202,14 @@ class Sensor:
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [self._commanded_s, self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
-        most = [sharers * self.frame_s, sharers * self.copy_s, self._drift_s, *spent_s, *signals]
+        most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, *spent_s, *signals]
         self._period_s = self._mates_s = self._slack_s = self._commanded_s = self._drift_s = 0.0
         return least + [-float(it) for it in most]
 
     def count_period(self, votes: Sequence[float], in_step: bool) -> Reading:
         """`in_step` says that the ballots were in the solver's own reductions, so that they show its ranks' slack."""
         commanded_s, drift, ballot_s = votes[:3]
-        frame_s, copy_s, drift_s_max, *most = [-it for it in votes[3:]]
+        frame_s, copy_s, fetch_s, drift_s_max, *most = [-it for it in votes[3:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         unslackened = self._neighbourly if in_step else 1.0
         added_s = unslackened * self.most_s + (1 - unslackened) * self._delay_s
@@ -212,7 +218,8 @@ class Sensor:
         spent_s[COMMANDS] = max(spent_s[COMMANDS], commanded_s)
         spent_s[UPKEEP] += min(drift * self.elapsed_s, drift_s_max)
         spent = Spent._make(spent_s)
-        reading = Reading(self.elapsed_s, self.steps, spent, signals, ballot_s, frame_s, copy_s, drift, drift_s_max)
+        times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
+        reading = Reading(self.elapsed_s, self.steps, spent, signals, *times)
         self.steps = self._ballots = 0
         self.elapsed_s = self._delay_s = self.most_s = 0.0
         return reading

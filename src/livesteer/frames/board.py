@@ -29,6 +29,7 @@ BATCHES = 1024
 # objects has changed writes a number that has never been there before.
 PLACES, WANTED, CATALOGUE = range(3)
 LISTENER = 3  # the agent's listener for late bells, if it wants them
+CALLS = 4  # the agent counts the times that it has had something new for the ranks' accounts
 # Float words, all the agent's: the budget, and until when each of the budget's signals holds.
 BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, SHORT_UNTIL, PRESSED_UNTIL = range(8, 14)
 # The ranks' state, with the shares of its allowance last. A checksum follows: any rank may write it until the agent has
@@ -96,6 +97,13 @@ class Board:
             self._state = LastBoundary(step, time, step_s, regular_from, allowance)
             self._state_bytes = data
         return self._state
+
+    def signal(self, word: int, now: float, seconds: float) -> None:
+        """For the agent: make one of the budget's signals hold for so long. The ranks hear at once if it is new."""
+        lapsed = self.floats[word] <= now
+        self.floats[word] = now + seconds
+        if lapsed:
+            self.ints[CALLS] += 1
 
     def staged(self) -> list[int]:
         """The number of each gateway's newest batch."""

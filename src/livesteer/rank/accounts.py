@@ -32,8 +32,9 @@ class Accounts:
         self._due_taken_s = 0.0
         # True if this rank could not keep its last frame.
         self.cramped = False
+        self.calls = 0  # the board's CALLS, as last seen
         # The agent's count of requests for a lasting frame: as last seen, and when the last one was kept.
-        self.wanted = 0
+        self._wanted = 0
         self._served = 0
         # The last step at which commands may have run: now, and when this rank last voted.
         self.commands_step = self._voted_step = -1
@@ -45,7 +46,7 @@ class Accounts:
         return sensor.elapsed_s >= (self._due_s / 2 if sensor.most_s > self._due_taken_s else self._due_s)
 
     def note_copy(self) -> None:
-        self._served = self.wanted
+        self._served = self._wanted
         self.rhythm.note_copy()
 
     def cast(self, node: Node | None) -> list[float]:
@@ -55,11 +56,12 @@ class Accounts:
         if not node:
             return [0.0, *self.sensor.cast_period(Signals(frameless=self.cramped or self._keeps_no_frames(now)), 1.0)]
         floats, words = node.board.floats, node.outbox.ints
-        self.wanted = node.board.ints[board.WANTED]
+        self.calls = node.board.ints[board.CALLS]
+        self._wanted = node.board.ints[board.WANTED]
         signals = Signals(
             watched=floats[board.WATCHED_UNTIL] > now,
             followed=floats[board.FOLLOWED_UNTIL] > now,
-            wanted=self.wanted != self._served,
+            wanted=self._wanted != self._served,
             frameless=self.cramped or floats[board.FRAMELESS_UNTIL] > now or self._keeps_no_frames(now),
             short=floats[board.SHORT_UNTIL] > now,
             pressed=floats[board.PRESSED_UNTIL] > now,

@@ -53,7 +53,7 @@ class Boundary:
         *("_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects", "_ordinal", "_passed"),
         *("_passed_before", "_publisher", "_regular_from", "_reopened", "_rhythm", "_sensor", "_settled", "_shown"),
         *("_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter", "_words", "_writer", "accounts"),
-        *("_bound_s", "excused", "lazy", "looking"),
+        *("_bound_s", "_commanded_at", "excused", "lazy", "looking"),
     )
 
     def __init__(
@@ -117,8 +117,8 @@ class Boundary:
         self._shown = 0  # the commands' changes, as the last frame had them
         self._regular_from = 0  # the serial from which frames have been fresh
         self._announced = 0
-        # How many boundaries there have been, and had been at the last frame and the last answers.
-        self._steps = self._framed_at = self._answered_at = 0
+        # How many boundaries there have been, and had been at the last frame, answers and batch.
+        self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
         self._unfinished = 0  # batches in a row that have ended with entries left over
         self._join_node()
 
@@ -280,6 +280,7 @@ class Boundary:
             self._unfinished,
             self._steps - self._framed_at,
             self._steps - self._answered_at,
+            self._steps - self._commanded_at,
             self._lane.due,
             self._commands.changes != self._shown,
         )
@@ -358,6 +359,7 @@ class Boundary:
             effects = commands.apply(last, _BATCH_S * budget)
         self._words[ANSWERING] = _AT_COMMANDS * bool(effects)
         if due:
+            self._commanded_at = self._steps
             self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied)
         self._commanding = self._has_commands()
         self._forget_outside_time()
@@ -404,8 +406,10 @@ class Boundary:
     def _answer(self, step: int, time: float) -> None:
         self._show_state(step, time)  # so that every gateway hears of a step that a client may have seen
         self._words[ANSWERING] = _AT_QUERIES
+        self._publisher.fetching_s = self._bound_s
         self._lane.answer(self._node, int(step), time, self._ledger.applied, self._ordinal)
         self._words[ANSWERING] = 0
+        self._sensor.note_fetch(self._publisher.fetching_s)
         self._answered_at = self._steps
         self._asked = self._lane.due  # a later ballot has come before this `publish`
 

@@ -24,6 +24,7 @@ class Standing(NamedTuple):
     unfinished: int  # how many batches in a row have ended with entries left over
     unframed_steps: int  # since the last frame
     unanswered_steps: int  # since the ranks last answered
+    uncommanded_steps: int  # since the last batch
     asked: bool  # there are questions that every node holds
     unframed_commands: bool  # some have run since the last frame
 
@@ -37,7 +38,8 @@ class Due(NamedTuple):
 def decide(standing: Standing, rhythm: Rhythm) -> Due:
     # Entries wait only behind a backlog of dear ones, and never behind a single one.
     held = rhythm.overdrawn and standing.unfinished > 1
-    last = standing.applied if held else standing.frontier
+    early = standing.uncommanded_steps + 1 < rhythm.command_steps
+    last = standing.applied if held or early else standing.frontier
     answers = standing.asked and standing.unanswered_steps + 1 >= rhythm.answer_steps
     # A command's result is shown at once, unless the budget is short.
     commanded = (standing.unframed_commands or last > standing.applied) and not rhythm.frugal

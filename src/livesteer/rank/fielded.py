@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.budget import clock
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.spec import ObjectSpec
@@ -227,8 +228,10 @@ class Fielded(Steerable):
         binding, bindings = self._binding(field), self._bindings
         if (values := bindings.answers.get(binding)) is not None:
             return values
+        began_s = clock.held_s()
         try:
             values = self._as_declared(field, binding.read(), self.owned_rows)
+            self._publisher.fetching_s += clock.held_s() - began_s
         except Unusable as problem:
             self.unchanged.discard(field)
             raise self.misfit(field, str(problem)) from problem.__cause__

@@ -51,6 +51,7 @@ class Publisher:
         self.may_name_lent = False  # if not, no frame names a lent array, and `writing` has nothing to do
         self.fleeting = False  # the last frame names some array in place
         self.binding_s = 0.0  # that the solver has spent on telling objects of its tables and arrays
+        self.fetching_s = 0.0  # that its functions have taken to give their arrays
         self.lending_s = 0.0  # and on borrowing, releasing and announcing writes, apart from copies and checks
         self.redeclared = False  # since the caller cleared this
         self._problems: dict[str, str] = {}  # by subject

@@ -31,6 +31,7 @@ class Frames(Protocol):
     owners: dict[str, Any]  # each is `Fielded`
     bindings: Bindings
     binding_s: float
+    fetching_s: float
 
     def enrol(self, owner: Any) -> None: ...
 

@@ -20,9 +20,9 @@ from typing import Any
 import numpy as np
 
 from livesteer.budget import clock
-from livesteer.budget.rhythm import FRESH_S
+from livesteer.budget.rhythm import FRESH_S, PERIOD_S
 from livesteer.budget.sensor import COMMANDS, UPKEEP
-from livesteer.frames.board import WANTED
+from livesteer.frames.board import CALLS
 from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING
 from livesteer.frames.mailbox import STAGED, Mailbox
 from livesteer.frames.writer import OFFERS, FrameWriter
@@ -45,7 +45,7 @@ _FIRST, _LAST = 1, 2  # the least and the greatest step, with the habits that th
 _SHOWN, _SHOWN_MOST = 3, 4  # the least and the greatest digest of the steps that were published
 _KEPT = 5  # the last frame that every rank has kept
 _SINCE, _BUSY, _UNSTEERED, _TAKEN = 6, 7, 8, 9  # the sensor's
-_CALL = 10  # a request is waiting for a frame, so the next ballot is to settle the accounts
+_CALL = 10  # an agent has news for the accounts, so the next ballot is to settle them
 _NEWS = 11
 _OFFERS = slice(12, 12 + OFFERS)
 _LANE = _OFFERS.stop
@@ -72,10 +72,10 @@ def _disagreement(first: int, last: int) -> UsageError:
 
 class Voter:
     __slots__ = (
-        *("_accounts", "_batches", "_called", "_comm", "_commands", "_copy", "_have", "_ledger", "_longest", "_news"),
-        *("_objects", "_proved", "_reductions", "_request", "_sensor", "_short", "_short_votes", "_shown"),
-        *("_shown_step", "_start", "_steps_left", "_take_at", "_words", "_writer", "ballot", "compare_due"),
-        *("eventful", "lane", "_likeness", "node", "published", "settled", "under_way", "votes"),
+        *("_accounts", "_batches", "_called", "_comm", "_commands", "_copy", "_have", "_ledger", "_likeness"),
+        *("_longest", "_news", "_objects", "_proved", "_reductions", "_relayed_at", "_request", "_sensor", "_short"),
+        *("_short_votes", "_shown", "_shown_step", "_start", "_steps_left", "_take_at", "_words", "_writer"),
+        *("ballot", "compare_due", "eventful", "lane", "node", "published", "settled", "under_way", "votes"),
     )
 
     def __init__(
@@ -118,6 +118,7 @@ class Voter:
         self._short: Any = self._short_votes.data
         self._have = self._batches = -1  # as in that copy
         self._reductions = 0
+        self._relayed_at = 0
         self._take_at = 0.0
         self._shown = 0
         self._shown_step = -inf
@@ -177,7 +178,7 @@ class Voter:
         commanded = ledger.have > self.ballot.frontier or ledger.have != self._have or ledger.batches != self._batches
         if commanded or self._called or self._objects.changed:
             self._cast_news(commanded)
-        if node is not None and node.ints[WANTED] != accounts.wanted:
+        if node is not None and node.ints[CALLS] != accounts.calls:
             words[_CALL] = -1.0
 
     def count(self, in_step: bool = True) -> float:
@@ -274,8 +275,9 @@ class Voter:
             if self._writer:
                 self._writer.ints[HAVE] = ledger.have
         if self._called:
-            _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self.node))
-            _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
+            with self._sensor.aside(UPKEEP):
+                _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self.node))
+                _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
         _TOPICS.pack_into(self._news, 0, -commanded, -self._objects.changed)
         self._words[_NEWS] = -1.0
 
@@ -285,14 +287,15 @@ class Voter:
         if declared:
             self.compare_due = True
         if self.settled:
-            self._accounts.count(_ACCOUNTS.unpack_from(self._news, _ACCOUNTS_AT), in_step)
-            if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
-                with self._sensor.aside(UPKEEP):
+            with self._sensor.aside(UPKEEP):
+                self._accounts.count(_ACCOUNTS.unpack_from(self._news, _ACCOUNTS_AT), in_step)
+                if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
                     self._likeness.compare(self._parameters())
         ballot = _BALLOT.unpack_from(self._news, _BALLOT_AT) if commanded else ()
         self._news[:] = self._copy
         self._words[_NEWS] = 0.0
-        if commanded and self.ballot.count(ballot):
+        if commanded and self.ballot.count(ballot) and self._may_relay():
+            self._relayed_at = self._reductions
             with self._sensor.aside(COMMANDS):
                 self.ballot.relay()
         if commanded and self._writer:
@@ -300,6 +303,12 @@ class Voter:
             self._writer.ints[FORKED] = self.ballot.forked
         if self.settled:
             self._follow_step_time(self._accounts.rhythm.step_s)
+
+    def _may_relay(self) -> bool:
+        """A relay takes two collectives, so while commands are over their rate each waits for more entries."""
+        rhythm = self._accounts.rhythm
+        ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + 1)
+        return rhythm.command_steps == 1 or (self._reductions - self._relayed_at) * ballots_apart_s >= PERIOD_S
 
     def _parameters(self) -> list[Parameters]:
         return [it for it in self._objects.own.values() if isinstance(it, Parameters)]
