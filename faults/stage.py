@@ -103,7 +103,12 @@ class Stage:
 
     def launch(self, ranks: int, resume: bool = False, skip: Sequence[int] = ()) -> None:
         words = [word for index in skip for word in ("--skip-command", str(index))]
-        self.cluster.start_saltmarsh([*self.saltmarsh_options(), *words], ranks=ranks, resume=resume)
+        with patch.dict(os.environ, self.revisions() if resume else {}):
+            self.cluster.start_saltmarsh([*self.saltmarsh_options(), *words], ranks=ranks, resume=resume)
+
+    def revisions(self) -> dict[str, str]:
+        """A skip may change what becomes of later commands, and of waiting schedules. Otherwise nothing may change."""
+        return {"LIVESTEER_REVISE": "1-200000"} if self.trial.skipped else {}
 
     def connect(self, gateway: int | None = None, timeout: float = 2.0) -> Any:
         urls = self.urls if gateway is None else self.urls[gateway]

@@ -32,7 +32,9 @@ Only the `time` of later outcomes is still corrected unasked after a skip. Compa
 
 **Environment variables as well as arguments.** A solver that passes only `resume` would otherwise have no cure but a new build. They serve C and Fortran too.
 
-**A failure on some ranks must recur on the same ranks.** What the others had finished depends on the layout, so on another number of ranks it may need `revise`. One that failed on all is repeated on any number.
+**Ranks are compared only between attempts of one size.** At first a handler that had failed on some ranks had to fail on the same ones in any attempt, since what the others had finished depends on the layout.
+The fault suite's Abacus has just such a handler, and resumes on other numbers of ranks. It showed the price: one client's bad argument, which only the owner of a patch rejects, would block every later resume on another number.
+The outcome already says `failed`, so no confirmed command is at stake. Across sizes, only the cause, the part and the edited fields are compared.
 
 **A checkpoint doesn't overrule the log.** It used to, on the ground that it was what the solver had. We weighed exempting one that carries its own unsaved revision. That needs the order of revisions, to save typing `revise` again after a crash in one particular second.
 

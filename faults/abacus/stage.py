@@ -35,6 +35,7 @@ class AbacusStage(Stage):
         argv += [f"--step-s={self.setting.step_s}"] if self.setting.step_s else []
         path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
         env = {"PYTHONPATH": path, "MPIR_CVAR_ENABLE_HEAVY_YIELD": "1"}  # ranks that share a core must not spin
+        env |= self.revisions() if resume else {}
         self.cluster.start_command([*argv, *(f"--skip={index}" for index in skip)], env=env, ranks=ranks)
 
     def history(self) -> list[Logged]:

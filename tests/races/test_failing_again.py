@@ -67,18 +67,17 @@ def again(world, monkeypatch, checkpoint=None, revise=(), ranks=0, **changes):
 def test_one_that_fails_alike_ends_as_it_did(boot, monkeypatch, how, change):
     world, user = first_attempt(boot, how)
     before = newest(user)
-    assert (before.cause, before.ranks, before.everywhere, before.changed) == (Cause.HANDLER, (1, 2), False, ())
+    assert (before.cause, before.ranks, before.ranks_in_all, before.changed) == (Cause.HANDLER, (1, 2), 4, ())
     assert (before.part, before.undone) == ((0, False) if how == "alone" else (6, True))
     again(world, monkeypatch, **change)
     assert not world.job.refusal and newest(user) == before and masses(world.job) == TAKEN_BACK
 
 
 @pytest.mark.parametrize("how", ["alone", "group"])
-def test_one_that_fails_on_every_rank_is_repeated_on_any_number(boot, monkeypatch, how):
-    monkeypatch.setattr(Repaired, "failing", range(9))
+def test_on_another_number_of_ranks_it_may_fail_on_others(boot, monkeypatch, how):
     world, user = first_attempt(boot, how)
-    again(world, monkeypatch, ranks=3)
-    assert newest(user).everywhere and not world.job.refusal and not world.replay(world.job.step).refusal
+    again(world, monkeypatch, ranks=3, failing=(0,))
+    assert newest(user).ranks == (1, 2) and not world.job.refusal and not world.replay(world.job.step).refusal
 
 
 @pytest.mark.parametrize("how", ["alone", "group", "scheduled"])

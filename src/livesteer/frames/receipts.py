@@ -16,8 +16,8 @@ from livesteer.wire.receipts import Receipt
 
 KEPT = (BACKLOG_MAX, 2048)  # by series
 # Number, index, hash, step, time, pieces, a rank that raised or -1, flags, cause, its text's length and place, cost,
-# part, undone and everywhere.
-_ROW = struct.Struct("<qqqqdiiBBHIdI??xx")
+# part, ranks in all, and undone.
+_ROW = struct.Struct("<qqqqdiiBBHIdHI?x")
 _NUMBER_BYTES, _RAISED_AT, _FLAGS_AT, _CAUSE_AT = 8, 44, 48, 49
 _DECIDED, _CLOSING, _REVISES, _FATE = 0x80, 0x40, 0x10, 0x0F
 _TEXTS_BYTES, _ERROR_BYTES_MAX, _COUNTS_BYTES = 256 << 10, 320, 16
@@ -40,7 +40,7 @@ class ReceiptRings:
         for it in receipts:
             time, pieces = math.inf if it.time is None else it.time, min(max(it.pieces, 0), 2**31 - 1)
             row = (it.number, it.index, it.hash, it.step, time, pieces, it.raised[0] if it.raised else -1, _flags(it))
-            ending = (_CAUSES.index(it.cause), *self._write_text(it), it.cost_s, it.part, it.undone, it.everywhere)
+            ending = (_CAUSES.index(it.cause), *self._write_text(it), it.cost_s, it.part, it.ranks_in_all, it.undone)
             at, data = _place(it.series, it.number), _ROW.pack(*row, *ending)
             self._memory[at : at + _NUMBER_BYTES] = bytes(_NUMBER_BYTES)
             fence()
@@ -80,7 +80,7 @@ class ReceiptRings:
         time, fate = None if time == math.inf else time, FATES[flags & _FATE]
         receipt = Receipt(series, number, index, digest, step, time, fate, flags >= _DECIDED, pieces)
         receipt.cause = _CAUSES[cause]
-        receipt.cost_s, receipt.part, receipt.undone, receipt.everywhere = ending
+        receipt.cost_s, receipt.part, receipt.ranks_in_all, receipt.undone = ending
         if raised >= 0:
             receipt.raised = (raised,)
         receipt.closing, receipt.revises = bool(flags & _CLOSING), bool(flags & _REVISES)

@@ -132,7 +132,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     cause: Cause | None = None  # if it was rejected or failed; formats 1 to 3 don't say
     part: int = 0  # the place, from 1, of the command at which a group ended, or of its first that fell short
     undone: bool = False  # the stock commands before that one were taken back
-    everywhere: bool = False  # it failed on every rank that has its object
+    ranks_in_all: int = 0  # if the solver's code raised: how many ranks that attempt had
     changed: tuple[str, ...] | None = None  # if it failed: each "object.field" that it has left edited, on any rank
     shortfall: Shortfall | None = None  # if it was partial, and all ranks were heard
 
@@ -149,7 +149,8 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
         ):
             return False
         named = 1 if None in (self.pieces, other.pieces) else None  # One that lacks some ranks still names the first.
-        return self.everywhere == other.everywhere and (self.everywhere or self.ranks[:named] == other.ranks[:named])
+        comparable = self.ranks_in_all == other.ranks_in_all > 0
+        return not comparable or self.ranks[:named] == other.ranks[:named]
 
     @property
     def subject(self) -> str:

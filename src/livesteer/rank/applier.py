@@ -303,7 +303,7 @@ class Applier:
             refused = self._admit(part, arrays[place], checking=False) if place else None
             if refused and (stops or refused.fate == "rejected"):
                 cause = refused.cause or Cause.DECLARATION
-                results.append(replace(refused, fate="failed", decided=True, cause=cause, everywhere=True))
+                results.append(replace(refused, fate="failed", decided=True, cause=cause))
                 break
             results.append(refused or self._perform(part, arrays[place], undo=undo if place <= first_own else None))
             if part.stock and place < first_own:

@@ -515,7 +515,7 @@ class Commands:
 
     def _fails_elsewhere(self, receipt: Receipt, saved: Outcome) -> bool:
         """For two failures that agree about the first rank. Collective."""
-        if saved.status != "failed" or not saved.cause or saved.everywhere or saved.pieces is None:
+        if saved.status != "failed" or saved.ranks_in_all != self._comm.size or saved.pieces is None:
             return False
         rank = self._comm.rank
         return self._is_so_anywhere((rank in receipt.raised) != may_have_raised(rank, saved.ranks))

@@ -39,7 +39,7 @@ class Result(Struct, frozen=True, gc=False):
     cause: Cause | None = None
     part: int = 0
     undone: bool = False
-    everywhere: bool = False
+    ranks_in_all: int = 0
     changed: tuple[str, ...] | None = None
     shortfall: Shortfall | None = None
 
@@ -60,7 +60,7 @@ class Verdicts:
     def agree(self, value: float) -> float:
         """`Steering.agree`, for a handler or a reaction. Its reduction has the shape of `conclude`'s."""
         is_number = value == value
-        self._comm.minimum(votes := np.array([value if is_number else 0.0, is_number, math.inf, -1.0, 0.0], float))
+        self._comm.minimum(votes := np.array([value if is_number else 0.0, is_number, math.inf, -1.0], float))
         if votes[2] < math.inf:
             fate, rank = read_vote(votes[2])
             why = {"failed": "has raised", "deleted": "lacks the object"}.get(fate, "has returned without calling it")
@@ -70,7 +70,6 @@ class Verdicts:
 
     def conclude(self, own: Result) -> Result:
         """Decide the fate of a command that has just run the solver's code."""
-        finished = own.fate not in ("failed", "deleted")
         if self._deserted:
             own, self._deserted = Result("applied"), False
         vote = vote_for(own.fate, self._comm.rank)
@@ -78,7 +77,7 @@ class Verdicts:
             self._failures.watch(own.error)
         try:
             while True:  # Ranks that are in `agree` will come again.
-                self._comm.minimum(votes := np.array([math.inf, 1.0, vote, 0.0, -finished], float))
+                self._comm.minimum(votes := np.array([math.inf, 1.0, vote, 0.0], float))
                 if not votes[3]:
                     break
         finally:
@@ -87,7 +86,7 @@ class Verdicts:
         if fate != "failed":
             return replace(own, fate=fate, decided=True)
         self._failures.share()
-        return replace(self.explain(own, fate, rank), everywhere=not votes[4])
+        return replace(self.explain(own, fate, rank), ranks_in_all=self._comm.size)
 
     def compare(self, results: list[Result]) -> list[tuple[Fate, int]]:
         """The fate of each, and the first rank that had it."""

@@ -38,7 +38,7 @@ class Receipt(Struct, array_like=True, gc=False):
     cause: Cause | None = None
     part: int = 0
     undone: bool = False
-    everywhere: bool = False
+    ranks_in_all: int = 0
     changed: tuple[str, ...] | None = None
     shortfall: Shortfall | None = None
     closing: bool = False
@@ -86,7 +86,7 @@ class Receipt(Struct, array_like=True, gc=False):
             cause=self.cause,
             part=self.part,
             undone=self.undone,
-            everywhere=self.everywhere,
+            ranks_in_all=self.ranks_in_all,
             changed=self.changed,
             shortfall=self.shortfall if whole and self.fate == "partial" else None,
         )
