@@ -27,6 +27,7 @@ STARTS = {
     "with its handler dropped": (["--"], ["ignore"], 1),
     "after exec": (["--", "bash", "-c", 'ulimit -c 0; exec "$@"', "job"], [], 1),
     "on two ranks": (["--ranks", 2, "--"], ["mpi"], 2),
+    "forking its other rank, as a stated launcher": (["--"], ["forks"], 2),
     "on two ranks that haven't attached": (["--ranks", 2, "--"], ["mpi", "unattached"], 2),
 }
 BEHIND_OTHERS = {

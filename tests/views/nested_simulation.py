@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import sys
 import time
 
 import numpy as np
@@ -56,6 +57,7 @@ def run(rank, pipe):
 
 
 if __name__ == "__main__":
+    os.environ["LIVESTEER_LAUNCHERS"] = os.path.basename(sys.executable)  # This rank starts the other.
     pipes = multiprocessing.Pipe()
     other = os.fork() == 0
     pipes[not other].close()

@@ -247,10 +247,10 @@ class Simulation:
             self._awaited.update(found)
 
     def _tell_ranks(self, found: list[psutil.Process]) -> None:
-        """A program that was told before its own ranks attached passes the signal on itself."""
+        """A program that is no rank, and was told before its own ranks attached, passes the signal on itself."""
         family.send(filter(family.is_keeper, found), signal.SIGTERM)
         for rank in set(self._ranks(found)) - self._awaited:
-            outer = [it for it in family.ancestors(rank) if not family.is_launcher(it)]
+            outer = [it for it in family.ancestors(rank) if it not in self._attached and not family.is_launcher(it)]
             if self._told.isdisjoint([rank, *outer]):
                 family.send([rank], signal.SIGTERM)
                 self._told.add(rank)

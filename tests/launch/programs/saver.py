@@ -41,6 +41,13 @@ def main() -> int:
         from mpi4py import MPI
 
         comm = MPI.COMM_WORLD
+    if "forks" in WORDS:
+        sys.path.append(str(Path(__file__).parents[2] / "views"))
+        from nested_simulation import Pair
+
+        pipes = multiprocessing.Pipe()
+        is_child = os.fork() == 0
+        comm = Pair(int(is_child), pipes[is_child])
     rank = comm.rank if comm else 0
     steering = None if "unattached" in WORDS else livesteer.attach(comm)
     try:
