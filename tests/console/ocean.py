@@ -59,7 +59,7 @@ def main():
     mesh(steering, "coast", (4, 2), {"heat": x.copy()}, domain=(-3, 51, -2.6, 51.2), crs="+proj=longlat +ellps=airy")
     heat, regions = {"heat": np.zeros((8, 16, 32))}, {"bay": (4, 2, 12, 10)}
     mesh(steering, "ocean", (32, 16, 8), heat, levels=3, regions=regions, **DEPTHS)
-    base = mesh(steering, "base", (32, 16, 8), heat, **DEPTHS)
+    base = mesh(steering, "base", (32, 16, 8), {"heat": np.zeros((8, 16, 32))}, **DEPTHS)
     base.view("fixed", "tests.console.ocean:Fixed")
 
     @base.command

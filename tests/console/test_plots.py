@@ -3,32 +3,41 @@
 from __future__ import annotations
 
 import re
+import sys
+from pathlib import Path
 
+import pytest
 from playwright.sync_api import expect
 
+from tests.console import ticker
 from tests.console.support import SALTMARSH, Console
 from tests.support import wait_until
 
-QUICK = ["--patches", "32", "--patch-size", "8", "--work", "1"]
 FIRST = "figure:first-of-type"
 
 
-def test_a_plot_keeps_its_first_sample_for_thousands_of_steps(start_cluster, page):
-    console = Console(page).open(start_cluster(nodes=1, ranks=1, saltmarsh=QUICK))
+@pytest.fixture
+def ticking(start_cluster, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")  # Agents import the solver's view.
+    return start_cluster(nodes=1, ranks=1, command=[sys.executable, ticker.__file__], budget=0.5)
+
+
+def test_a_plot_keeps_its_first_sample_for_thousands_of_steps(ticking, page):
+    console = Console(page).open(ticking)
     console.shows(f"{FIRST} output", " m")
     first = console.table(FIRST)[0]
-    wait_until(lambda: page.wait_for_timeout(1000) or len(console.table(FIRST)) > 4500, 300)
+    wait_until(lambda: page.wait_for_timeout(1000) or len(console.table(FIRST)) > 4500)
     assert console.table(FIRST)[0] == first
     expect(page.locator(f"{FIRST} small")).to_be_hidden()
 
 
-def test_a_full_plot_and_its_csv_say_how_much_was_dropped(start_cluster, page):
+def test_a_full_plot_and_its_csv_say_how_much_was_dropped(ticking, page):
     def with_less_room(route):
         script = route.fetch()
         route.fulfill(response=script, body=script.text().replace("SAMPLES_MAX = 500_000", "SAMPLES_MAX = 300"))
 
     page.route("**/plots.js", with_less_room)
-    console = Console(page).open(start_cluster(nodes=1, ranks=1, saltmarsh=QUICK))
+    console = Console(page).open(ticking)
     console.shows(f"{FIRST} small", re.compile(r"The oldest \d+ samples were dropped"))
     rows = console.table(FIRST)
     assert 270 <= len(rows) <= 300 and int(rows[0]["earlier samples dropped"]) >= 30

@@ -15,7 +15,7 @@ import itertools, pathlib, sys, time
 import livesteer
 
 saved = pathlib.Path(sys.argv[1])
-steering = livesteer.attach(resume=saved.read_bytes(), skip=[1]) if saved.exists() else livesteer.attach()
+steering = livesteer.attach(resume=saved.read_bytes(), skip=[1], revise=[2]) if saved.exists() else livesteer.attach()
 job = steering.parameters("job", gate=livesteer.Param(False))
 
 def is_open(target):
