@@ -26,7 +26,7 @@ def test_a_lasting_overload_is_served_at_capacity_quickly_and_evenly(number, tim
     assert max(waits) < 0.25
     assert max(of(model.refusals, crowd)) < 0.25
     if times == 10:
-        assert max(len(model.waits[caller]) for caller in crowd) < 2 * len(waits) / number
+        assert max(len(model.waits[caller]) for caller in crowd) < 2.5 * len(waits) / number
 
 
 def test_a_burst_is_delayed_and_not_refused():

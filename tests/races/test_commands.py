@@ -77,17 +77,16 @@ class Heavy(Toy):
             return 1
 
 
-def test_an_entry_dearer_than_a_steps_budget_applies_and_its_debt_is_repaid(boot):
+def test_an_entry_dearer_than_a_steps_budget_applies_and_only_the_next_dear_one_waits_for_its_debt(boot):
     # Waiting for enough credit would hold it, and all behind it, for ever.
     world = boot(toy=Heavy)
     user = world.user("ann").ready()
-    dear = [steer(user, "row", "toil", cpu_s=0.1) for _ in range(2)]
+    dear = [steer(user, "row", "toil", cpu_s=0.2) for _ in range(2)]
     world.run(0.2)
-    step, later = world.job.step, user.send(timeout_s=20)
-    acked(world, later)
-    assert (world.job.step - step) * world.shape.step_s > 0.1 / world.cluster.budget / 2
-    step = world.job.step
-    assert outcome(world, later).step <= step + 2 and {it.status for it in dear} == {"applied"}
+    step, cheap = world.job.step, user.send()
+    assert outcome(world, cheap).step <= step + 2 and {it.status for it in dear} == {"applied"}
+    assert steer(user, "row", "toil", cpu_s=0.2, timeout=20).status == "applied"
+    assert (world.job.step - step) * world.shape.step_s > 0.1 / world.cluster.budget
 
 
 def test_an_oversized_entry_is_refused_before_the_ack(boot, monkeypatch):

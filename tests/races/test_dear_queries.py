@@ -74,6 +74,8 @@ def keep_asking(user, name, limit=0.0, timeout_s=10.0):
         while True:
             with contextlib.suppress(SteeringError):
                 replies.append(await user.run[name].sum("depth", where=f"depth > {limit}", timeout=timeout_s))
+                continue
+            await asyncio.sleep(0.05)  # A refusal comes at once, and on virtual time a loop of those would never end.
 
     user.ready().process.create_task(ask())
     return replies
@@ -139,7 +141,7 @@ def test_a_long_step_does_not_lift_the_budget_nor_shut_its_inspection_out(boot):
         with contextlib.suppress(Overloaded):
             served += user.call(lambda run: run["row"].sum("level", last_kept=True)).complete
     assert not world.roles["agent0"].meter.free
-    assert 0.01 * 10 < served * 0.005 * world.roles["agent0"].meter.price < 0.05 * 10
+    assert 0.01 * 10 < served * 0.005 < 0.05 * 10
 
 
 @pytest.mark.parametrize("killed", [False, True])
@@ -199,7 +201,7 @@ def test_views_that_turn_slow_stop_no_small_query_and_are_held_to_the_budget(boo
         while True:
             with contextlib.suppress(SteeringError):
                 await user.run["row"].census(nonce=nonce, timeout=timeout_s)
-            await asyncio.sleep(16 * mute)
+            await asyncio.sleep(16 if mute else 0.01)
 
     world.enter_context(patch.object(Answerer, "read", staticmethod(slowly)))
     world.enter_context(patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_later(0.3, job)))

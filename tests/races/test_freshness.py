@@ -5,6 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
+from livesteer.budget.scheduler import Job
 from livesteer.gateway import Gateway
 from tests.races.support import answered, losing
 from tests.simulator.seams import watch
@@ -65,11 +66,8 @@ def test_an_answer_that_was_held_up_stands_while_queries_are_in_debt(boot):
     world = boot(step_s=0.15)
     user, gateway = world.user("ann").ready(), world.roles["gateway0"]
     heal, asked = held_up(world, user)
-    for rank in world.job.ranks:
-        grant = rank.steering._boundary._grant
-        grant.queries_us -= 100_000
-        grant._loans_us[0] += 100_000  # or the debt would become the queries' loan
-    world.until(lambda: gateway.run_state.funds.queries_s < 0, "the gateway has not heard of the debt")
+    gateway.queries.admission.scheduler.admit(Job("bo", None, "a long burst", 0.0, cost_s=1.5))
+    world.until(lambda: gateway.queries.admission.is_short, "the gateway has not noticed the debt")
     heal()
     assert answered(world, asked).reply.complete
     assert asked.finished - asked.began < 1 and not gateway.counters["queries_retried"]

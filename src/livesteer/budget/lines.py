@@ -159,9 +159,9 @@ class Lines(Generic[_Item]):
         ]
         return [self._take(*it) for it in reversed(places)][::-1]
 
-    def waiting_since(self, before: float) -> list[_Item]:
-        """The first of each line that has waited since before then."""
-        return [line[0][1] for own in self._users.values() for line in own.lines.values() if line[0][0] <= before]
+    def firsts(self) -> list[tuple[float, _Item]]:
+        """The first of each line, with when it was queued."""
+        return [line[0] for own in self._users.values() for line in own.lines.values()]
 
     def take_line(self, user: Hashable, connection: Hashable) -> list[_Item]:
         return [self._take(user, connection) for _ in range(len(self.line(user, connection) or ()))]

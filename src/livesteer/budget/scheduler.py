@@ -24,9 +24,8 @@ from livesteer.budget.weights import Weights
 
 # A request is dear if it takes longer than this, or more than a second's income.
 DEAR_S = 0.02
-# Those who owe for dear work may ask for more while each owes less than an equal part of so many seconds of income.
-DEAR_DEPTH_S = 10.0
-# Others may ask for it until more than this many users owe that much, or many owe as much between them.
+# Those who owe for dear work may ask for more while each owes less than an equal part of that ledger's depth. Others
+# may until more than this many users owe the whole depth, or many owe as much between them.
 _DEEP_DEBTORS_MAX = 3
 _FLOOR = 1 / 8
 
@@ -59,9 +58,9 @@ class Job(Struct, eq=False, gc=False):
 
 
 class Scheduler:
-    def __init__(self, depth_s: float) -> None:
+    def __init__(self, depth_s: float, dear_depth_s: float) -> None:
         self.weights = Weights()
-        self._dear = Ledger(DEAR_DEPTH_S)
+        self._dear = Ledger(dear_depth_s)
         self._ledgers = {Tier.PROMPT: Ledger(depth_s), Tier.PATIENT: Ledger(depth_s), Tier.DEAR: self._dear}
         self._on_trial: dict[Hashable, Job] = {}  # by kind
         self._budget = 0.0
@@ -110,9 +109,9 @@ class Scheduler:
         return 0.0 if job.tier is Tier.UNTIMED else max(-self._ledgers[job.tier].room(job.user, job.connection), 0.0)
 
     def dear_wait_s(self, user: Hashable) -> float:
-        users = self._dear.users
-        own_s = users[user] - DEAR_DEPTH_S / len(users) if user in users else 0.0
-        all_s = sum([min(it, DEAR_DEPTH_S) for it in users.values()]) - _DEEP_DEBTORS_MAX * DEAR_DEPTH_S
+        users, depth_s = self._dear.users, self._dear.depth
+        own_s = users[user] - depth_s / len(users) if user in users else 0.0
+        all_s = sum([min(it, depth_s) for it in users.values()]) - _DEEP_DEBTORS_MAX * depth_s
         return max(own_s, all_s, 0.0)
 
     def shortage(self, job: Job) -> float:
@@ -148,7 +147,7 @@ class Scheduler:
         if cost_s is None or (cost_s <= job.cost_s and not whole):
             return
         if learn:
-            self.weights.learn(job.kind, job.guess_s, cost_s)
+            self.weights.learn(job.kind, job.guess_s, cost_s, at_once=job.opaque)
         if cost_s > job.cost_s and (_is_dear(job, cost_s) or self._is_overdrawn(job)):
             job.tier = Tier.DEAR  # A surprise must not use up the room of other users.
         self._charge(job, cost_s - job.cost_s)

@@ -38,9 +38,10 @@ class Weights:
     def forget(self, kind: Hashable, guess: float) -> None:
         self._weights.pop((kind, _size(guess)), None)
 
-    def learn(self, kind: Hashable, guess: float, cost: float) -> None:
-        """A cost is the largest of any rank's, and so is often some hiccup. A leap counts only if another was recent.
+    def learn(self, kind: Hashable, guess: float, cost: float, at_once: bool = False) -> None:
+        """A cost is the largest of any rank's, and so is often some hiccup.
 
+        So a leap counts only if another was recent, or if the kind's cost is apt to leap and so counts `at_once`.
         A first call may import or compile, so a second that costs less replaces it.
         """
         key, ratio = (kind, _size(guess)), cost / max(guess, 1e-9)
@@ -48,7 +49,7 @@ class Weights:
         if not known or (known.first and ratio < known.usual):
             self._weights[key] = _Weight(ratio, ratio, first=not known)
         else:
-            believed = min(ratio, max(_LEAP * known.usual, known.peak))
+            believed = ratio if at_once else min(ratio, max(_LEAP * known.usual, known.peak))
             usual = known.usual + _GAIN * (believed - known.usual)
             self._weights[key] = _Weight(usual, max(ratio, _PEAK_KEPT * known.peak), first=False)
         if len(self._weights) > _KINDS_MAX:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 
 from livesteer.budget.lines import Lines, Turn
 from livesteer.budget.scheduler import Income, Job, Scheduler, Tier
@@ -16,7 +16,8 @@ from livesteer.gateway.status import explain_budget
 from livesteer.model.errors import Overloaded
 from livesteer.wire import tree
 
-DEPTH_S = 3.0  # of income, so a lone connection may ask for a second's worth at once
+# Seconds of income. A lone connection may ask for a third of the first at once.
+DEPTH_S, DEAR_DEPTH_S = 3.0, 5.0
 _QUERY_S, _BYTE_S = 5e-5, 5e-10  # Carrying a query and its answer counts as work too.
 _SLOW_S = 0.05  # A query that takes longer gets a thread of an agent's.
 _SPARE = 8.0  # An agent with a core to itself takes only caches from the ranks, so it may do so many times more.
@@ -27,7 +28,7 @@ _TOO_MUCH = "more is being asked than can be served"
 
 class Admission:
     def __init__(self, run_state: RunState, gateways: int) -> None:
-        self.scheduler = Scheduler(DEPTH_S)
+        self.scheduler = Scheduler(DEPTH_S, DEAR_DEPTH_S)
         self.lines: Lines[Flight] = Lines()
         self._run_state = run_state
         self._gateways = gateways
@@ -35,6 +36,7 @@ class Admission:
         self._income = Income()
         self._sizes = Weights()  # of answers
         self._windows = Window(), Window()  # for agents' event loops, and for their threads
+        self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = -math.inf
         self._explained: tuple[object, str] = None, ""
 
@@ -78,9 +80,9 @@ class Admission:
         elif from_frame and not run_state.vitals.shared:
             dear_rate = _SPARE * allowance.budget
             rate = _SPARE * allowance.rate
-        else:  # The ranks don't cut the rate for what agents' threads take, and leave it to gateways to pace that.
+        else:  # The ranks don't cut the rate for what agents' threads take, and can't while a step goes on and on.
             dear_rate = allowance.background_rate / self._gateways
-            rate = dear_rate if flight.slow and from_frame else allowance.rate
+            rate = dear_rate if (flight.slow and from_frame) or run_state.stuck else allowance.rate
         self.scheduler.weigh(job, rate, dear_rate)
         flight.slow |= job.cost_s > _SLOW_S or (not job.timed and any([it.derives for it in flight.items]))
         return job.user, job.tier, flight.slow
@@ -91,6 +93,8 @@ class Admission:
         job, window, scheduler = bill.job, self._windows[flight.slow], self.scheduler
         if job.tier is Tier.UNTIMED:
             return Turn.WAIT
+        if job.tier is Tier.DEAR and job.user in self._dear_bills:
+            return Turn.ALL_WAIT
         if not (job.rate == math.inf or scheduler.has_room(job)):
             return Turn.WAIT if scheduler.has_room(job, on_new_connection=True) else Turn.ALL_WAIT
         if from_frame and window.shares.room(user) <= 0:
@@ -99,6 +103,8 @@ class Admission:
             return Turn.WAIT
         scheduler.admit(job)
         bill.is_open = True
+        if job.tier is Tier.DEAR:
+            self._dear_bills[job.user] = bill
         flight.let_in_at = now
         flight.work_s = job.cost_s
         if from_frame:
@@ -128,6 +134,8 @@ class Admission:
     def release(self, flight: Flight) -> None:
         """It is no longer in flight, or waits only for a node that has fallen silent."""
         bill = flight.bill
+        if self._dear_bills.get(bill.job.user) is bill:
+            del self._dear_bills[bill.job.user]
         if bill.share:
             window, user, share = bill.share
             window.free(user, share)
@@ -153,8 +161,14 @@ class Admission:
             self._sizes.learn(bill.job.kind, bill.guessed_bytes, size)
         self._windows[flight.slow].note_landed(size, self._clock())
 
-    def shed(self, now: float, is_late: Callable[[Flight], bool]) -> list[Flight]:
-        """Take out the waiting queries that are to be refused."""
+    def shed(self, now: float, trip_s: float) -> list[Flight]:
+        """Take out the waiting queries that are to be refused. `trip_s` is how long a quick one is in flight."""
+
+        def is_late(flight: Flight) -> bool:
+            """Those that can't be back in time would be paid for in vain, or keep out those that can."""
+            job = flight.bill.job
+            return flight.deadline < now + (job.cost_s if job.tier is Tier.DEAR else trip_s * flight.held_up)
+
         run_state = self._run_state
         if any([it.is_blocked(now) for it in self._windows]):
             self._blocked_at = now

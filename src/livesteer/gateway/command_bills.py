@@ -26,10 +26,12 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.entries import BACKLOG_MAX, SCHEDULE, SCHEDULES_MAX
 from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 
-DEPTH_S = 4.0  # of the whole budget, so at the default one user may send 100 ms of commands at once
+# Seconds of the whole budget. At the default, one user may be 100 ms of commands ahead of it, and 500 ms of dear ones.
+DEPTH_S, DEAR_DEPTH_S = 4.0, 10.0
 _RECENT_S = 2.0
-_SCALE_DOUBT_S = 0.001  # The scale starts as if so much had been measured at 1.
-_MISLED = 4.0  # A weight is forgotten if it was learned from a charge that proves so many times too high.
+_FIRST_SCALE = 3.0  # as if ranks shared cores, until the first period has been measured
+_SCALE_DOUBT_S = 0.001  # The scale counts as if so much more had been measured at 1.
+_MISLED = 2.0  # A weight is forgotten if it was learned from a charge that proves so many times too high.
 _UNTIMED_ACTION_S = 0.01  # A schedule can't wait until the simulation's own code has been timed.
 _RAN = ("applied", "missed", "failed")
 _KINDS_MAX = 1024
@@ -43,7 +45,7 @@ class _Ran(NamedTuple):
 
 class CommandBills:
     def __init__(self, cluster: Cluster, run_state: RunState) -> None:
-        self.scheduler = Scheduler(DEPTH_S)
+        self.scheduler = Scheduler(DEPTH_S, DEAR_DEPTH_S)
         self._cluster = cluster
         self._run_state = run_state
         self._clock = asyncio.get_running_loop().time
@@ -55,7 +57,7 @@ class CommandBills:
         self._ran: deque[_Ran] = deque(maxlen=4 * BACKLOG_MAX)  # and have not been measured
         self._settled = self._heard = Allowance()  # the reports up to which that has been done, and will be next
         self._measured, self._receipted = Fading(_RECENT_S), Fading(_RECENT_S)  # of cheap commands
-        self._scale = 1.0
+        self._scale = _FIRST_SCALE
 
     def earn(self, now: float) -> None:
         run_state = self._run_state
@@ -69,7 +71,7 @@ class CommandBills:
         """Schedules come a thousand at a time, so they are paid for as dear work is, and hold up no other command."""
         job = Job(caller.user, caller, guess.kind, guess.cost_s)
         job.least_tier = Tier.DEAR if guess.kind == SCHEDULE else Tier.PROMPT
-        rate = self._budget() * (3 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
+        rate = self._budget() * (4 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
         self.scheduler.weigh(job, rate, rate)
         return job
 

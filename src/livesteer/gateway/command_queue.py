@@ -39,9 +39,10 @@ from livesteer.wire.tree import stall_s
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
-# Of one kind that calls the simulation's code: how many may always be open, and how many more if each is the only one
-# of its connection, or while something else holds commands up, so that none can be timed.
-_FEW_OPEN, _MORE_OPEN = 6, 120
+# Of one kind that calls the simulation's code: how many of a user's may always be open.
+_FEW_OPEN = 6
+# So many more may be if each is the only one of its connection, and again while something else holds commands up.
+_MORE_OPEN = 120
 _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # Beyond its own limit, the log refuses for good.
 _ACTION_RECEIPTS_MAX = KEPT[ACTIONS] - 48  # The rest is for what other gateways are logging.
 _UPLOADS_ANY_SIZE = 2  # commands with large arrays that may be open, however large those are
@@ -171,9 +172,9 @@ class CommandQueue:
             return len(log.scheduled) + 2 * (unsaved - self._plain) < _ACTION_RECEIPTS_MAX
         if not (guess and guess.opaque):
             return True
-        room = _FEW_OPEN + 2 * self._bills.at_one_step(guess.kind) - self._open_by[caller.user, guess.kind]
+        room: float = _FEW_OPEN + 2 * self._bills.at_one_step(guess.kind) - self._open_by[caller.user, guess.kind]
         if room <= 0 and self._is_held_up():
-            return self._bills.is_timed(guess) or room + _MORE_OPEN > 0
+            room = math.inf if self._bills.is_timed(guess) or self._run_state.dead else room + _MORE_OPEN
         return room + _MORE_OPEN * (caller not in self._open_by) > 0
 
     def _is_held_up(self) -> bool:
@@ -215,18 +216,23 @@ class CommandQueue:
         self._timer, now = None, self._loop.time()
         self._refused_until = {caller: until for caller, until in self._refused_until.items() if until > now}
         self._serve()
-        for caller, _ in self._lines.waiting_since(now + _TICK_S - WAIT_FOR_TURN_S):
-            self._turn_away(caller)
+        for queued_at, (caller, request) in self._lines.firsts():
+            if now + max(self._dear_wait_s(caller, request), _TICK_S) >= queued_at + WAIT_FOR_TURN_S:
+                self._turn_away(caller)
         self._keep_ticking()
+
+    def _dear_wait_s(self, caller: Caller, request: Request) -> float:
+        """The least time until its user's debt lets it in, if it is dear."""
+        job = self._bills.job(caller, request.guess) if request.guess else None
+        return self._bills.wait_s(job) if job and job.tier is Tier.DEAR and not self._affords(job, request) else 0.0
 
     def _turn_away(self, caller: Caller, *also: _Waiting) -> None:
         self._refused_until[caller] = self._loop.time() + _RETRY_AFTER_S
-        refused = [*self._lines.take_line(caller.user, caller), *also]
+        if not (refused := [*self._lines.take_line(caller.user, caller), *also]):
+            return
         error = Overloaded(_TOO_FAST, _RETRY_AFTER_S)
-        if guess := refused[0].request.guess:
-            job = self._bills.job(caller, guess)
-            if job.tier is Tier.DEAR and (wait_s := self._bills.wait_s(job)) > _RETRY_AFTER_S:
-                error = Overloaded(explain_debt(job, wait_s), wait_s)
+        if (guess := refused[0].request.guess) and (wait_s := self._dear_wait_s(*refused[0])) > _RETRY_AFTER_S:
+            error = Overloaded(explain_debt(self._bills.job(caller, guess), wait_s), wait_s)
         for _, request in refused:
             self._waiting_bytes -= request.size
             request.refuse(error)

@@ -264,9 +264,8 @@ class Queries:
                 self._keep_sweeping()
 
     def _look_after_all(self) -> None:
-        now, trip_s = self._loop.time(), self._flights.trip_s
-        # What a fault has held up goes oldest first, so those that can't be back in time would keep out those that can.
-        self._refuse(self.admission.shed(now, lambda flight: flight.deadline < now + trip_s * flight.held_up))
+        now = self._loop.time()
+        self._refuse(self.admission.shed(now, self._flights.trip_s))
         self._run_state.watch(now)
         self.run_state_changed()
         self._flights.sweep(now)

@@ -1,0 +1,145 @@
+"""Service, fairness and the 5% at four ranks a core, with the real sensor, controller and scheduler, on virtual time."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from unittest.mock import patch
+
+import pytest
+
+from livesteer.budget import controller
+from livesteer.budget.ledger import Ledger
+from livesteer.budget.scheduler import Scheduler
+from tests.simulator.cores import CoreWorld, Costs
+from tests.simulator.loop import Violation
+from tests.simulator.traffic import Request, Stream, Team, any_command, churn, measure, probe, refine, slow_view
+
+BUDGET, STATUS_ERROR = 0.05, 0.01
+STEP_S, ACK_S = 0.1, 0.02
+LAYOUTS = {
+    "ordinary": {"lane": "boundary"},
+    "frames on shared cores, three gateways": {"lane": "", "gateways": 3},
+    "tuned": {"lane": "", "spare": True},
+}
+# What one user asks beside modest ones: a request, its rate, and over how many connections.
+OVERLOADS: dict[str, tuple[Request, float, int]] = {
+    "ten times capacity": (probe, 1200, 30),
+    "a process pool": (probe, 600, 200),
+    "a storm of commands": (churn, 300, 30),
+    "a storm of regrids": (refine, 20, 30),
+    "dear views": (slow_view, 3, 30),
+}
+DEAR_QUERIES = Costs(query_s=6e-5)  # so that about 120 a second fit, and ten times as many are soon simulated
+# A user may start a burst ahead of the budget, which a run of a few seconds would show.
+ONSET_S, LASTING_S = 5, 25
+
+
+def require(holds: bool, kind: str, detail: object) -> None:
+    if not holds:
+        raise Violation(kind, str(detail))
+
+
+@contextmanager
+def started(layout: str, costs: Costs) -> Iterator[CoreWorld]:
+    with CoreWorld(costs, **LAYOUTS[layout]) as world:
+        world.boot()
+        world.run(2)
+        yield world
+
+
+@pytest.mark.parametrize("imbalance", [0.0, 0.05], ids=["lockstep", "uneven"])
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_the_standard_load_is_served_from_its_first_second_within_the_budget(layout, imbalance):
+    with started(layout, Costs(query_s=8e-6, imbalance=imbalance)) as world:
+        team = Team(world, "team", 40)
+        queries, commands = Stream(team, probe, 400, burst=4), Stream(team, any_command, 4, burst=2)
+        stretch = measure(world, 15)
+    assert queries.served == commands.served == 1
+    assert queries.percentile(0.99) < 2 * STEP_S and commands.percentile(0.99) < ACK_S
+    assert 0.005 < stretch.added < BUDGET
+    assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
+
+
+def try_overload(layout: str, overload: str) -> None:
+    """Raises a Violation whose kind says what has failed."""
+    request, rate, connections = OVERLOADS[overload]
+    with started(layout, DEAR_QUERIES) as world:
+        teams = [Team(world, f"modest{number}-", 1) for number in range(5)]
+        queries = [Stream(it, probe, 4, burst=2) for it in teams]
+        commands = [Stream(it, churn, 0.5) for it in teams]
+        greedy_team = Team(world, "greedy", connections)
+        measure(world, ONSET_S)
+        calm_s = max([it.percentile(0.99) for it in queries])
+        greedy = Stream(greedy_team, request, rate)
+        onset = measure(world, ONSET_S)
+        stretch = measure(world, LASTING_S)
+    require(stretch.added < BUDGET, "budget", stretch)
+    require(ONSET_S * (onset.added - BUDGET) < 1.0, "budget", onset)
+    require(all([it.served == 1 for it in queries + commands]), "fairness", [it.served for it in queries + commands])
+    slowest_s = max([it.percentile(0.99) for it in queries])
+    # Where agents share cores, an overload hands the queries over to the ranks, which may answer at every other step.
+    require(slowest_s < (3 * STEP_S if "shared" in layout else 2 * calm_s), "fairness", (calm_s, slowest_s))
+    require(max([it.percentile(1) for it in commands]) < ACK_S, "fairness", "an ack has waited")
+    require(greedy.served > 0, "service", "the greedy user has had nothing")
+    if layout != "tuned" or request in (churn, refine):
+        require(greedy.served < 0.5 and stretch.added > BUDGET / 2, "service", (greedy.served, stretch))
+    if request is probe:
+        require(all([took_s < 1 and 0 < retry_s < 1 for took_s, retry_s in greedy.refusals]), "refusals", "slow")
+
+
+@pytest.mark.parametrize("overload", OVERLOADS)
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_an_overload_is_held_to_the_budget_and_only_its_own_user_pays(layout, overload):
+    try_overload(layout, overload)
+
+
+@pytest.mark.parametrize("fetch_s", [0.002, 0.008])
+def test_a_fetch_that_blocks_is_held_to_the_budget(fetch_s):
+    with started("ordinary", Costs(fetch_s=fetch_s, query_s=8e-6)) as world:
+        queries = Stream(Team(world, "team", 10), probe, 100, burst=4)
+        measure(world, ONSET_S)
+        queries.forget()
+        stretch = measure(world, LASTING_S)
+    assert stretch.added < BUDGET and queries.served > (0.999 if fetch_s < 0.004 else 0.2)
+
+
+def test_subscriptions_thin_out_before_any_query_is_refused():
+    async def follow(run, place, steps):
+        async for reply in run["row"].subscribe("probe", field="level", at=(place, 0.5)):
+            steps.append(reply.step)
+
+    with started("ordinary", DEAR_QUERIES) as world:
+        team, updates = Team(world, "team", 10), [[] for _ in range(60)]
+        for number, steps in enumerate(updates):
+            client = team.clients[number % 10]
+            client.process.create_task(follow(client.run, 0.1 + number / 6, steps))
+        queries = Stream(team, probe, 40, burst=2)
+        measure(world, ONSET_S)
+        first = world.job.step
+        stretch = measure(world, LASTING_S)
+    shares = [sum([it > first for it in steps]) / (world.job.step - first) for steps in updates]
+    assert queries.served == 1 and stretch.added < BUDGET
+    assert 0.03 < min(shares) and max(shares) < 0.5
+
+
+BROKEN = {
+    "the rate never falls": (controller, "follow", lambda rate, *_: rate, "ten times capacity", "budget"),
+    "nothing is charged": (Scheduler, "_charge", lambda *_: None, "a storm of commands", "budget"),
+    "all users share one account": (
+        Ledger,
+        "room",
+        lambda it, *_: it.depth / 2 - it.total,
+        "a process pool",
+        "fairness",
+    ),
+    "dear work is never held back": (Scheduler, "dear_wait_s", lambda *_: 0.0, "dear views", "budget"),
+}
+
+
+@pytest.mark.parametrize("name", BROKEN)
+def test_those_trials_notice_a_broken_budget(name):
+    *planted, overload, kind = BROKEN[name]
+    with patch.object(*planted), pytest.raises(Violation) as violation:
+        try_overload("ordinary", overload)
+    assert violation.value.kind == kind
