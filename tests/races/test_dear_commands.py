@@ -115,6 +115,9 @@ def test_whatever_a_command_costs_the_step_is_held_to_the_budget_and_shown(boot,
     world.run(20)
     share = world.job.ranks[1].spent.total() / 20
     assert 0.025 < share < 0.05
+    world.job.ranks[1].spent.clear()  # The status is of the last few seconds, and so leaves out the first burst.
+    world.run(10)
+    share = world.job.ranks[1].spent.total() / 10
     assert user.call(lambda run: run.status()).shares["commands"] == pytest.approx(share, abs=0.01)
 
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from livesteer.budget import controller
@@ -40,6 +41,10 @@ def require(holds: bool, kind: str, detail: object) -> None:
         raise Violation(kind, str(detail))
 
 
+def p99(streams: list[Stream]) -> float:
+    return float(np.quantile([wait for it in streams for wait in it.waits], 0.99))
+
+
 @contextmanager
 def started(layout: str, costs: Costs) -> Iterator[CoreWorld]:
     with CoreWorld(costs, **LAYOUTS[layout]) as world:
@@ -70,14 +75,14 @@ def try_overload(layout: str, overload: str) -> None:
         commands = [Stream(it, churn, 0.5) for it in teams]
         greedy_team = Team(world, "greedy", connections)
         measure(world, ONSET_S)
-        calm_s = max([it.percentile(0.99) for it in queries])
+        calm_s = p99(queries)
         greedy = Stream(greedy_team, request, rate)
         onset = measure(world, ONSET_S)
         stretch = measure(world, LASTING_S)
     require(stretch.added < BUDGET, "budget", stretch)
     require(ONSET_S * (onset.added - BUDGET) < 1.0, "budget", onset)
     require(all([it.served == 1 for it in queries + commands]), "fairness", [it.served for it in queries + commands])
-    slowest_s = max([it.percentile(0.99) for it in queries])
+    slowest_s = p99(queries)
     # Where agents share cores, an overload hands the queries over to the ranks, which may answer at every other step.
     require(slowest_s < (3 * STEP_S if "shared" in layout else 2 * calm_s), "fairness", (calm_s, slowest_s))
     require(max([it.percentile(1) for it in commands]) < ACK_S, "fairness", "an ack has waited")

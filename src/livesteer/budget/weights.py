@@ -35,8 +35,11 @@ class Weights:
         weight = self._weights.get((kind, _size(guess)))
         return bool(weight and weight.first)
 
-    def forget(self, kind: Hashable, guess: float) -> None:
-        self._weights.pop((kind, _size(guess)), None)
+    def lower(self, kind: Hashable, guess: float, cost: float) -> None:
+        """A reading has proved far too high, and this is the true one."""
+        key, ratio = (kind, _size(guess)), cost / max(guess, 1e-9)
+        if (known := self._weights.get(key)) and ratio < known.usual:
+            self._weights[key] = _Weight(ratio, ratio, known.first)
 
     def learn(self, kind: Hashable, guess: float, cost: float, at_once: bool = False) -> None:
         """A cost is the largest of any rank's, and so is often some hiccup.

@@ -29,9 +29,10 @@ from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 # Seconds of the whole budget. At the default, one user may be 100 ms of commands ahead of it, and 500 ms of dear ones.
 DEPTH_S, DEAR_DEPTH_S = 4.0, 10.0
 _RECENT_S = 2.0
-_FIRST_SCALE = 3.0  # as if ranks shared cores, until the first period has been measured
+# Until a period has been measured, receipts of under this long are scaled as if ranks shared cores.
+_SMALL_S, _FIRST_SCALE = 0.001, 3.0
 _SCALE_DOUBT_S = 0.001  # The scale counts as if so much more had been measured at 1.
-_MISLED = 2.0  # A weight is forgotten if it was learned from a charge that proves so many times too high.
+_MISLED = 2.0  # A weight is replaced if it was learned from a charge that proves so many times too high.
 _UNTIMED_ACTION_S = 0.01  # A schedule can't wait until the simulation's own code has been timed.
 _RAN = ("applied", "missed", "failed")
 _KINDS_MAX = 1024
@@ -57,7 +58,7 @@ class CommandBills:
         self._ran: deque[_Ran] = deque(maxlen=4 * BACKLOG_MAX)  # and have not been measured
         self._settled = self._heard = Allowance()  # the reports up to which that has been done, and will be next
         self._measured, self._receipted = Fading(_RECENT_S), Fading(_RECENT_S)  # of cheap commands
-        self._scale = _FIRST_SCALE
+        self._scale: float | None = None
 
     def earn(self, now: float) -> None:
         run_state = self._run_state
@@ -72,7 +73,7 @@ class CommandBills:
         job = Job(caller.user, caller, guess.kind, guess.cost_s)
         job.least_tier = Tier.DEAR if guess.kind == SCHEDULE else Tier.PROMPT
         rate = self._budget() * (4 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
-        self.scheduler.weigh(job, rate, rate)
+        self.scheduler.weigh(job, rate, self._budget())
         return job
 
     def wait_s(self, job: Job) -> float:
@@ -108,7 +109,9 @@ class CommandBills:
         self._ran.append(_Ran(receipt.step, receipt.cost_s, job))
         if not job:
             return
-        cost_s = receipt.cost_s * self._scale
+        cost_s = receipt.cost_s
+        if cost_s < (DEAR_S if self._scale else _SMALL_S):
+            cost_s *= self._scale or _FIRST_SCALE
         job.dear_rate = self._budget()
         step, count, before = self._batches.pop(job.kind, (None, 0, 0))
         # One pause of a rank can show in all of a step's receipts, so only the first of a kind teaches its weight.
@@ -144,8 +147,8 @@ class CommandBills:
             if not job:
                 self._elsewhere.add(cost_s, now)
                 continue
-            if job.cost_s > max(_MISLED * cost_s, DEAR_S):
-                self.scheduler.weights.forget(job.kind, job.guess_s)
+            if job.cost_s > _MISLED * cost_s:
+                self.scheduler.weights.lower(job.kind, job.guess_s, cost_s)
             self.scheduler.done(job, cost_s, whole=True, learn=False)
         if all([it.receipt_s < DEAR_S for it in ran]):
             self._measured.add(measured_s, now)
