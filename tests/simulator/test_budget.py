@@ -1,4 +1,4 @@
-"""Service, fairness and the 5% at four ranks a core, with the real sensor, controller and scheduler, on virtual time."""
+"""Service, fairness and the 5% at four ranks a core: the real sensor, controller and scheduler, on virtual time."""
 
 from __future__ import annotations
 
@@ -125,7 +125,7 @@ def test_subscriptions_thin_out_before_any_query_is_refused():
         stretch = measure(world, LASTING_S)
     shares = [sum([it > first for it in steps]) / (world.job.step - first) for steps in updates]
     assert queries.served == 1 and stretch.added < BUDGET
-    assert 0.03 < min(shares) and max(shares) < 0.5
+    assert min(shares) > 0.03 and max(shares) < 0.5
 
 
 BROKEN = {
