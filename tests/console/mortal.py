@@ -28,7 +28,7 @@ def main(checkpoint: Path) -> None:
         if pond is not None and not job["has_pond"]:
             steering.delete("pond")
             pond = None
-        time.sleep(0.02)
+        time.sleep(1.0 if checkpoint.with_name("slow").exists() else 0.02)
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 
 from tests.console import mortal
 from tests.console.support import SALTMARSH, Console
+from tests.console.test_tabs import Line
 from tests.support import wait_until
 from tests.system.support import LIVESTEER
 
@@ -75,6 +76,22 @@ def test_after_a_resume_nothing_says_that_the_run_has_stopped(cluster, command, 
     console.shows("#fate", "#1 applied")
     console.shows("figure small", "Earlier attempts are in the CSV")
     assert {row["attempt"] for row in console.table("figure")} == {"1", "2"}
+
+
+def test_a_command_that_is_overtaken_by_a_resume_is_refused(cluster, command, page):
+    line = Line(page, ["Submit"])
+    console = Console(page).open(cluster)
+    console.shows("#vitals", re.compile(r"step\d{3}"))
+    line.is_cut = True
+    console.form("job", "set", gain=2)
+    console.send("Still trying")
+    cluster.kill("simulation")
+    command[-1].with_name("slow").touch()
+    cluster.start_command(command)
+    console.shows("#vitals", "attempt2")
+    line.is_cut = False
+    console.shows("#fate", "the run has been resumed")
+    console.send("#1 applied")
 
 
 def test_a_plot_outlasts_its_object(console):

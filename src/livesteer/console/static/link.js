@@ -24,7 +24,7 @@ const lost = () => new Failure({ code: "unavailable", message: "the gateway can'
 export class Link extends EventTarget {
   session = null;
   isSignedOut = false; // until the user gives a link or token that is accepted
-  stepS = 0; // how long the run's steps take
+  status = null; // The newest.
   #login = new Login();
   #refusal = ""; // of the first secret that was tried
   #socket = null;
@@ -88,7 +88,21 @@ export class Link extends EventTarget {
 
   /** Ranks may have to answer, which they do only between steps. */
   #timeout(patienceS) {
-    return Math.min(QUERY_S_MAX, patienceS + 3 * this.stepS);
+    return Math.min(QUERY_S_MAX, patienceS + 3 * (this.status?.step_s ?? 0));
+  }
+
+  noteStatus(status) {
+    const isResumed = this.status && status.attempt > this.status.attempt;
+    this.status = status;
+    if (isResumed) this.dispatchEvent(new Event("resumed"));
+  }
+
+  /** The newest step that the page has shown, in a reply or in the header. A command never applies before it. */
+  get shown() {
+    const { attempt = 0, step } = this.status ?? {};
+    const [seenAttempt, seenStep] = this.#seen;
+    if (attempt === seenAttempt) return [attempt, Math.max(step ?? -1, seenStep), 0];
+    return attempt > seenAttempt ? [attempt, step ?? -1, 0] : [seenAttempt, seenStep, 0];
   }
 
   /** Replies will show this command of the page's own, even after a resume. They wait for nobody else's. */

@@ -19,7 +19,6 @@ const map = new MapView(link);
 const plots = new Plots(link, map);
 const steer = new Steer(link, map, () => (status.wake(), map.poller.wake()));
 let declared = [];
-let newest = null; // The last status.
 
 const showSilence = () => link.up && showState("not answering");
 const status = poll(link, 700, readStatus, showSilence);
@@ -27,14 +26,15 @@ const status = poll(link, 700, readStatus, showSilence);
 async function readStatus() {
   const silence = setTimeout(showSilence, SILENCE_MS);
   const answer = await link.ask("Inspect").finally(() => clearTimeout(silence));
-  link.stepS = answer.step_s;
-  if (newest && answer.attempt > newest.attempt) link.dispatchEvent(new Event("resumed"));
-  showStatus((newest = answer), declared);
+  link.noteStatus(answer);
+  showStatus(answer, declared);
   records.wake();
 }
 
 // The log may hang by itself, and must not hold up the status.
-const records = poll(link, 3000, async () => void (newest && (await log.follow(newest, declared[0]?.time_unit))));
+const records = poll(link, 3000, async () => {
+  if (link.status) await log.follow(link.status, declared[0]?.time_unit);
+});
 
 const catalogue = poll(link, 3000, async () => {
   const { objects } = await link.ask("Describe", { timeout_s: 5 });

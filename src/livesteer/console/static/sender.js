@@ -43,7 +43,8 @@ export class Sender {
   /** Resolves to whether the command was logged. Throws if it is not even tried. */
   async send(spec, command, args) {
     const client = newName();
-    const request = { client, seq: 1, object: spec.name, incarnation: spec.incarnation, command, args };
+    const seen = this.link.shown;
+    const request = { client, seq: 1, object: spec.name, incarnation: spec.incarnation, command, args, seen };
     encodeMessage({ ...request, room: " ".repeat(1024) }); // Whatever is added, it must be possible to withdraw it.
     for (const [index, content] of this.#awaited)
       if (content === contentOf(request)) throw new Error(`Not sent again: the same command is waiting as #${index}`);
