@@ -67,14 +67,14 @@ def main():
         print("weigh", weights.dtype, weights.tolist(), cap, flush=True)
 
     fields = {"mass": "kg", "length": "mm", "area": "ha", "velocity": "m/s", "tag": Field(dtype="int64")}
-    floats, ids = steering.points("floats", fields=fields, **DEPTHS), np.arange(1, 4)
+    floats, ids = steering.points("floats", fields=fields, ids=True, **DEPTHS), np.arange(1, 4)
     floats.set_rows(ids, [(20, 4, 8), (24, 16, 3), (2, 14, 1)])
     floats["mass"] = lambda array=ids * 10.0: array
     floats["length"] = lambda array=ids * 100.0: array
     floats["area"] = lambda array=ids * 2.0: array
     floats["velocity"] = lambda array=np.outer(ids, [-3.0, -4.0, 0.0]): array
     floats["tag"] = lambda array=ids + LARGE: array
-    gauges = steering.points("gauges", domain=(0, 0, 32, 16), fields={"since": "steps"})
+    gauges = steering.points("gauges", domain=(0, 0, 32, 16), fields={"since": "steps"}, ids=True)
     gauges.view("series", "tests.console.ocean:Series")
     plasma = steering.parameters(
         "plasma",
