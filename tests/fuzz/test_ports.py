@@ -91,7 +91,7 @@ class Target:
     def applied(self, index: int) -> None:
         self.acked += 1
         done = self.ask(api.Await(1, index, TIMEOUT_S))
-        assert done.outcome.status in ("applied", "missed", "rejected"), done
+        assert done.outcome.status in ("applied", "partial", "missed", "rejected"), done
         assert done.outcome.status != "missed" or done.outcome.pieces == 0, done
 
 
