@@ -7,13 +7,11 @@
 #include <time.h>
 #include <unistd.h>
 
-/* The kernel's count can't have grown unless the thread has been off its core for longer than two clocks differ by. */
-#define OFF_CORE_S_MIN 5e-6
+#define READING_S_MAX 1e-4
 
 static _Thread_local struct {
     bool opened;
     int fd; /* negative if the kernel keeps no count */
-    double off_core_s, queued_s;
 } thread;
 static pthread_key_t closer;
 static pthread_once_t prepared = PTHREAD_ONCE_INIT;
@@ -30,42 +28,42 @@ static void prepare(void) {
     pthread_atfork(NULL, NULL, in_child);
 }
 
-static double seconds(clockid_t clock) {
+static double now_s(void) {
     struct timespec time;
-    clock_gettime(clock, &time);
+    clock_gettime(CLOCK_MONOTONIC, &time);
     return (double)time.tv_sec + 1e-9 * (double)time.tv_nsec;
 }
 
-/* Brings the thread's `queued_s` up to date, and returns the time. */
-static double read_counts(void) {
+/* The kernel's count of the thread's waits for a core, or a negative number if it keeps none. */
+static double queued_s(void) {
     if (!thread.opened) {
         pthread_once(&prepared, prepare);
         pthread_setspecific(closer, &thread);
         thread.fd = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
         thread.opened = true;
-        thread.off_core_s = thread.queued_s = 0;
     }
-    if (thread.fd < 0) return seconds(CLOCK_MONOTONIC);
-    /* Reading the CPU clock may end the thread's turn, so it comes first. */
-    double cpu_s = seconds(CLOCK_THREAD_CPUTIME_ID), now_s = seconds(CLOCK_MONOTONIC);
-    if (now_s - cpu_s - thread.off_core_s < OFF_CORE_S_MIN) return now_s;
     char text[64] = {0}, *rest;
-    if (pread(thread.fd, text, sizeof text - 1, 0) > 0) {
-        strtoull(text, &rest, 10);
-        thread.queued_s = 1e-9 * (double)strtoull(rest, NULL, 10);
-        thread.off_core_s = now_s - cpu_s;
-    }
-    return now_s;
+    if (thread.fd < 0 || pread(thread.fd, text, sizeof text - 1, 0) <= 0) return -1;
+    strtoull(text, &rest, 10);
+    return 1e-9 * (double)strtoull(rest, NULL, 10);
 }
 
 PyObject *py_queued_s(PyObject *module, PyObject *unused) {
-    read_counts();
-    return thread.fd < 0 ? Py_NewRef(Py_None) : PyFloat_FromDouble(thread.queued_s);
+    double seconds = queued_s();
+    return seconds < 0 ? Py_NewRef(Py_None) : PyFloat_FromDouble(seconds);
 }
 
+/* A thread that loses its core between the two readings would count the wait in only one of them. That is likeliest as
+ * the system call returns, so both are taken again if that has been slow. */
 PyObject *py_held_s(PyObject *module, PyObject *unused) {
-    double now_s = read_counts();
-    return PyFloat_FromDouble(now_s - thread.queued_s);
+    double before_s, waited_s, after_s = now_s();
+    int tries = 0;
+    do {
+        before_s = after_s;
+        waited_s = queued_s();
+        after_s = now_s();
+    } while (after_s - before_s > READING_S_MAX && ++tries < 3);
+    return PyFloat_FromDouble(waited_s < 0 ? after_s : after_s - waited_s);
 }
 
 PyObject *py_core(PyObject *module, PyObject *unused) { return PyLong_FromLong(sched_getcpu()); }

@@ -133,9 +133,9 @@ def _claim_all(board, gateway, first, last, questions=Board.questions):
 
 
 def _look_but_for_questions(boundary, look=Boundary._look):
-    due, boundary._lane.due = boundary._lane.due, False
+    asked, boundary._asked = boundary._asked, False
     look(boundary)
-    boundary._lane.due = due
+    boundary._asked = asked
 
 
 async def _one_by_one(run, questions, **options):

@@ -15,7 +15,7 @@ from livesteer.agent.cores import Cores, ranks_in
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.slack import Slack, move
 from livesteer.budget import clock, cores
-from livesteer.budget.cores import AGENT, BACKGROUND
+from livesteer.budget.cores import AGENT, ELSEWHERE, LOOP, THREADS
 from livesteer.budget.rhythm import PERIOD_S
 from livesteer.frames import board, life, outbox
 from livesteer.frames.reader import RankReader
@@ -62,34 +62,35 @@ class Meter:
                 box.ints[outbox.CORES] = len(affinity)
                 box.ints[outbox.SHARERS] = sharers[affinity]
 
-    def charge(self, word: int = AGENT) -> float:
+    def charge(self, kind: int = LOOP) -> float:
         """Add the calling thread's CPU time since its last charge. Returns the most that it can have cost the step."""
         now_s = clock.cpu_s()
         cpu_s = now_s - getattr(self._thread, "cpu_s", now_s)
         self._thread.cpu_s = now_s
         if self.free or not (shared := self._ranks.board):
             return 0.0
-        row, cost_s = cores.ELSEWHERE, SPARE_SHARE * cpu_s
+        word, cost_s = ELSEWHERE, SPARE_SHARE * cpu_s
         if self.shared:
             if clock.now_s() > self._heard_at + PERIOD_S:
                 self._hear_ranks()
             # On any other core it may hold up a rank's other threads, or use up the job's quota.
             core, cost_s = clock.core(), cpu_s
             if core in self._ranks_cores and cpu_s < _SPELL_S_MAX:
-                row = cores.row_of(core)
+                word = cores.row_of(core) + AGENT
             if self._slack:
                 self._slack.use(core, cpu_s)
         with self._lock:
-            shared.cores[row + word] += cost_s
+            shared.cores[word] += cost_s
+            shared.cores[kind] += cost_s
         return cost_s
 
     def charge_view(self) -> None:
         """From the thread of a slow view."""
-        self.charge(BACKGROUND)
+        self.charge(THREADS)
 
     def charge_bulk(self, upload: bool) -> None:
         """From the thread of a transfer. Later commands wait for an upload, so that never waits for a gather."""
-        cost_s = self.charge(BACKGROUND)
+        cost_s = self.charge(THREADS)
         if pace := self._ranks.state().allowance.pace:
             with self._lock:
                 self._paid_at[upload] = max(self._paid_at[upload], clock.now_s() - _AHEAD_S) + cost_s / pace

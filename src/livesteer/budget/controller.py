@@ -25,14 +25,16 @@ RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
 RECENT_S = 4.0  # shares are means over about this long
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
-_RANGE = 100.0  # a rate stays within this factor of its resting value
+_RANGE = 400.0  # a rate stays within this factor of its resting value
 
 
 def follow(rate: float, resting: float, load: float, elapsed_s: float, short: bool) -> float:
     """The next value of a rate whose work has taken `load` times its aim for `elapsed_s`."""
     gain = min(elapsed_s / RESPONSE_S, 0.5)
     moved = rate / min(1 + gain * (load - 1), _FALL_MAX)
-    if not short:
+    if not short and load > 1:  # the rate is holding nobody back yet, so it has far to fall
+        moved = min(moved, rate / min(load * load, 2.0))
+    elif not short:
         moved = min(moved, max(resting, rate * (1 - min(elapsed_s / RECENT_S, 0.5))))
     return min(max(moved, resting / _RANGE), resting * _RANGE)
 
@@ -53,6 +55,7 @@ class Controller:
         self.allowance = Allowance(0, budget, RESTING_RATE * budget, Spent().shown, pace=TARGET * budget)
         self.recent = Spent()
         self.pressure = 0.0
+        self._last_cut = 1.0  # the factor by which the rate fell in the last period
         self._recent_spent = Spent()
         self._recent_s = 0.0
 
@@ -80,11 +83,15 @@ class Controller:
         background_load = (reading.spent.background / own_s + recent.copies) / background_rate
         pressure = (fixed + quick_load * quick_aim) / (target - left + quick_aim)
         self.pressure += (min(pressure, _FALL_MAX) - self.pressure) * min(elapsed_s / RESPONSE_S, 0.5)
+        if signals.short:  # gateways hear of a cut late and have savings, so it has yet to show
+            quick_load = max(quick_load * self._last_cut, min(quick_load, 1.0))
         scale = budget / before.budget
+        rate = follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short)
+        self._last_cut = min(rate / (scale * before.rate), 1.0)
         self.allowance = Allowance(
             period=before.period + 1,
             budget=budget,
-            rate=follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short),
+            rate=rate,
             shares=recent.shown,
             command_rate=command_rate,
             background_rate=background_rate,

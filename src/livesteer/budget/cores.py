@@ -6,10 +6,11 @@ and one that is lost does no harm.
 
 from __future__ import annotations
 
-# The words of a row: the ranks' time in the library, and that of the agent's event loop and of its threads.
-RANKS, AGENT, BACKGROUND = range(3)
-# The first row has the agent's time that slows the ranks although it is on none of their cores.
-ELSEWHERE = 0
+# The words of a core's row: the ranks' time in the library, and the agent's.
+RANKS, AGENT = range(2)
+# The first row is the node's. It has the agent's time that slows the ranks although it is on none of their cores, and
+# all of the agent's time once more, by whether its event loop or its threads have used it.
+ELSEWHERE, LOOP, THREADS = range(3)
 
 _ROW_WORDS = 8  # a cache line
 _CORES = 512

@@ -12,8 +12,8 @@ from livesteer.budget.allowance import Allowance
 from livesteer.budget.controller import RECENT_S, Controller
 from livesteer.budget.reading import Reading
 
-PERIOD_S = 0.5  # the ranks compare their readings this often, or in half the time once they have spent its budget
-FRESH_S = 0.05  # ballots and frames are never further apart than this, unless one step is longer
+PERIOD_S = 0.5  # the ranks compare their readings this often, and at most once a ballot
+FRESH_S = 0.05  # frames are never further apart than this, unless one step is longer
 # Shares of the budget.
 BALLOTS_SHARE = 0.1
 DRIFT_SHARE = 0.6  # for the waits of ranks that drift apart, before ballots grow longer than a few seconds
@@ -23,12 +23,11 @@ UNWATCHED_SHARE = 0.04  # for frames that nobody has asked for, so that a hung o
 STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile code and fault pages in
 
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
-_BALLOT_GAP_S_MAX = 0.02  # unless steering is at its target
+_BALLOT_GAP_S_MAX = 0.02
 _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
-_RELAXED = 0.65  # the pressure under which there is room to answer at every step again
-_SHARED_STEP_S_MAX = 0.25  # with longer steps, a boundary's fixed cost is not worth a wait
+_RELAXED = 0.65  # the pressure under which there is room for a frame at every step again
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -48,9 +47,7 @@ class Rhythm:
         self.answer_steps = 1  # how many steps apart the ranks answer, at least
         self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
-        # Steering is at its target. Much of a boundary's cost is the same however many requests it serves, so short
-        # steps share one: replies get slower before any is refused.
-        self.frugal = False
+        self.frugal = False  # steering is at its target, so frames are only just fresh
         self.overdrawn = False  # commands have taken far more than their rate
         self._handed_over = False  # the agents take too much of the ranks' cores
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
@@ -93,7 +90,7 @@ class Rhythm:
 
     def _plan_ballots(self, reading: Reading, budget: float, step_s: float) -> None:
         share = BALLOTS_SHARE * budget
-        gap_s = FRESH_S if self.frugal else min(reading.ballot_s / share, _BALLOT_GAP_S_MAX)
+        gap_s = min(reading.ballot_s / share, _BALLOT_GAP_S_MAX)
         self.skipped_steps = min(max(int(gap_s / step_s) - 1, 0), _SKIPPED_MAX)
         span = self.span_steps
         if reading.drift > share and reading.drift_s_max > share * reading.elapsed_s:
@@ -108,14 +105,14 @@ class Rhythm:
     def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
         """Fetching costs the same for one query as for a hundred, so it gets the share that frames would have had."""
         gap_s = min(reading.fetch_s / (_frames_share(reading) * budget), _SPAN_S_MAX)
-        self.answer_steps = max(math.ceil(gap_s / step_s), 1 + (self.frugal and step_s < _SHARED_STEP_S_MAX))
+        self.answer_steps = max(math.ceil(gap_s / step_s), 1)
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
         earned_s = allowance.command_rate * reading.elapsed_s
         self._commands_debt_s = max(self._commands_debt_s + reading.spent.commands - earned_s, 0.0)
         self.command_steps = math.ceil(FRESH_S / step_s) if self._commands_debt_s and reading.spent.commands else 1
-        self.overdrawn = self._commands_debt_s > RECENT_S * allowance.budget
+        self.overdrawn = self._commands_debt_s > RECENT_S / 2 * allowance.budget
 
     def _choose_lane(self, reading: Reading, controller: Controller) -> None:
         budget, recent = controller.allowance.budget, controller.recent
@@ -135,10 +132,7 @@ class Rhythm:
         self._unwanted_s = 0.0 if reading.signals.wanted else self._unwanted_s + reading.elapsed_s
         affordable_s = _frames_share(reading) * budget * step_s
         every = reading.frame_s <= affordable_s and step_s >= _FRAME_GAP_S and self._unwanted_s >= 1.0
-        if self.frugal and self.skipped_steps:
-            self.frame_steps = self.skipped_steps + 1
-        else:
-            self.frame_steps = 1 if every and not self.frugal else math.ceil(FRESH_S / step_s)
+        self.frame_steps = 1 if every and not self.frugal else math.ceil(FRESH_S / step_s)
 
     def _plan_copies(self, reading: Reading, budget: float, rate: float) -> None:
         """A copy that is asked for is made as soon as the earlier ones have been paid for."""

@@ -2,9 +2,9 @@
 
 Steering takes a rank's time in two ways. The rank spends some in the library's calls, computing or blocked, which is
 timed from entry to exit, less the waits in collectives. And it waits for its core while the agent, or another rank's
-library call, has it. That part is the lesser of two readings: the CPU time that steering has used on the core, and the
-kernel's count of how long the rank has waited for it. So neither another rank's solver nor unrelated load is counted,
-and nor is an agent that works while the solver sleeps.
+library call, has it. That part is the CPU time that steering has used on the core, but over a period it is never more
+than the kernel's count of how long the rank has waited for the core. So neither another rank's solver nor unrelated
+load is counted, and nor is an agent that works while the solver sleeps.
 
 A step ends when its slowest rank does. So at each ballot the ranks vote how long they were busy, and how long they
 would have been without steering. The difference of the two maxima is what steering added, if ranks wait for each other
@@ -23,12 +23,11 @@ from typing import Any
 
 from livesteer.budget import clock, cores
 from livesteer.budget.controller import RECENT_S
-from livesteer.budget.cores import AGENT, BACKGROUND, ELSEWHERE, RANKS
+from livesteer.budget.cores import AGENT, ELSEWHERE, LOOP, RANKS, THREADS
 from livesteer.budget.reading import Reading, Signals, Spent
 
 # The kinds of a rank's own work, as they are placed in `Spent`.
-UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, _AGENTS, _BACKGROUND = range(len(Spent._fields))
-_FAR_AGENT, _FAR_BACKGROUND = ELSEWHERE + AGENT, ELSEWHERE + BACKGROUND
+UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS = _OWN_KINDS = range(5)
 NEIGHBOURS = 8  # that a late rank holds up; the slowest rank is among them by chance
 # A call with nothing to do is timed by the wall clock alone. If it seems to take longer, the rank has lost its core,
 # and only a little of that time counts.
@@ -41,10 +40,11 @@ class Sensor:
     WIDTH = 7 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
-        *("_aside_until", "_ballots", "_began", "_blocked_s", "_commanded_s", "_cpu_s", "_delay_s", "_drift_s"),
-        *("_first", "_mates_s", "most_s", "_neighbourly", "_queued_s", "_quick_s", "_recent", "_row", "_seen"),
-        *("_slack_s", "_spent_s", "_stopped", "_waits", "cast_at", "copy_s", "elapsed_s", "frame_s", "left_at"),
-        *("_core", "fetch_s", "_period_s", "steps", "table"),
+        *("_agent_s", "_aside_until", "_ballots", "_began", "_blocked_s", "_commanded_s", "_core", "_cpu_s"),
+        *("_delay_s", "_drift_s", "_elsewhere_s", "_felt", "_first", "_mates_s", "_neighbourly", "_period_s"),
+        *("_period_seen", "_queued_s", "_quick_s", "_recent", "_row", "_seen", "_slack_s", "_spent_s", "_stopped"),
+        *("_upkeep_s", "_waits", "cast_at", "copy_s", "elapsed_s", "fetch_s", "frame_s", "left_at", "most_s"),
+        *("steps", "table"),
     )
 
     def __init__(self, rank: int, size: int) -> None:
@@ -65,13 +65,18 @@ class Sensor:
         self._blocked_s = 0.0
         self._core = clock.core()
         self._row = cores.row_of(self._core)
-        self._seen: tuple[float, ...] = self._look()  # the table's words for that core, then the agent's elsewhere
-        self._queued_s = 0.0
+        self._seen: tuple[float, ...] = self._look()  # as `_look` gave it at that ballot
 
         # This rank's, in this period.
-        self._spent_s = [0.0] * len(Spent._fields)
         self._period_s = 0.0
-        self._mates_s = 0.0  # that other ranks' calls have taken of its core
+        self._period_seen = (0.0, 0.0)  # the agent's LOOP and THREADS, as it began
+        self._queued_s = 0.0  # the kernel's count, as it began
+        self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
+        self._spent_s = [0.0] * len(_OWN_KINDS)
+        self._upkeep_s = 0.0  # in quick calls
+        self._mates_s = 0.0  # that other ranks' calls have used of its core
+        self._agent_s = 0.0  # that the agent has
+        self._elsewhere_s = 0.0
         self._slack_s = 0.0  # that it has waited in the solver's reductions
         self._commanded_s = 0.0  # in commands, with their waits for other ranks
         self._drift_s = 0.0  # in other waits that the solver alone would not have had
@@ -163,18 +168,29 @@ class Sensor:
         """Go on as if no time had passed since `stop`, and steering had done nothing."""
         if self._stopped:
             (stopped_at, then), self._stopped = self._stopped, None
-            self.cast_at += clock.now_s() - stopped_at
-            self.left_at += clock.now_s() - stopped_at
+            stopped_s = clock.now_s() - stopped_at
+            self.cast_at += stopped_s
+            self.left_at += stopped_s
             self._seen = tuple([seen + now - it for seen, now, it in zip(self._seen, self._look(), then, strict=True)])
 
     def cast(self, now: float) -> tuple[float, float, float]:
         """As a rank enters a ballot: the time since the last, its busy time in that, and what steering took of it."""
         self.table[self._row + RANKS] += self._quick_s
-        self._spent_s[UPKEEP] += self._quick_s
-        cpu_s = self._cpu_s + self._quick_s
-        before, self._seen = self._seen, self._look()
-        taken_s = cpu_s + self._blocked_s + self._others_s(before, cpu_s + self._blocked_s)
+        self._upkeep_s += self._quick_s
+        taken_s = own_s = self._quick_s + self._cpu_s + self._blocked_s
         self._quick_s = self._cpu_s = self._blocked_s = 0.0
+        ranks_before_s, agent_before_s, elsewhere_before_s = self._seen
+        ranks_s, agent_s, elsewhere_s = self._seen = self._look()
+        # Other ranks may have worked while this one was blocked. A total goes back if the board is a new one.
+        if (mates_s := ranks_s - ranks_before_s - own_s) > 0.0:
+            self._mates_s += mates_s
+            taken_s += self._felt * mates_s
+        if agent_s > agent_before_s:
+            self._agent_s += agent_s - agent_before_s
+            taken_s += self._felt * (agent_s - agent_before_s)
+        if elsewhere_s > elsewhere_before_s:
+            self._elsewhere_s += elsewhere_s - elsewhere_before_s
+            taken_s += elsewhere_s - elsewhere_before_s
         if (core := clock.core()) != self._core:
             self._core = core
             self._row = cores.row_of(core)
@@ -195,15 +211,14 @@ class Sensor:
 
     def cast_period(self, signals: Signals, sharers: float) -> list[float]:
         """Votes, to be combined by minimum. `sharers` is how many ranks take turns on a core."""
-        spent_s, self._spent_s = self._spent_s, [0.0] * len(Spent._fields)
-        ballot_s = spent_s[UPKEEP] / (self._ballots + 1)
-        crowding = 1 + self._mates_s / (sum(spent_s[:_AGENTS]) or math.inf)
-        spent_s[:_AGENTS] = [crowding * it for it in spent_s[:_AGENTS]]
+        self._spent_s[UPKEEP] += self._upkeep_s
+        ballot_s = self._spent_s[UPKEEP] / (self._ballots + 1)
+        spent_s = self._take_kinds()
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [self._commanded_s, self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
         most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, *spent_s, *signals]
-        self._period_s = self._mates_s = self._slack_s = self._commanded_s = self._drift_s = 0.0
+        self._period_s = self._slack_s = self._commanded_s = self._drift_s = 0.0
         return least + [-float(it) for it in most]
 
     def count_period(self, votes: Sequence[float], in_step: bool) -> Reading:
@@ -225,33 +240,23 @@ class Sensor:
         return reading
 
     def _look(self) -> tuple[float, ...]:
-        table, row = self.table, self._row
-        return (
-            table[row + RANKS],
-            table[row + AGENT],
-            table[row + BACKGROUND],
-            table[_FAR_AGENT],
-            table[_FAR_BACKGROUND],
-        )
+        table = self.table
+        return table[self._row + RANKS], table[self._row + AGENT], table[ELSEWHERE]
 
-    def _others_s(self, before: tuple[float, ...], own_s: float) -> float:
-        """What other processes' steering work has taken. Other ranks may have worked while this one was blocked."""
-        seen = self._seen
-        mates_s = seen[0] - before[0] - own_s
-        agent_s = seen[1] - before[1]
-        background_s = seen[2] - before[2]
-        far_s = seen[3] - before[3]
-        far_background_s = seen[4] - before[4]
-        if agent_s < 0.0 or background_s < 0.0 or far_s < 0.0 or far_background_s < 0.0:  # the board is a new one
-            return 0.0
-        if mates_s < 1e-9:
-            mates_s = 0.0
-        felt = 1.0
-        if (here_s := mates_s + agent_s + background_s) and (queued_s := clock.queued_s()) is not None:
-            if 0.0 <= queued_s - self._queued_s < here_s:
-                felt = (queued_s - self._queued_s) / here_s
+    def _take_kinds(self) -> list[float]:
+        """What has been taken from this rank in the period. Other ranks' calls are taken to be like its own."""
+        own_s, felt = self._spent_s, self._felt
+        crowding = 1 + felt * self._mates_s / (sum(own_s) or math.inf)
+        agent_s = felt * self._agent_s + self._elsewhere_s
+        before, self._period_seen = self._period_seen, (self.table[LOOP], self.table[THREADS])
+        loop_s, threads_s = max(self._period_seen[0] - before[0], 0.0), max(self._period_seen[1] - before[1], 0.0)
+        background_s = agent_s * threads_s / (loop_s + threads_s or math.inf)
+
+        self._felt = 1.0
+        if (queued_s := clock.queued_s()) is not None:
+            if 0.0 <= queued_s - self._queued_s < self._mates_s + self._agent_s:
+                self._felt = (queued_s - self._queued_s) / (self._mates_s + self._agent_s)
             self._queued_s = queued_s
-        self._mates_s += felt * mates_s
-        self._spent_s[_AGENTS] += felt * agent_s + far_s
-        self._spent_s[_BACKGROUND] += felt * background_s + far_background_s
-        return felt * here_s + far_s + far_background_s
+        self._spent_s = [0.0] * len(_OWN_KINDS)
+        self._upkeep_s = self._mates_s = self._agent_s = self._elsewhere_s = 0.0
+        return [*[crowding * it for it in own_s], agent_s - background_s, background_s]

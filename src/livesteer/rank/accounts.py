@@ -15,6 +15,7 @@ from livesteer.budget.sensor import Sensor
 from livesteer.frames import board, outbox
 from livesteer.rank.node import Node
 
+_HASTE = 4.0  # time that steering takes shortens a period by so many times as much, so that overload is met sooner
 _LANE_TURN_S = 3.0
 
 
@@ -27,9 +28,7 @@ class Accounts:
         self.sensor = sensor
         self.controller = Controller(budget)
         self.rhythm = Rhythm()
-        # How long the sensor's period is to be, and the budget for that.
-        self._due_s = 0.0
-        self._due_taken_s = 0.0
+        self._due_s = 0.0  # how long the sensor's period is to be
         # True if this rank could not keep its last frame.
         self.cramped = False
         self.calls = 0  # the board's CALLS, as last seen
@@ -42,8 +41,7 @@ class Accounts:
 
     def are_due(self) -> bool:
         """After a ballot: whether the next is to settle them. It is the same on all ranks."""
-        sensor = self.sensor
-        return sensor.elapsed_s >= (self._due_s / 2 if sensor.most_s > self._due_taken_s else self._due_s)
+        return self.sensor.elapsed_s + _HASTE * self.sensor.most_s >= self._due_s
 
     def note_copy(self) -> None:
         self._served = self._wanted
@@ -82,7 +80,6 @@ class Accounts:
         rhythm.settle(reading, controller)
         ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1))
         self._due_s = 0.0 if starting else PERIOD_S - 1.5 * ballots_apart_s
-        self._due_taken_s = PERIOD_S * controller.allowance.budget
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

@@ -281,14 +281,16 @@ class Boundary:
             self._steps - self._framed_at,
             self._steps - self._answered_at,
             self._steps - self._commanded_at,
+            self._unfinished > 1 and self._ledger.holds_cancellation(frontier),
             self._lane.due,
             self._commands.changes != self._shown,
         )
-        self._last, answers, frame = decide(standing, rhythm)
+        due = decide(standing, rhythm)
+        self._last = due.last
         self._commanding |= self._last > applied
-        self._asked |= answers
-        if frame is not _LASTING or self._gateways:
-            self._frame = frame or self._frame
+        self._asked |= due.answers
+        if due.frame is not _LASTING or self._gateways:
+            self._frame = due.frame or self._frame
 
     def _look(self) -> None:
         due = self._asked or self._frame is not _NONE

@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 from enum import IntEnum
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from livesteer.budget.rhythm import Rhythm
 
@@ -16,7 +17,7 @@ class Frame(IntEnum):
     LASTING = 2
 
 
-class Standing(NamedTuple):
+class Standing(Struct, gc=False):
     """Where the run stands after a ballot."""
 
     applied: int
@@ -25,11 +26,12 @@ class Standing(NamedTuple):
     unframed_steps: int  # since the last frame
     unanswered_steps: int  # since the ranks last answered
     uncommanded_steps: int  # since the last batch
+    cancelling: bool  # a waiting entry cancels a schedule
     asked: bool  # there are questions that every node holds
     unframed_commands: bool  # some have run since the last frame
 
 
-class Due(NamedTuple):
+class Due(Struct, gc=False):
     last: int  # the last entry to apply
     answers: bool
     frame: Frame
@@ -37,7 +39,7 @@ class Due(NamedTuple):
 
 def decide(standing: Standing, rhythm: Rhythm) -> Due:
     # Entries wait only behind a backlog of dear ones, and never behind a single one.
-    held = rhythm.overdrawn and standing.unfinished > 1
+    held = rhythm.overdrawn and standing.unfinished > 1 and not standing.cancelling
     early = standing.uncommanded_steps + 1 < rhythm.command_steps
     last = standing.applied if held or early else standing.frontier
     answers = standing.asked and standing.unanswered_steps + 1 >= rhythm.answer_steps

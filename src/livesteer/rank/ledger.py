@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from itertools import islice
 
-from livesteer.model.entries import BACKLOG_MAX, Blob, Command, Entry, chain, short_hash
+from livesteer.model.entries import BACKLOG_MAX, CANCEL, Blob, Command, Entry, chain, short_hash
 from livesteer.wire import codec
 
 HELD_BYTES_MAX = 32 << 20
@@ -38,6 +38,11 @@ class Ledger:
     @property
     def full(self) -> bool:
         return self.have - self.applied >= BACKLOG_MAX or self._bytes >= HELD_BYTES_MAX
+
+    def holds_cancellation(self, last: int) -> bool:
+        """Whether an entry up to `last` that has yet to apply cancels a schedule."""
+        bodies = [it.body for it in islice(self.pending, max(last - self.applied, 0)) if CANCEL.encode() in it.body]
+        return any([not it.key and it.name == CANCEL for it in map(decode_command, bodies)])
 
     def take(self, entries: Iterable[Entry]) -> bool:
         """Hold the entries that continue the chain. False if one doesn't, or its large arrays aren't here."""
