@@ -401,17 +401,18 @@ class Boundary:
         spent_s = sensor.end(cause)
         if self._keeping is not _NONE:
             self._note_frame(spent_s, aside_s)
+        elif self._answering:  # the wall clock, which times a fetch, runs on if the rank loses its core
+            sensor.note_fetch(min(self._publisher.fetching_s, spent_s) + self._bound_s)
         self._settled = self._answering = False
         self._keeping = _NONE
         self._bound_s = 0.0
 
     def _answer(self, step: int, time: float) -> None:
-        self._show_state(step, time)  # so that every gateway hears of a step that a client may have seen
+        self._write_state(step, time)  # so that every gateway hears of a step that a client may have seen
         self._words[ANSWERING] = _AT_QUERIES
-        self._publisher.fetching_s = self._bound_s
+        self._publisher.fetching_s = 0.0
         self._lane.answer(self._node, int(step), time, self._ledger.applied, self._ordinal)
         self._words[ANSWERING] = 0
-        self._sensor.note_fetch(self._publisher.fetching_s)
         self._answered_at = self._steps
         self._asked = self._lane.due  # a later ballot has come before this `publish`
 
@@ -433,11 +434,13 @@ class Boundary:
                 writer.folder.ring()
 
     def _show_state(self, step: int, time: float) -> None:
-        if not (node := self._node):
-            return
-        node.follow_agent()
-        self._sensor.table = node.board.cores
-        if node.speaks:
+        if node := self._node:
+            node.follow_agent()
+            self._sensor.table = node.board.cores
+            self._write_state(step, time)
+
+    def _write_state(self, step: int, time: float) -> None:
+        if (node := self._node) and node.speaks:
             allowance = self.accounts.controller.allowance
             node.board.write_state(int(step), time, self._rhythm.step_s, self._regular_from, allowance)
 
