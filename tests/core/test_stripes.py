@@ -10,7 +10,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.wire import codec, link, secure, stripes
 from tests.front.fake import until
 
-KEYS = secure.run_keys(Cluster("run", "secret", [], [], []))
+KEYS = secure.tree_keys(Cluster("run", "secret", [], [], []))
 
 
 @asynccontextmanager

@@ -107,7 +107,7 @@ class Children:
 
     async def listen(self, address: str, host: str | None) -> None:
         self._loop = asyncio.get_running_loop()
-        self._server = await secure.listen(secure.run_keys(self._cluster), address, host, self._accept)
+        self._server = await secure.listen(secure.tree_keys(self._cluster), address, host, self._accept)
         self._pulse = Pulse(self._cluster.heartbeat_s / 2, self._tick)
 
     def close(self) -> None:

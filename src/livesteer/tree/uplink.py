@@ -112,7 +112,7 @@ class Uplink:
         link, allowed_s = None, self._cluster.silence_s * max(self._patience, 2)
         try:
             async with asyncio.timeout(allowed_s):
-                link = await dial(self._addresses[at], _downward, first, closed, secure.run_keys(self._cluster))
+                link = await dial(self._addresses[at], _downward, first, closed, secure.tree_keys(self._cluster))
             link.send(tree.Hello(self._name))
             async with asyncio.timeout(allowed_s):
                 await answered
@@ -133,7 +133,7 @@ class Uplink:
         self._catalogue, self._adopted_at = None, self._loop.time()
         self._check(link, self._adopted_at)
         if self._striped:
-            stripes.open_for(link, self._addresses[at], secure.run_keys(self._cluster), tree.Hello(self._name, True))
+            stripes.open_for(link, self._addresses[at], secure.tree_keys(self._cluster), tree.Hello(self._name, True))
         self._on_open(link)
 
     def _closed(self, link: Link) -> None:

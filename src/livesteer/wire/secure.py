@@ -24,7 +24,7 @@ from functools import cache, cached_property, partial
 from typing import Any, TypeVar
 
 from livesteer.model.cluster import Cluster, split_address
-from livesteer.wire.tls import Tls
+from livesteer.wire.tls import LARGE_RECORDS, Tls
 
 BACKLOG = 2048
 OPENING_S, OPENING_MAX = 10.0, 256  # for connections that have proved nothing yet; the oldest makes way
@@ -58,8 +58,9 @@ class Keys:
 class RunKeys(Keys):
     """For links inside the cluster. Get them from `run_keys`."""
 
-    def __init__(self, run_id: str, secret: str) -> None:
+    def __init__(self, run_id: str, secret: str, large_records: bool = False) -> None:
         self._cluster = Cluster(run_id, secret, [], [], [])
+        self._large_records = large_records
         self.local_key = f"{run_id} {secret}".encode()
 
     def client_tls(self, host: str) -> tuple[ssl.SSLContext, str]:
@@ -83,6 +84,8 @@ class RunKeys(Keys):
 
         context = run_identity(self._cluster, "link", [_MEMBER]).context(server)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
+        if self._large_records:
+            context.set_alpn_protocols([LARGE_RECORDS])
         return context
 
 
@@ -91,6 +94,11 @@ _run_keys = cache(RunKeys)
 
 def run_keys(cluster: Cluster) -> RunKeys:
     return _run_keys(cluster.run_id, cluster.secret)
+
+
+def tree_keys(cluster: Cluster) -> RunKeys:
+    """For the tree's links, which `connect` and `listen` open. Blocking diallers of the same port use `run_keys`."""
+    return _run_keys(cluster.run_id, cluster.secret, True)
 
 
 async def connect(keys: Keys, address: str, factory: Callable[[], Protocol]) -> Protocol:

@@ -2,16 +2,25 @@
 
 The event loop can do this too, but takes 300 kB for each connection, keeps buffers as large as the largest message, and
 doesn't count all that is unsent. This takes 50 kB, and leaves what is unsent in the transport, where it can be seen.
+
+If both ends have offered LARGE_RECORDS, TLS carries only the keys for those: see `records`.
 """
 
 from __future__ import annotations
 
 import asyncio
+import os
 import ssl
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from typing import Any, cast
+from typing import TYPE_CHECKING, Any, cast
 
+if TYPE_CHECKING:
+    from livesteer.wire.records import Opener, Sealer
+
+LARGE_RECORDS = "livesteer-records-1"  # the name of an application protocol, for the handshake
+_RECORD_TYPES = (b"", b"\x14", b"\x15", b"\x16", b"\x17")  # TLS refuses anything else at once
+_HEADER_BYTES = 5  # of a record of TLS; the last two are its length
 _RECORD_BYTES = 16 << 10
 _RECORDS_A_WRITE = 8  # so that the peer decrypts some while the rest are encrypted
 _FED_BYTES = 2 * _RECORD_BYTES  # at a time, since OpenSSL keeps the largest buffer that it has needed
@@ -33,6 +42,9 @@ class Tls(asyncio.Protocol, asyncio.Transport):
         self._check, self._factory = check, factory
         self._inner: Any = None
         self._buffered = False
+        self._sealer: Sealer | None = None
+        self._opener: Opener | None = None
+        self._unfed = b""  # part of a record that has come before the protocol was made
 
     async def opened(self) -> Any:
         """The protocol. Raises OSError if the handshake fails."""
@@ -50,11 +62,14 @@ class Tls(asyncio.Protocol, asyncio.Transport):
         self._shake_hands()
 
     def data_received(self, data: bytes) -> None:
+        if not self._inner:
+            data = self._open_with(data)
+        if self._opener:
+            return self._read_records(self._opener, data)
         try:
             for start in range(0, len(data), _FED_BYTES):
                 self._incoming.write(data if len(data) <= _FED_BYTES else memoryview(data)[start : start + _FED_BYTES])
-                if self._inner or self._shake_hands():
-                    self._read()
+                self._read()
         except ssl.SSLError:
             self._transport.abort()
 
@@ -80,6 +95,11 @@ class Tls(asyncio.Protocol, asyncio.Transport):
     def writelines(self, list_of_data: Iterable[Any]) -> None:
         if self._transport.is_closing():
             return
+        if self._sealer:
+            for lot in self._sealer.seal(list_of_data):
+                if not self._transport.is_closing():
+                    self._transport.writelines(lot)
+            return
         encrypt, take, records = self._tls.write, self._outgoing.read, []
         for piece in list_of_data:
             if len(piece) <= _RECORD_BYTES:
@@ -96,7 +116,9 @@ class Tls(asyncio.Protocol, asyncio.Transport):
         self._transport.writelines(records)
 
     def close(self) -> None:
-        if not self._transport.is_closing():
+        if self._sealer:
+            self._transport.close()
+        elif not self._transport.is_closing():
             with suppress(ssl.SSLError):  # it would wait for the peer's own farewell
                 self._tls.unwrap()
             self._transport.write(self._outgoing.read())
@@ -126,25 +148,61 @@ class Tls(asyncio.Protocol, asyncio.Transport):
     def resume_reading(self) -> None:
         self._transport.resume_reading()
 
-    def _shake_hands(self) -> bool:
-        if self._opened.done():
-            return False
+    def _open_with(self, data: bytes) -> bytes:
+        """Returns what follows the opening. TLS gets one record at a time, so that it takes none of that."""
+        data, self._unfed = self._unfed + data, b""
+        while not self._opened.done():
+            end = _HEADER_BYTES + int.from_bytes(data[3:_HEADER_BYTES])
+            if len(data) < end and data[:1] in _RECORD_TYPES:
+                self._unfed = data
+                return b""
+            self._incoming.write(data[:end])
+            data = data[end:]
+            self._shake_hands()
+        return data if self._inner else b""
+
+    def _shake_hands(self) -> None:
         try:
             try:
                 self._tls.do_handshake()
             finally:
                 self._transport.write(self._outgoing.read())
             self._check(self._tls)
+            if self._tls.selected_alpn_protocol() == LARGE_RECORDS:
+                self._share_keys()
         except ssl.SSLWantReadError:
-            return False
+            return
         except OSError as error:
             self._opened.set_exception(error)
             self._transport.close()
-            return False
+            return
         self.set_protocol(self._factory())
         self._inner.connection_made(self)
         self._opened.set_result(None)
-        return True
+
+    def _share_keys(self) -> None:
+        from livesteer.wire.records import KEY_BYTES, Opener, Sealer  # A run on one machine never loads a cipher.
+
+        if self._tls.server_side:
+            keys = self._tls.read(2 * KEY_BYTES)
+            if len(keys) < 2 * KEY_BYTES:
+                raise ConnectionResetError("it sent no keys")
+            theirs, ours = keys[:KEY_BYTES], keys[KEY_BYTES:]
+        else:
+            ours, theirs = os.urandom(KEY_BYTES), os.urandom(KEY_BYTES)
+            self._tls.write(ours + theirs)
+            self._transport.write(self._outgoing.read())
+        self._sealer = Sealer(ours)
+        self._opener = Opener(theirs)
+
+    def _read_records(self, opener: Opener, data: bytes) -> None:
+        try:
+            for plain in opener.open(data):
+                if self._transport.is_closing():
+                    return
+                self._inner.data_received(plain)
+        except ssl.SSLError:
+            self._transport.abort()
 
     def _read(self) -> None:
         tls, incoming, is_closing = self._tls, self._incoming, self._transport.is_closing
