@@ -23,8 +23,8 @@ for step in itertools.count(1):
     leapt = min(leapt, step + 30) if clock["leap"] else leapt
     now = step - 0.5 * (rank == 0)
     now = now if step < leapt else 1e6 + clock["leap"] * (now - leapt - 5)
-    steering.apply(step)
     time.sleep(0.02 * (rank != 0))  # so rank 0 would have left MPI before the others come
+    steering.apply(step, now)
     steering.publish(step, now)
     (folder / f"{step}.{rank}").touch()
     while len(list(folder.glob(f"{step}.*"))) < size:

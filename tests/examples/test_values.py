@@ -145,7 +145,7 @@ def test_a_checkpoint_may_come_back_as_an_array_of_bytes():
 def test_a_handlers_mistake_is_named_and_the_run_goes_on(caplog, work, cause):
     body = codec.encode(Command("grid#0", "work", {}))
     script = Script("run", [Entry(1, body, chain(genesis("run"), body))], [0])
-    steering = livesteer.Steering(Alone(), AttemptStart(script), LogSource(None, None), "node")
+    steering = livesteer.Steering(Alone(), AttemptStart(script, revise=[1]), LogSource(None, None), "node")
     steering.mesh("grid", **MESH).command(lambda target: work(steering), name="work")
     steering.apply(0)
     revision, outcome = codec.decode(steering.checkpoint())["outcomes"]
@@ -209,7 +209,9 @@ def test_a_huge_array_hides_no_other_parameter(request, monkeypatch, lane):
 
     words = "an array of float64 of shape (2000, 2000), too large to show"
     assert step_during(work) == {"table": words, "weights": [1], "gain": 2}
-    again = livesteer.attach(resume=steering.checkpoint()).parameters("knobs", table=Param(type="array"))
+    again = livesteer.attach(resume=steering.checkpoint(), unsteered=True).parameters(
+        "knobs", table=Param(type="array")
+    )
     assert knobs["table"].sum() == again["table"].sum() == 4_000_000
 
 

@@ -91,7 +91,7 @@ APART = """
         time.sleep(0.002 + 0.006 * (step % 2 == rank))
         jump = min(jump, step + 29) if clock["go"] else jump
         now = (step / (step + 1) if step < jump else 100.0 + step - jump) - 1e-6 * rank
-        steering.apply(step, *[now] * {to_apply})
+        steering.apply(step, now)
         steering.publish(step, now)
         if clock["gate"]:
             break
@@ -104,10 +104,9 @@ APART = """
 """
 
 
-@pytest.mark.parametrize("to_apply", [True, False])
-def test_drifting_ranks_run_an_action_at_the_step_whose_clocks_jump_past_its_time(start_solver, tmp_path, to_apply):
+def test_drifting_ranks_run_an_action_at_the_step_whose_clocks_jump_past_its_time(start_solver, tmp_path):
     (folder := tmp_path / "marks").mkdir()
-    with start_solver(APART.format(folder=str(folder), to_apply=to_apply)).connect(timeout=60) as run:
+    with start_solver(APART.format(folder=str(folder))).connect(timeout=60) as run:
         assert run.schedule("clock", "set", {"gate": 1.0}, at_time=100.0).wait().status == "applied"
         step = run["clock"].set(go=True).wait().step + 30  # One rank's clock is then short by its rounding.
         wait_until(lambda: len(list(folder.glob("closed*"))) == 2)

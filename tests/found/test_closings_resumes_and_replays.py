@@ -24,6 +24,7 @@ class Job:
         self.site, self.name = site, name
         env = {"LIVESTEER_DIR": "" if "replay" in options else str(site.folder)}
         env |= {"PYTHONPATH": str(source)} if source else {}
+        env |= {"LIVESTEER_REVISE": options.pop("revise", "")}
         self.process = site.start(
             name, sys.executable, SOLVER, json.dumps({"name": name, "untimed": bool(source), **options}), env=env
         )
@@ -201,7 +202,7 @@ def after_a_change_of_pace(site: Deployment, skip: list[int]) -> tuple[float, li
         first.leave(100)
         applied(ticket)
         first.state()
-        level = Job(site, "second", last=100, resume="step10", skip=skip).state()["level"]
+        level = Job(site, "second", last=100, resume="step10", skip=skip, revise="2").state()["level"]
         patiently(lambda: (it := run.status()).attempt == 2 and it.state == "ended")
         return level, [it.outcome for it in patiently(run.history)]
 

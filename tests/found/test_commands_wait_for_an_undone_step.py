@@ -34,7 +34,7 @@ def test_a_command_applies_once_the_last_saved_action_has_run_again(site, dt):
         job.reach(280)
         until(lambda: any(action_steps(run)), "the action to be saved")
         site.kill(job.process)
-        job = Job(site, "second", last=150, resume="step10", pauses=[60], skip=[mistake.index])
+        job = Job(site, "second", last=150, resume="step10", pauses=[60], skip=[mistake.index], revise="1")
         job.reach(60)
         until(lambda: action_steps(run) == [30] and run.status().attempt == 2, "the action to run again")
         patiently(lambda: run["water"].add("level", 1000.0))
@@ -56,7 +56,16 @@ def test_nor_after_a_checkpoint_that_alone_knows_the_actions_new_step(tmp_path):
             job.reach(280)
             until(lambda: any(action_steps(run)), "the action to be saved")
         site.kill(job.process)
-        job = Job(site, "second", last=150, resume="step10", pauses=[20, 40], checkpoints=[40], skip=[mistake.index])
+        job = Job(
+            site,
+            "second",
+            last=150,
+            resume="step10",
+            pauses=[20, 40],
+            checkpoints=[40],
+            skip=[mistake.index],
+            revise="1",
+        )
         job.reach(20)
         site.kill(*roles)
         job.leave(20)
@@ -64,7 +73,7 @@ def test_nor_after_a_checkpoint_that_alone_knows_the_actions_new_step(tmp_path):
         site.kill(job.process)
         shutil.rmtree(next(site.shm.iterdir()))  # with the receipts
         site.roles()
-        job = Job(site, "third", last=150, resume="step40", pauses=[60])
+        job = Job(site, "third", last=150, resume="step40", pauses=[60], revise="1")
         job.reach(60)
         with connect(site) as run:
             assert action_steps(run) == [30]

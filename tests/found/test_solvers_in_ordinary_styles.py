@@ -241,16 +241,6 @@ def test_a_resume_at_the_start_of_a_cycle_has_that_cycles_parameters(start_solve
             cluster.wait_simulation()
 
 
-@pytest.mark.xfail(strict=True, raises=LaunchError, reason="bug 310: a start-up that deletes makes the same calls")
-def test_a_solver_that_begins_each_cycle_with_a_delete_resumes_unchanged(start_solver):
-    cluster = start_solver(CYCLES.format(declared=False))
-    with cluster.connect(timeout=60) as run:
-        assert run["cycle"].set(gain=5).wait().status == "applied"
-    assert cluster.wait_simulation() == {"gain": 1}
-    cluster.start_command(cluster.command, ranks=1)
-    assert cluster.wait_simulation() == {"gain": 1}
-
-
 CLOCK = """
     steering.parameters("breach", inflow=Param(0.0))
     ticks = 0

@@ -16,7 +16,7 @@ world, path, waiting = MPI.COMM_WORLD, Path(sys.argv[1]), sys.argv[2]
 first, second = (codec.encode(Command("knobs#0", "poke", {"fails_on": rank})) for rank in (0, world.size - 1))
 digest = chain(genesis("run"), first)
 script = Script("run", [Entry(1, first, digest), Entry(2, second, chain(digest, second))], [0, 0])
-steering = livesteer.Steering(adapt(world), AttemptStart(script, None, 0, None), LogSource(None, None), "node")
+steering = livesteer.Steering(adapt(world), AttemptStart(script, revise=[1, 2]), LogSource(None, None), "node")
 
 
 @steering.parameters("knobs").command

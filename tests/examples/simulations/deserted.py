@@ -1,0 +1,25 @@
+"""A handler raises on rank 1 before the collective in which rank 0 waits for it."""
+
+from mpi4py import MPI
+
+import livesteer
+from livesteer.model.entries import Command, Entry, Script, chain, genesis
+from livesteer.rank import failures
+from livesteer.rank.comm import adapt
+from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.wire import codec
+
+failures._PATIENCE_S = 0.5
+world, body = MPI.COMM_WORLD, codec.encode(Command("knobs#0", "dredge", {}))
+script = Script("run", [Entry(1, body, chain(genesis("run"), body))], [0])
+steering = livesteer.Steering(adapt(world), AttemptStart(script), LogSource(None, None), "node")
+
+
+@steering.parameters("knobs").command
+def dredge(target):
+    if world.rank == 1:
+        raise ValueError("there is no dredger")
+    world.Barrier()
+
+
+steering.apply(0)
