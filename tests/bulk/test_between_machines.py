@@ -32,7 +32,7 @@ def test_queries_gathers_large_arrays_and_the_close_all_go_over_tls(start_cluste
     rain = np.random.default_rng(1).uniform(1, 50, (400, 600))
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
         water = run["water"]
-        assert water.scatter("inflow", rain).wait().status == "applied"
+        assert water.scatter("inflow", rain, resample="sample").wait().status == "applied"
         for name in ("agent0", "station0"):
             links = psutil.Process(cluster.pid(name)).net_connections("tcp")
             assert any(it.status == psutil.CONN_ESTABLISHED for it in links)

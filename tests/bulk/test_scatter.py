@@ -46,12 +46,12 @@ def test_an_array_reaches_every_node_and_the_run_replays(start_cluster):
     cluster = start_cluster(nodes=7, ranks=7, saltmarsh=SMALL, settings=OWN_CORES)
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
         water = run["water"]
-        tickets = [water.scatter("inflow", rain(seed)) for seed in (1, 2, 1)]
+        tickets = [water.scatter("inflow", rain(seed), resample="sample") for seed in (1, 2, 1)]
         assert stored(cluster, "gateway0") == {digest(rain(1)), digest(rain(2))}
         assert [ticket.wait().status for ticket in tickets] == ["applied"] * 3
         assert_holds(water, rain(1))
         cluster.hold("agent3")
-        ticket = water.scatter("inflow", rain(3).astype(">f8").T.copy().T)
+        ticket = water.scatter("inflow", rain(3).astype(">f8").T.copy().T, resample="sample")
         cluster.release("agent3")
         assert ticket.wait().status == "applied"
         assert_holds(water, rain(3))
@@ -78,7 +78,7 @@ def test_bad_arrays_are_refused_before_the_ack(start_cluster, monkeypatch):
             (rain(4), "larger LIVESTEER_BLOBS_GB"),
         ):
             with pytest.raises(livesteer.BadRequest, match=message):
-                water.scatter("inflow", array)
+                water.scatter("inflow", array, resample="sample")
         assert run.history() == [] and water.add("inflow", 1.0).wait().status == "applied"
 
     places, token = locate(cluster.connection, None, None)
@@ -104,7 +104,7 @@ def test_an_acked_array_survives_the_loss_of_any_gateways_disk(start_cluster):
         water = run["water"]
         cluster.hold("agent0")
         cluster.hold("gateway2")
-        ticket = water.scatter("inflow", array)
+        ticket = water.scatter("inflow", array, resample="sample")
         assert [stored(cluster, name) for name in gateways] == [{digest(array)}, {digest(array)}, set()]
         cluster.hold("gateway0")
         shutil.rmtree(cluster.data("gateway0"))
@@ -124,7 +124,7 @@ def test_an_acked_array_survives_the_loss_of_any_gateways_disk(start_cluster):
         cluster.hold("gateway1")
         cluster.hold("gateway2")
         with pytest.raises(livesteer.Unavailable):
-            water.scatter("inflow", rain(2), timeout=2)
+            water.scatter("inflow", rain(2), resample="sample", timeout=2)
         assert len(run.history()) == 1
 
 
@@ -135,7 +135,7 @@ def test_a_resumed_run_applies_the_array_again(start_cluster):
     cluster.start_saltmarsh(options, resume=True)
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
         wait_until(lambda: run.status().state == "running")
-        step = run["water"].scatter("inflow", rain(1)).wait().step
+        step = run["water"].scatter("inflow", rain(1), resample="sample").wait().step
         cluster.kill("rank0")
         wait_until(lambda: not cluster.simulation_running())
         cluster.start_saltmarsh(options, resume=True)
@@ -153,8 +153,8 @@ def test_an_upload_that_is_lost_before_the_ack_is_refused_and_can_be_sent_again(
     with livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
         with monkeypatch.context() as patch, pytest.raises(livesteer.Overloaded, match="send the command again"):
             patch.setattr(Remote, "upload", upload_and_lose)
-            run["water"].scatter("inflow", rain(1))
-        assert run["water"].scatter("inflow", rain(1)).wait().index == 1
+            run["water"].scatter("inflow", rain(1), resample="sample")
+        assert run["water"].scatter("inflow", rain(1), resample="sample").wait().index == 1
 
 
 def test_a_replay_says_which_array_is_missing(tmp_path):
@@ -175,7 +175,7 @@ def test_a_frozen_gateway_holds_up_no_array(start_cluster):
             water = run["water"]
             water.add("inflow", 0.0).wait()
             cluster.stop(name)
-            water.scatter("inflow", rain(number))
+            water.scatter("inflow", rain(number), resample="sample")
             assert water.add("inflow", 0.0).wait(timeout=blobs.PATIENCE_S / 2).status == "applied"
             assert_holds(water, rain(number))
             cluster.cont(name)

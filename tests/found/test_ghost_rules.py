@@ -80,8 +80,9 @@ def test_an_entry_of_format_2_misses_the_ghosts_that_it_missed(count, ids, after
 def test_a_periodic_image_is_written_when_the_ids_are_so_many_that_they_are_uploaded(steered):  # noqa: F811
     steering, step_during = steered
     dots = steering.points("dots", domain=(0, 0, 1, 1), fields={"u": "m"})
-    dots.set_rows([7, 7], [(0.1, 0.5), (1.1, 0.5)], [False, True])
-    u = np.zeros(2)
+    ids = np.append(np.arange(20000), 7)
+    dots.set_rows(ids, [(0.1, 0.5)] * 20000 + [(1.1, 0.5)], np.arange(20001) == 20000)
+    u = np.zeros(20001)
     dots["u"] = lambda: u
     step_during(lambda run: run["dots"].set("u", 1, region=(0, 0, 0.5, 1), ids=np.arange(20000)).wait())
-    assert u.tolist() == [1, 1]
+    assert (u == 1).all()

@@ -27,10 +27,10 @@ def test_a_region_that_the_solver_declares_can_be_named(start_cluster, tmp_path,
     """
     with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
         try:
-            area = run["water"].sum("h", region="bay").value
+            cells = run["water"].sum("h", region="bay").plain
         except BadRequest as error:
             raise AssertionError(f"the region is refused: {error}") from None
-        assert area == pytest.approx(0.05**2)
+        assert cells == 50**2
 
 
 @pytest.mark.parametrize("cells", [100, 10])

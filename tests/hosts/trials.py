@@ -41,14 +41,14 @@ def scatters_pass_from_node_to_node_and_leave_no_thread_behind(machines, run, wa
     patiently(lambda: water.gather("inflow"))
     threads = {node: agent.num_threads() for node, agent in machines.agents.items()}
     for seed, side in enumerate([150] * 8 + [1000]):
-        assert_applied(water, water.scatter("inflow", rain(seed, side)), rain(seed, side))
+        assert_applied(water, water.scatter("inflow", rain(seed, side), resample="sample"), rain(seed, side))
     wait_until(lambda: all(agent.num_threads() <= threads[node] for node, agent in machines.agents.items()))
 
 
 def a_scatter_waits_for_a_host_that_is_cut_off(machines, run, water):
     for seed, host in enumerate(["node4", STATION_HOSTS[0]]):
         with machines.cut(host):
-            ticket = water.scatter("inflow", rain(seed))
+            ticket = water.scatter("inflow", rain(seed), resample="sample")
             later = water.add("inflow", 0.0)
 
             def missing():
@@ -65,7 +65,7 @@ def a_scatter_reaches_nodes_that_cannot_reach_each_other(machines, run, water):
     for host, other in permutations(set(NODES) - set(STATION_HOSTS), 2):
         machines.forbid(host, other)
     for seed in range(3):
-        assert_applied(water, water.scatter("inflow", rain(seed)), rain(seed))
+        assert_applied(water, water.scatter("inflow", rain(seed), resample="sample"), rain(seed))
 
 
 def a_gather_is_whole_or_fails_across_a_cut(machines, run, water):
