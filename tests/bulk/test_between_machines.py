@@ -14,7 +14,7 @@ NO_UNIX_SOCKETS = """
 import socket
 
 def connect(self, address, connect=socket.socket.connect):
-    if isinstance(address, str) and address.startswith("\\0livesteer-"):
+    if isinstance(address, str) and address.startswith("\\0livesteer-") and "-run-" not in address:
         raise ConnectionRefusedError
     connect(self, address)
 
