@@ -20,12 +20,17 @@ class ReceiptReader:
         if message.attempt == self._frames.attempt:
             self._attempt, self._sent = message.attempt, list(message.after)
 
+    def has_more(self) -> bool:
+        """False if `take` has nothing to return."""
+        frames = self._frames
+        return frames.attempt != self._attempt or frames.readers[0].control.receipts.newest.tolist() != self._sent
+
     def take(self) -> Receipts | None:
         """The receipts that all of the node's ranks have written since the last call."""
         frames = self._frames
         if frames.attempt != self._attempt:
             self._attempt, self._sent = frames.attempt, [0, 0]
-        if not frames.readers or frames.readers[0].control.receipts.newest.tolist() == self._sent:
+        if not frames.readers or not self.has_more():
             return None
         rings = [reader.control.receipts for reader in frames.readers]
         newest = [min([ring.newest[series] for ring in rings], default=0) for series in SERIES]

@@ -53,6 +53,8 @@ class Reporter:
 
     def report(self, uplink: Uplink, in_full: bool = False) -> bool:
         """Send what the station must know at once, or `in_full` any change. False if it needs another look."""
+        if not in_full and self._has_reported_all():
+            return True
         frames, summaries = self._frames, []
         placed = frames.attempt, frames.ranks
         # In this order: a step that is reported as applied, or as fresh, has its frame and its objects before it.
@@ -97,6 +99,20 @@ class Reporter:
             self._vitals = vitals
             uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
         return True
+
+    def _has_reported_all(self) -> bool:
+        """Most boundaries leave only answers. News is what all ranks have done, so it takes one rank to rule it out."""
+        before, words = self._vitals, self._frames.readers[0].ints
+        return (
+            before is not None
+            and words[control.NEWEST] == self.reported
+            and words[control.APPLIED] == before.applied
+            and words[control.ENDED] == before.ended
+            and self._roster[1:3] == (self.stall, self._problem)
+            and self._roster[3] is self._ranks.catalogue()
+            and self._ranks.state().regular_from == before.regular_from
+            and not self.receipts.has_more()
+        )
 
     def _safe_mark(self, serial: int) -> tree.Mark | None:
         attempt = self._frames.attempt
