@@ -208,7 +208,7 @@ def test_a_resume_that_lacks_the_object_of_an_applied_command_is_told_so(cluster
         with connect(cluster, steering) as run:
             run["knobs"].set(gain=2)
     for again in (livesteer.attach(replay=cluster.export_log()), attach(cluster)):
-        with pytest.raises(UsageError, match=r"command 1 was applied at step \d+, and now no rank has its object"):
+        with pytest.raises(UsageError, match=r"command 1 ended as applied at step \d+.*no rank has 'knobs'"):
             for number in range(steering.step + 1):
                 again.apply(number)
             again.close()
@@ -271,13 +271,13 @@ def test_a_start_that_lacks_an_actions_object_saves_nothing_though_it_goes_on_to
         holding = steering.checkpoint()
         wait_until(lambda: step(steering) or steering.step > due)
     mistaken = attach(cluster, resume=holding)
-    with pytest.raises(UsageError, match="no rank has its object"):
+    with pytest.raises(UsageError, match="no rank has 'knobs'"):
         for number in range(mistaken.step + 1, due + 1):
             mistaken.apply(number)
     mistaken.close()
     with run:
         assert run.history()[-1].outcome.status in ("applied", "not_applied")
-    with pytest.raises(UsageError, match="no rank has its object"):
+    with pytest.raises(UsageError, match="no rank has 'knobs'"):
         mistaken.checkpoint()
 
 

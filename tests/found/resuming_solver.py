@@ -60,7 +60,11 @@ class Solver:
             self.level += self.dt
             self.time += self.dt
             steering.agree(self.dt)
-            self.act_on(steering.apply(step) if self.options.get("untimed") else steering.apply(step, self.time))
+            if self.options.get("names_last") and step == self.options["last"]:
+                self.pause(step)  # before the log is sealed
+                self.act_on(steering.apply(step, self.time, last=True))
+            else:
+                self.act_on(steering.apply(step) if self.options.get("untimed") else steering.apply(step, self.time))
             steering.publish(step, self.time)
             if step in self.options.get("checkpoints", ()):
                 self.checkpoint(f"step{step}")

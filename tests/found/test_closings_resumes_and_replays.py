@@ -12,7 +12,7 @@ from typing import Any
 import pytest
 
 import livesteer
-from tests.found.deployment_support import Deployment, deployment, earlier_release, until, with_and_without
+from tests.found.deployment_support import Deployment, deployment, earlier_release, until
 
 SOLVER = Path(__file__).with_name("resuming_solver.py")
 
@@ -97,7 +97,7 @@ def test_a_replay_applies_closings_commands_after_the_effects_of_the_last_step(
     assert first.state() == replayed(site, last=100)
 
 
-@pytest.mark.parametrize("drain_step", with_and_without(100, 99, "bug 223: closing's commands overtake the effects"))
+@pytest.mark.parametrize("drain_step", [100, 99])
 def test_a_resume_applies_closings_commands_after_the_effects_of_that_step(site: Deployment, drain_step: int) -> None:
     first = Job(site, "first", last=100, pauses=[10, 100], checkpoints=[10])
     first.reach(10)
@@ -128,11 +128,9 @@ def test_closings_command_for_an_object_of_the_last_step_can_be_repeated(site: D
     assert [replayed(site, last=100), Job(site, "second", last=100, resume="step10").result()] == [state, state]
 
 
-@pytest.mark.parametrize("with_block", with_and_without(True, False, "bug 224: a replay gives them a step sooner"))
-def test_a_replay_gives_the_effects_of_a_with_blocks_closing_when_the_run_did(
-    site: Deployment, with_block: bool
-) -> None:
-    first = Job(site, "first", last=30, pauses=[30], with_block=with_block)
+@pytest.mark.parametrize("with_block", [True, False])
+def test_a_replay_gives_the_effects_of_a_last_command_when_the_run_did(site: Deployment, with_block: bool) -> None:
+    first = Job(site, "first", last=30, pauses=[30], with_block=with_block, names_last=True)
     first.reach(30)
     with connect(site) as run:
         ticket = run["tide"].set(dt=0.25)
@@ -145,14 +143,14 @@ def test_a_replay_gives_the_effects_of_a_with_blocks_closing_when_the_run_did(
 
 @pytest.mark.parametrize("skip", [[1], []])
 def test_a_start_that_lacks_an_object_loses_no_confirmed_command(site: Deployment, skip: list[int]) -> None:
-    first = Job(site, "first", last=10, pauses=[10], pump=True)
+    first = Job(site, "first", last=10, pauses=[10], pump=True, names_last=True)
     first.reach(10)
     with connect(site) as run:
         ticket = run["water"].add("level", 1000.0)
         first.leave(10)
         applied(ticket)
         first.state()
-        second = Job(site, "second", last=60, skip=skip, checkpoints=[30], pauses=[60], pump=True)
+        second = Job(site, "second", last=60, skip=skip, checkpoints=[30], pauses=[60], pump=True, names_last=True)
         second.reach(60)
         patiently(lambda: run.status().attempt == 2)
         ticket = patiently(lambda: run["pump"].set(rate=3.0))
@@ -162,7 +160,7 @@ def test_a_start_that_lacks_an_object_loses_no_confirmed_command(site: Deploymen
         mistaken = Job(site, "mistaken", last=70, resume="step30", pump=False).result()
         mended = Job(site, "mended", last=60, resume="step30", pump=True).state()
         outcome = patiently(run.history)[-1].outcome
-    assert (mended, outcome.status, "UsageError" in mistaken) == (state, "applied", True)
+    assert (mended, outcome.status, "revise=" in mistaken) == (state, "applied", True)
 
 
 @pytest.mark.parametrize("ending", ["before its first step", "while the gateway is down", "plainly"])

@@ -18,7 +18,7 @@ def test_last_kept_shows_a_resume_that_ended_before_catching_up(site):  # noqa: 
         first.leave(50)
         applied(ticket)
         first.state()
-        level = Job(site, "second", last=20, resume="step10").state()["level"]
+        level = Job(site, "second", last=20, resume="step10", names_last=True).state()["level"]
         patiently(lambda: (it := run.status()).attempt == 2 and it.state == "ended")
         with pytest.raises(livesteer.Unavailable):
             run["water"].query("max", "level", timeout=1)
@@ -28,17 +28,15 @@ def test_last_kept_shows_a_resume_that_ended_before_catching_up(site):  # noqa: 
 
 
 @pytest.mark.parametrize("commanded", [True, False])
-def test_a_subscriber_gets_the_last_step_again_only_if_closing_changed_it(site, commanded):  # noqa: F811
-    job = Job(site, "first", last=30, pauses=[30])
+def test_a_subscriber_gets_the_last_step_once_with_its_late_commands(site, commanded):  # noqa: F811
+    job = Job(site, "first", last=30, pauses=[30], names_last=True)
     job.reach(30)
     with connect(site) as run:
         updates = iter(run["water"].subscribe("max", "level"))
         seen = [next(updates)]
-        while seen[-1].step < 30:
-            seen = [next(updates)]
         if commanded:
             run["water"].add("level", 1000.0)
         job.leave(30)
         level = job.state()["level"]
         seen += updates
-    assert [(it.step, it.index) for it in seen] == [(30, 0), (30, 1)][: 1 + commanded] and seen[-1].value == level
+    assert [(it.index, it.value) for it in seen if it.step == 30] == [(int(commanded), level)]

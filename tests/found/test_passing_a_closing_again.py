@@ -1,4 +1,4 @@
-"""A command that `close()` applied must do the same in a replay, and in a resume from an earlier checkpoint."""
+"""A command that came just before the end must do the same in a replay, and in a resume from an earlier checkpoint."""
 
 from __future__ import annotations
 
@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from tests.found.deployment_support import Deployment, deployment, until, with_and_without
+from tests.found.deployment_support import Deployment, deployment, until
 
 SOLVER = """
 import json, pathlib, sys, time
@@ -36,12 +36,21 @@ def save(name):
     np.savez(name, steering=np.frombuffer(steering.checkpoint(), np.uint8), **state)
 
 
+def pause(step):
+    if step in options.get("pauses", ()):  # as if writing output took a while
+        pathlib.Path(f"at{step}").touch()
+        while not pathlib.Path(f"go{step}").exists():
+            time.sleep(0.01)
+
+
 for step in range(max(steering.step, 0) + 1, options["last"] + 1):
     time.sleep(0.02)
     level += inflow
     host[...] = level
     steering.agree(1.0)
-    effects = steering.apply(step, float(step))
+    if last := step == options["last"] and not options.get("closes"):
+        pause(step)
+    effects = steering.apply(step, float(step), last=last)
     inflow = breach["inflow"]
     if "applied" in effects:
         level[...] = host
@@ -50,10 +59,7 @@ for step in range(max(steering.step, 0) + 1, options["last"] + 1):
         np.maximum(state["peak"], level, out=state["peak"])
     if step == 20 or "checkpoint" in effects:
         save(f"step{step}")
-    if step in options.get("pauses", ()):  # as if writing output took a while
-        pathlib.Path(f"at{step}").touch()
-        while not pathlib.Path(f"go{step}").exists():
-            time.sleep(0.01)
+    pause(step)
 steering.close()
 level[...] = host
 save(options["name"])
@@ -82,7 +88,7 @@ def result(site: Deployment, name: str, job: Any) -> dict[str, float]:
 
 
 def first_attempt(site: Deployment, command: str, checkpoint_step: int, **options: Any) -> dict[str, float]:
-    """It ends at step 80, with one command for closing to apply."""
+    """It ends at step 80, with one command that comes at that step."""
     job = start(site, "first", last=80, pauses=[20, 80], **options)
     until((site.home / "at20").exists, "step 20")
     with site.connect() as run:
@@ -102,45 +108,38 @@ def replayed(site: Deployment, **options: Any) -> dict[str, float]:
 
 
 @pytest.mark.parametrize("checkpoint_step", [80, 79])
-def test_a_parameter_that_closing_set_is_there_after_apply_in_a_replay(site, checkpoint_step):
+def test_a_parameter_that_was_set_last_is_there_after_apply_in_a_replay(site, checkpoint_step):
     first_attempt(site, "set", checkpoint_step)
     state = result(site, "second", start(site, "second", last=90, resume="first"))
     assert replayed(site, last=90) == state
 
 
 @pytest.mark.parametrize("checkpoint_step", [80, 79])
-def test_a_resume_from_an_earlier_checkpoint_has_what_closing_wrote(site, checkpoint_step):
+def test_a_resume_from_an_earlier_checkpoint_has_what_the_last_command_wrote(site, checkpoint_step):
     state = first_attempt(site, "add", checkpoint_step, device=True)
     longer = result(site, "second", start(site, "second", last=90, resume="step20", device=True))
     assert longer["level"] == state["level"] + 10
 
 
-@pytest.mark.parametrize("peak", [True, False])
-def test_a_replay_gives_the_peak_level_that_the_run_gave(site, peak):
+@pytest.mark.parametrize("closes", [True, False])
+def test_a_replay_gives_the_peak_level_that_the_run_gave(site, closes):
     """The solver only reads its field after `publish`, for a map of the highest water."""
-    state = first_attempt(site, "add", 50, peak=peak)
-    assert replayed(site, last=80, peak=peak) == state
+    state = first_attempt(site, "add", 50, peak=True, closes=closes)
+    assert replayed(site, last=80, peak=True, closes=closes) == state
 
 
-@pytest.mark.parametrize("checkpoint", with_and_without("first", "step80", "bug 223: it can't both close and go on"))
-def test_a_replay_past_the_end_of_its_log_gives_what_a_resume_then_does(site, checkpoint):
-    """The first checkpoint is from after `close()`, and the other from before it."""
-    first_attempt(site, "set", 80)
+@pytest.mark.parametrize(("checkpoint_step", "checkpoint"), [(80, "first"), (80, "step80"), (79, "first")])
+def test_a_replay_past_the_end_of_its_log_gives_what_a_resume_then_does(site, checkpoint_step, checkpoint):
+    """The checkpoint "first" is from after `close()`, and the other from before it."""
+    first_attempt(site, "set", checkpoint_step)
     state = replayed(site, last=90)
-    if "command 2, which close() applied at step 80, is moved to step 81" not in site.output("replay"):
-        raise RuntimeError(site.output("replay"))
     assert result(site, "second", start(site, "second", last=90, resume=checkpoint)) == state
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 223: since the fix of bug 268 it is a step late")
-def test_a_replay_past_the_end_gives_what_a_resume_does_if_the_last_step_had_no_other_command(site):
-    first_attempt(site, "set", 79)
-    state = replayed(site, last=90)
-    assert result(site, "second", start(site, "second", last=90, resume="first")) == state
-
-
-def test_a_replay_that_closes_and_goes_on_as_the_run_does_gives_its_result(site):
-    first_attempt(site, "set", 80)
-    replayed(site, last=80)
-    state = result(site, "more", start(site, "more", last=90, resume="replay", replay="export.sqlite"))
+def test_a_replay_passes_a_closing_only_by_closing_and_going_on_as_the_run_does(site):
+    first_attempt(site, "set", 80, closes=True)
+    with pytest.raises(RuntimeError, match=r"close\(\) applied the commands \[2\] after step 80"):
+        replayed(site, last=90)
+    result(site, "part", start(site, "part", last=80, replay="export.sqlite"))
+    state = result(site, "more", start(site, "more", last=90, resume="part", replay="export.sqlite"))
     assert result(site, "second", start(site, "second", last=90, resume="first")) == state

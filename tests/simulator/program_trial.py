@@ -202,13 +202,12 @@ class ProgramTrial(Trial):
         return [it for job in self.world.jobs for it in (*job.checkpoints, *job.around_closing)]
 
     def _check_refusal(self, job: Job, before: list[Record]) -> None:
-        """Only a closing may stop an attempt, or a command that a skip or other ranks have made end otherwise."""
+        """Only a closing may stop an attempt, or a command that a skip has made end otherwise."""
         if _CLOSING.search(job.refusal):
             self.world.mark("closing not passed")
         else:
             self.world.mark("difference refused")
-            has_cause = self._has_skipped or (self._resizing and "on other ranks" in job.refusal)
-            require(has_cause and "revise=" in job.refusal and not job.revise, "refused", job.refusal)
+            require(self._has_skipped and "revise=" in job.refusal and not job.revise, "refused", job.refusal)
         if not job.revise:
             now = {_name(it): _verdict(it.outcome) for it in self._history() if it.outcome}
             for it in before:
@@ -276,24 +275,22 @@ class ProgramTrial(Trial):
         own = [*world.job.checkpoints, *world.job.around_closing]
         for checkpoint in (None, *self.random.sample(checkpoints, min(len(checkpoints), _REPLAYS_MAX))):
             self._launch.names_last = self.random.random() < 0.5
-            job = self._replay(world.job.step, checkpoint, records)
+            job = self._replay(world.job.step, checkpoint)
             if "contradicts" in job.refusal:
                 require(checkpoint and not any(checkpoint is it for it in own), "refused", job.refusal)
                 world.mark("replay refused")
                 continue
             while closing := _CLOSING.search(job.refusal):
                 world.mark("replay in parts")
-                part = self._replay(int(closing[2]), job.resume, records)
+                part = self._replay(int(closing[2]), job.resume)
                 require(not part.refusal, "cure", part.refusal)
                 self._require_states(part, records)
-                job = self._replay(world.job.step, part.around_closing[1], records)
+                job = self._replay(world.job.step, part.around_closing[1])
             require(not job.refusal, "replay", job.refusal)
             self._require_states(job, records)
 
-    def _replay(self, last_step: int, checkpoint: Checkpoint | None, records: list[Record]) -> Job:
-        """A handler that fails where one patch is does so on another rank if their number differs."""
-        failed = [it.index for it in records if it.outcome.status == "failed" and self._resizing]
-        return self.world.replay(last_step, checkpoint, revise=failed, ranks=self._draw_ranks())
+    def _replay(self, last_step: int, checkpoint: Checkpoint | None) -> Job:
+        return self.world.replay(last_step, checkpoint, ranks=self._draw_ranks())
 
     def _mark_outcomes(self) -> None:
         mark = self.world.mark

@@ -452,7 +452,7 @@ class Commands:
             for array in arrays:
                 array.flags.writeable = False
         firm = saved if saved and saved.status == "failed" and self._repeats.is_firm(saved) else None
-        return self._applier.run(self._for_present_objects(command, saved), arrays, rules, firm)
+        return self._applier.run(self._for_present_objects(command, saved, rules), arrays, rules, firm)
 
     def _refuse_again(self, command: Command, saved: Outcome, rules: int) -> Result:
         if saved.status == "deleted" and rules < VETTED_FORMAT and command.key and not command.checked:
@@ -461,15 +461,13 @@ class Commands:
                 self._applier.conclude_reactions(error)
         return Result(saved.status, True, 0, saved.ranks[:1], saved.error, saved.cause, saved.part)
 
-    def _for_present_objects(self, command: Command, saved: Outcome | None) -> Command:
+    def _for_present_objects(self, command: Command, saved: Outcome | None, rules: int) -> Command:
         """Earlier releases could miscount deletions, so one of their commands that ran at this step goes by name."""
-        if command.format or not (
-            saved and not saved.moved and saved.step == self._step and self._repeats.binds(saved)
-        ):
+        if rules > 3 or not (saved and not saved.moved and saved.step == self._step and self._repeats.binds(saved)):
             return command
         if name := name_in(command.key):
             return replace(command, key=f"{name}#{self.incarnations.get(name, 0)}")
-        return replace(command, parts=tuple([self._for_present_objects(it, saved) for it in command.parts]))
+        return replace(command, parts=tuple([self._for_present_objects(it, saved, rules) for it in command.parts]))
 
     def _note(self, receipt: Receipt, saved: Outcome | None) -> None:
         lapped_at, self._lapped_at = self._lapped_at, perf_counter() - self._comm.blocked_s
@@ -546,7 +544,7 @@ class Commands:
         if "at_time" in schedule.args:
             self._time_before, self._time = self._times.least((self._time_before, self._time))
             self.untimed_call |= self._time is None
-        schedule = self._for_present_objects(schedule, saved)
+        schedule = self._for_present_objects(schedule, saved, self._rules_of(index, schedule))
         if self._repeats.binds(saved):
             self._schedules.add(index, schedule)
             return Result("applied", True)

@@ -31,6 +31,8 @@ recorder, initial = Recorder(domain), domain.get_water_volume()
 for _ in domain.evolve(yieldstep=2, finaltime=1e6):
     if control["stop"]:
         break
+for _ in domain.evolve(yieldstep=2, duration=2):  # which has a last step
+    pass
 steering.close()
 states, volumes = zip(*recorder.rows, strict=True)
 np.savez(
