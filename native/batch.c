@@ -76,6 +76,7 @@ typedef struct {
     Scratch *scratch;
     Output out;
     bool in_rank;
+    double cpu_s; /* a rank's clock after its last answer, or 0 if it has found an object since */
 } Batch;
 
 static Mesh *find_object(Batch *batch, const char *key, size_t size) {
@@ -88,8 +89,15 @@ static Mesh *find_object(Batch *batch, const char *key, size_t size) {
     if (!pieces) return NULL;
     *object = (Object){batch->objects, {pieces, .breath = &batch->breath}, size};
     memcpy(object->key, key, size);
-    batch->objects = object;
+    batch->objects = object, batch->cpu_s = 0;
     return &object->mesh;
+}
+
+/* Whether a question is known to need no kernel here. Most miss most ranks. */
+INLINE bool misses(const Mesh *mesh, int view, const Span *body) {
+    if (!mesh->table || view == IN_PYTHON || view > LAYOUT || body->size < sizeof(QuestionBody)) return false;
+    Box reach = LOAD(Box, body->data);
+    return !meets(&reach, &mesh->table->bounds);
 }
 
 static int run_kernel(Mesh *mesh, int view, const Span *body, Output *out, uint64_t *area) {
@@ -100,8 +108,7 @@ static int run_kernel(Mesh *mesh, int view, const Span *body, Output *out, uint6
         Py_XSETREF(mesh->table_owner, attribute(mesh->pieces, NAME("table")));
         if (!mesh->table_owner || !(mesh->table = table_of(mesh->table_owner))) return -1;
     }
-    Box reach = LOAD(Box, body->data);
-    if (!meets(&reach, &mesh->table->bounds)) return 0;
+    if (misses(mesh, view, body)) return 0;
     Question question;
     if (question_open(&question, body->data, body->size)) return -1;
     int status = kernels[view](mesh, &question, out, area);
@@ -176,16 +183,20 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
     Output *out = &batch->out;
     Mesh *mesh = find_object(batch, key, head->key_size);
     if (mesh && mesh->pieces == Py_None) return 0;
-    double began_s = now_s(batch, head->view);
     size_t start = out->size;
-    RecordHead record = {.number = head->number};
+    RecordHead record = {sizeof record, head->number};
     Span body = {key + head->key_size, head->size - sizeof *head - head->key_size};
+    if (mesh && misses(mesh, head->view, &body)) return output_add(out, &record, sizeof record);
+    /* The CPU clock takes a system call, so one reading ends a kernel's time and begins the next one's. */
+    bool chained = batch->in_rank && batch->cpu_s;
+    double began_s = chained ? batch->cpu_s : now_s(batch, head->view);
     if (!output_extend(out, sizeof record)) return -1;
     if (!mesh || fill_record(batch, mesh, head->view, &body, &record)) {
         out->size = start + sizeof record;
         if (record_failure(batch, &record)) return -1;
     }
-    record.size = out->size - start, record.cost_s = now_s(batch, head->view) - began_s;
+    batch->cpu_s = now_s(batch, head->view);
+    record.size = out->size - start, record.cost_s = batch->cpu_s - began_s;
     memcpy(out->data + start, &record, sizeof record);
     return 0;
 }

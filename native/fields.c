@@ -115,6 +115,8 @@ static int open_storage(Field *field, int part) {
     if (!given) return -1;
     Py_XSETREF(storage->given, given);
     Form form = PyObject_CheckBuffer(given) ? STACKED : PySequence_Check(given) ? LISTED : FLAT;
+    if (form == LISTED) Py_SETREF(storage->given, PySequence_Fast(given, "a list of arrays is needed"));
+    if (!storage->given) return -1;
     if (form == STACKED && open_values(field, &storage->array, given)) return -1;
     if (form == FLAT && open_flat(field, storage, given)) return -1;
     storage->form = form;
@@ -146,7 +148,7 @@ static int open_listed(Field *field, Storage *storage, const Patch *patch) {
     return status;
 }
 
-/* The cells are good until the next patch of this field is opened. */
+/* The cells are good until the mesh is closed, since that holds the array or the list that they are in. */
 int field_cells(Field *field, const Patch *patch, Cells *cells) {
     const Table *table = field->mesh->table;
     Storage *storage = &field->parts[patch->part];

@@ -35,13 +35,26 @@ typedef struct {
     PyObject *owner;
 } Output;
 
-char *output_extend(Output *out, size_t size);
-int output_add(Output *out, const void *data, size_t size);
+int output_grow(Output *out, size_t size);
 PyObject *output_finish(Output *out);
+
+INLINE char *output_extend(Output *out, size_t size) {
+    if ((!out->data || size > out->room - out->size) && output_grow(out, size)) return NULL;
+    out->size += size;
+    return out->data + out->size - size;
+}
+
+INLINE int output_add(Output *out, const void *data, size_t size) {
+    char *to = output_extend(out, size);
+    if (!to) return -1;
+    memcpy(to, data, size);
+    return 0;
+}
 
 /* Memory that is freed all at once. */
 typedef struct Scratch {
     struct Scratch *next;
+    size_t used, room;
     max_align_t data[];
 } Scratch;
 
@@ -323,7 +336,19 @@ INLINE uint64_t fingerprint(const Box *box) {
     return print;
 }
 
-bool box_absorb(Box *box, const Box *other);
+/* Grows a box by another that shares a whole face with it. Returns whether it did. */
+INLINE bool box_absorb(Box *box, const Box *other) {
+    int along = -1;
+    for (int axis = 0; axis < 3; axis++) {
+        if (box->lo[axis] == other->lo[axis] && box->hi[axis] == other->hi[axis]) continue;
+        if (along >= 0 || (box->hi[axis] != other->lo[axis] && box->lo[axis] != other->hi[axis])) return false;
+        along = axis;
+    }
+    if (along < 0) return false;
+    box->lo[along] = least(box->lo[along], other->lo[along]), box->hi[along] = most(box->hi[along], other->hi[along]);
+    return true;
+}
+
 int add_outline(const Table *table, Question *question, Output *out);
 PyObject *py_fingerprint(PyObject *module, PyObject *boxes);
 PyObject *py_overlap(PyObject *module, PyObject *boxes);

@@ -7,25 +7,19 @@
 
 #define OUTPUT_BYTES_MIN 2048
 #define LINE_BYTES 64
+#define SMALL_BYTES_MAX 1024 /* that allocators find at once */
+#define BLOCK_BYTES (96 << 10)
+#define SPARES_MAX 2
 
-char *output_extend(Output *out, size_t size) {
-    if (size > PY_SSIZE_T_MAX / 4 - out->size) return PyErr_NoMemory(), NULL;
-    if (!out->data || out->size + size > out->room) {
-        size_t room = most(OUTPUT_BYTES_MIN, 2 * out->size + size);
-        PyObject *owner = PyBytes_FromStringAndSize(NULL, room);
-        if (!owner) return NULL;
-        if (out->size) memcpy(PyBytes_AS_STRING(owner), out->data, out->size);
-        Py_XSETREF(out->owner, owner);
-        out->data = PyBytes_AS_STRING(owner), out->room = room;
-    }
-    out->size += size;
-    return out->data + out->size - size;
-}
-
-int output_add(Output *out, const void *data, size_t size) {
-    char *to = output_extend(out, size);
-    if (!to) return -1;
-    memcpy(to, data, size);
+/* Makes room for `size` more bytes. */
+int output_grow(Output *out, size_t size) {
+    if (size > PY_SSIZE_T_MAX / 4 - out->size) return PyErr_NoMemory(), -1;
+    size_t room = most(OUTPUT_BYTES_MIN, 2 * out->size + size);
+    PyObject *owner = PyBytes_FromStringAndSize(NULL, room);
+    if (!owner) return -1;
+    if (out->size) memcpy(PyBytes_AS_STRING(owner), out->data, out->size);
+    Py_XSETREF(out->owner, owner);
+    out->data = PyBytes_AS_STRING(owner), out->room = room;
     return 0;
 }
 
@@ -39,18 +33,34 @@ PyObject *output_finish(Output *out) {
     return _PyBytes_Resize(&out->owner, out->size) ? NULL : out->owner;
 }
 
+/* With cold caches, malloc's search for a large piece takes microseconds. So those come from blocks that are used
+ * again, and each question finds the last one's lines in the cache. The interpreter's lock guards the spare ones. */
+static Scratch *spares[SPARES_MAX];
+static int spare_count;
+
 void *scratch_take(Scratch **scratch, size_t count, size_t size) {
-    Scratch *taken = count < PY_SSIZE_T_MAX / 2 / size ? PyMem_Malloc(sizeof *taken + count * size) : NULL;
-    if (!taken) return PyErr_NoMemory();
-    taken->next = *scratch, *scratch = taken;
-    return taken->data;
+    if (count >= PY_SSIZE_T_MAX / 2 / size) return PyErr_NoMemory();
+    size_t bytes = (count * size + sizeof(max_align_t) - 1) / sizeof(max_align_t) * sizeof(max_align_t);
+    Scratch *block = *scratch;
+    if (!block || bytes > block->room - block->used) {
+        size_t room = bytes > SMALL_BYTES_MAX && bytes < BLOCK_BYTES ? BLOCK_BYTES : bytes;
+        block = room == BLOCK_BYTES && spare_count ? spares[--spare_count] : PyMem_Malloc(sizeof *block + room);
+        if (!block) return PyErr_NoMemory();
+        block->next = *scratch, block->used = 0, block->room = room;
+        *scratch = block;
+    }
+    block->used += bytes;
+    return (char *)block->data + block->used - bytes;
 }
 
 void scratch_free(Scratch **scratch) {
     while (*scratch) {
-        Scratch *next = (*scratch)->next;
-        PyMem_Free(*scratch);
-        *scratch = next;
+        Scratch *block = *scratch;
+        *scratch = block->next;
+        if (block->room == BLOCK_BYTES && spare_count < SPARES_MAX)
+            spares[spare_count++] = block;
+        else
+            PyMem_Free(block);
     }
 }
 

@@ -1,19 +1,6 @@
 /* Outlines: the boxes that patches fill. They show what finer levels cover, and whether patches overlap. */
 #include "kernels.h"
 
-/* Grows a box by another that shares a whole face with it. Returns whether it did. */
-bool box_absorb(Box *box, const Box *other) {
-    int along = -1;
-    for (int axis = 0; axis < 3; axis++) {
-        if (box->lo[axis] == other->lo[axis] && box->hi[axis] == other->hi[axis]) continue;
-        if (along >= 0 || (box->hi[axis] != other->lo[axis] && box->lo[axis] != other->hi[axis])) return false;
-        along = axis;
-    }
-    if (along < 0) return false;
-    box->lo[along] = least(box->lo[along], other->lo[along]), box->hi[along] = most(box->hi[along], other->hi[along]);
-    return true;
-}
-
 /* Unless levels are nested, all patches count as level 0, since none may overlap any other. */
 int add_outline(const Table *table, Question *question, Output *out) {
     LevelBox *boxes = scratch_take(&question->scratch, table->count, sizeof *boxes);

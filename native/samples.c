@@ -8,6 +8,9 @@
 #include "kernels.h"
 
 #define LINE_BYTES 64
+#define ITEMS_USUAL 512 /* for which there is room on the stack */
+#define RUNS_AHEAD 16
+#define ANNOUNCED_BYTES_MAX 1024 /* of one run; the CPU foresees the rest of a longer one */
 #define SIFTED_SLOTS_MIN (1 << 18)
 
 /* One axis of a window. */
@@ -15,7 +18,7 @@ typedef struct {
     int axis;
     int32_t count, first, end; /* all the samples, and those in the domain */
     int64_t *cells;            /* the finest cell of each, or NULL for a line */
-    double pace;               /* samples to a cell, roughly */
+    double start, pace;        /* where sample 0 is, in finest cells, and samples to a cell; both roughly */
 } Axis;
 
 /* What one patch holds. */
@@ -27,16 +30,35 @@ typedef struct {
     int64_t offset; /* of its first value among all of the part's */
 } Item;
 
+/* Values that are yet to be copied from one row of a patch. With no `offsets`, they lie side by side as wanted. */
+typedef struct {
+    const char *from;
+    char *to;
+    const int64_t *offsets;
+    int32_t count;
+    Kind kind;
+} Run;
+
+/* Samples come from short rows of many patches, which the CPU can't foresee. So each run's memory is asked for as it
+ * is put on a conveyor, and copied as it comes off, by when it has arrived. */
+typedef struct {
+    Kind kind; /* that is wanted */
+    size_t put, taken;
+    int64_t *offsets;
+    int32_t offsets_used, offsets_room;
+    Run runs[RUNS_AHEAD];
+} Conveyor;
+
 typedef struct Sampling Sampling;
-typedef void Reader(const Sampling *sampling, const Item *item, const Cells *cells, Kind kind, char *to);
+typedef void Reader(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to);
 
 struct Sampling {
     Mesh *mesh;
     Question *question;
     Reader *read;
-    bool prefetches; /* whether `read` takes a `to` of NULL, and then only prefetches */
     Axis axes[2];
-    int64_t *offsets; /* room for a row */
+    int64_t (*origins)[2]; /* each level's `first_cell` along both axes */
+    int64_t *offsets;      /* room for two rows */
     Output items;
     uint64_t samples;
 };
@@ -58,15 +80,41 @@ INLINE void copy_as(Kind from, const char *row, const int64_t *offsets, int32_t 
     for (int32_t at = 0; at < count; at++) convert(from, row + offsets[at], kind, to + at * width_of(kind));
 }
 
-static void copy_row(Kind from, const char *row, const int64_t *offsets, int32_t count, Kind kind, char *to) {
-    if (from == F8 && kind == F8)
-        copy_as(F8, row, offsets, count, F8, to);
-    else if (from == F8 && kind == F4)
-        copy_as(F8, row, offsets, count, F4, to);
-    else if (from == F4 && kind == F4)
-        copy_as(F4, row, offsets, count, F4, to);
+INLINE void take_run(Conveyor *conveyor) {
+    const Run run = conveyor->runs[conveyor->taken++ % RUNS_AHEAD];
+    Kind kind = conveyor->kind;
+    if (!run.offsets)
+        memcpy(run.to, run.from, run.count * width_of(kind));
+    else if (run.kind == F8 && kind == F8)
+        copy_as(F8, run.from, run.offsets, run.count, F8, run.to);
+    else if (run.kind == F8 && kind == F4)
+        copy_as(F8, run.from, run.offsets, run.count, F4, run.to);
+    else if (run.kind == F4 && kind == F4)
+        copy_as(F4, run.from, run.offsets, run.count, F4, run.to);
     else
-        copy_as(from, row, offsets, count, kind, to);
+        copy_as(run.kind, run.from, run.offsets, run.count, kind, run.to);
+}
+
+static void take_all(Conveyor *conveyor) {
+    while (conveyor->taken < conveyor->put) take_run(conveyor);
+    conveyor->offsets_used = 0;
+}
+
+INLINE void put_run(Conveyor *conveyor, Run run) {
+    if (conveyor->put - conveyor->taken == RUNS_AHEAD) take_run(conveyor);
+    conveyor->runs[conveyor->put++ % RUNS_AHEAD] = run;
+}
+
+INLINE void put_cell(Conveyor *conveyor, const char *from, Kind kind, char *to) {
+    static const int64_t here = 0;
+    __builtin_prefetch(from);
+    put_run(conveyor, (Run){from, to, &here, 1, kind});
+}
+
+/* Asks for the lines that hold these bytes. Rows of one length take as many turns of the loop, wherever they begin. */
+INLINE void announce(const char *first, int64_t size) {
+    for (int64_t at = 0; at < size; at += LINE_BYTES) __builtin_prefetch(first + at);
+    __builtin_prefetch(first + size - 1);
 }
 
 /* From a patch's first cell to the one that holds a finest cell, in bytes along one axis. */
@@ -75,20 +123,16 @@ INLINE int64_t offset_of(const Grid *grid, const Patch *patch, const Cells *cell
     return coarsen(&grid->level[patch->level], axis, cell - patch->box.lo[axis]) * cells->stride[axis];
 }
 
-/* A window reads short rows from many patches, which the CPU can't foresee, so it is told of them ahead. */
 static int read_items(const Sampling *sampling, Field *field, Kind kind, char *to) {
     const Item *items = (const Item *)sampling->items.data, *end = items + sampling->items.size / sizeof *items;
-    const Item *ahead = items;
+    Conveyor conveyor = {kind, .offsets = sampling->offsets, .offsets_room = 2 * sampling->axes[0].count};
     for (const Item *item = items; item < end; item++) {
         Cells cells;
-        for (; sampling->prefetches && ahead < end && ahead <= item + 1; ahead++) {
-            if (field_cells(field, ahead->patch, &cells)) return -1;
-            sampling->read(sampling, ahead, &cells, kind, NULL);
-        }
         if (field_cells(field, item->patch, &cells)) return -1;
         if (is_wide(kind) && cells.kind != kind) return usage_error("an array is not of its field's declared type");
-        sampling->read(sampling, item, &cells, kind, to + item->offset * width_of(kind));
+        sampling->read(sampling, item, &cells, &conveyor, to + item->offset * width_of(kind));
     }
+    take_all(&conveyor);
     return 0;
 }
 
@@ -162,11 +206,11 @@ static int conclude(Sampling *sampling, int status, Output *out, uint64_t *area)
 
 /* ---- Probes ---- */
 
-static void read_probe(const Sampling *sampling, const Item *item, const Cells *cells, Kind kind, char *to) {
+static void read_probe(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
     const char *at = cells->base;
     for (int axis = 0; axis < 3; axis++)
         at += offset_of(sampling->mesh->table->grid, item->patch, cells, axis, sampling->question->body.reach.lo[axis]);
-    convert(cells->kind, at, kind, to);
+    put_cell(conveyor, at, cells->kind, to);
 }
 
 int answer_probe(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
@@ -211,15 +255,15 @@ static bool narrow(const Grid *grid, const Segment *segment, int64_t samples, co
     return range[0] < range[1];
 }
 
-static void read_line(const Sampling *sampling, const Item *item, const Cells *cells, Kind kind, char *to) {
+static void read_line(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
     const Grid *grid = sampling->mesh->table->grid;
-    for (int32_t sample = item->first[0]; sample < item->end[0]; sample++, to += width_of(kind)) {
+    for (int32_t sample = item->first[0]; sample < item->end[0]; sample++, to += width_of(conveyor->kind)) {
         const char *at = cells->base;
         for (int axis = 0; axis < grid->dim; axis++) {
             int64_t cell = line_cell(grid, item->segment, sampling->question->body.samples[0], axis, sample);
             at += offset_of(grid, item->patch, cells, axis, cell);
         }
-        convert(cells->kind, at, kind, to);
+        put_cell(conveyor, at, cells->kind, to);
     }
 }
 
@@ -276,7 +320,8 @@ static int follow(Sampling *sampling, const Segment *segment) {
 }
 
 int answer_line(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
-    Sampling sampling = {mesh, question, read_line};
+    Item usual[ITEMS_USUAL];
+    Sampling sampling = {mesh, question, read_line, .items = {(char *)usual, 0, sizeof usual}};
     int status = 0;
     for (uint32_t at = 0; !status && at < question->body.segments; at++)
         status = at && breathe(mesh->breath) ? -1 : follow(&sampling, &question->segments[at]);
@@ -318,7 +363,7 @@ PyObject *py_trace(PyObject *module, PyObject *args) {
 
 /* The first sample in the domain whose finest cell is this one or a later one. */
 INLINE int32_t sample_from(const Axis *axis, int64_t cell) {
-    double guess = axis->first + (cell - axis->cells[axis->first]) * axis->pace;
+    double guess = (cell - axis->start) * axis->pace + 1;
     int32_t at = guess >= axis->end ? axis->end : guess > axis->first ? (int32_t)guess : axis->first;
     while (at > axis->first && axis->cells[at - 1] >= cell) at--;
     while (at < axis->end && axis->cells[at] < cell) at++;
@@ -334,12 +379,14 @@ static int lay_axes(const Grid *grid, Question *question, Axis axes[2]) {
         if (!(axis->cells = scratch_take(&question->scratch, axis->count, sizeof(int64_t)))) return -1;
         double low = body->box[axis->axis], step = (body->box[axis->axis + 3] - low) / axis->count;
         if (!(step >= 0 && isfinite(step))) return malformed();
-        for (int32_t at = 0; at < axis->count; at++) {
-            int64_t cell = axis->cells[at] = cell_at(grid, axis->axis, low + (at + 0.5) * step);
-            axis->first += cell < 0, axis->end += cell < grid->count[axis->axis];
-        }
+        int32_t count = axis->count, along = axis->axis;
+        int64_t *restrict cells = axis->cells;
+        for (int32_t at = 0; at < count; at++) cells[at] = cell_at(grid, along, low + (at + 0.5) * step);
+        while (axis->first < count && cells[axis->first] < 0) axis->first++;
+        for (axis->end = count; axis->end && cells[axis->end - 1] == grid->count[along];) axis->end--;
         if (axis->first >= axis->end) return 0;
-        axis->pace = (double)(axis->end - axis->first) / (axis->cells[axis->end - 1] - axis->cells[axis->first] + 1);
+        axis->start = (low + step / 2 - grid->low[along]) * grid->density[along];
+        axis->pace = 1 / (step * grid->density[along]);
     }
     return 1;
 }
@@ -356,32 +403,60 @@ INLINE int64_t slot_cell(const Axis *axis, const Level *level, int64_t first, in
     return first < 0 ? axis->cells[slot] : (first + slot) * level->scale[axis->axis];
 }
 
-static void read_window(const Sampling *sampling, const Item *item, const Cells *cells, Kind kind, char *to) {
+/* Where one patch's slots are along one axis of a window. */
+typedef struct {
+    const int64_t *cells; /* NULL if the slots are the level's cells */
+    int64_t lo, scale, last, stride;
+    int shift;
+} Ruler;
+
+INLINE Ruler ruler_of(const Sampling *sampling, const Patch *patch, const Cells *cells, int side) {
     const Grid *grid = sampling->mesh->table->grid;
-    const Patch *patch = item->patch;
     const Level *level = &grid->level[patch->level];
-    const Axis *across = &sampling->axes[0], *up = &sampling->axes[1];
-    int through = 3 - across->axis - up->axis;
-    int64_t column0 = first_cell(across, level), row0 = first_cell(up, level), *offsets = sampling->offsets;
-    int32_t count = item->end[0] - item->first[0];
-    bool solid = column0 >= 0 && cells->kind == kind && cells->stride[across->axis] == (int64_t)width_of(kind);
-    for (int32_t at = 0; at < count; at += (solid || !to) && at < count - 1 ? count - 1 : 1)
-        offsets[at] =
-            offset_of(grid, patch, cells, across->axis, slot_cell(across, level, column0, item->first[0] + at));
-    int64_t low = least(offsets[0], offsets[count - 1]), high = most(offsets[0], offsets[count - 1]);
-    int64_t step = to ? 0 : most(LINE_BYTES, (high - low) / most(count - 1, 1));
-    if (!to && count * (item->end[1] - item->first[1]) > TILE_CELLS) return;
-    const char *plane =
-        cells->base + offset_of(grid, patch, cells, through, sampling->question->body.reach.lo[through]);
-    for (int32_t slot = item->first[1]; slot < item->end[1]; slot++) {
-        const char *row = plane + offset_of(grid, patch, cells, up->axis, slot_cell(up, level, row0, slot));
-        size_t at = (size_t)(slot - item->first[1]) * item->pitch * width_of(kind);
-        if (!to)
-            for (int64_t line = low; line < high + step; line += step) __builtin_prefetch(row + least(line, high));
-        else if (solid)
-            memcpy(to + at, row + offsets[0], count * width_of(kind));
+    int axis = sampling->axes[side].axis;
+    int64_t origin = sampling->origins[patch->level][side], lo = patch->box.lo[axis];
+    return (Ruler){origin < 0 ? sampling->axes[side].cells : NULL,
+                   origin < 0 ? lo : coarsen(level, axis, lo) - origin,
+                   level->scale[axis],
+                   patch_size(grid, patch, axis) - 1,
+                   cells->stride[axis],
+                   level->shift[axis]};
+}
+
+/* In bytes from the patch's first cell. */
+INLINE int64_t slot_offset(Ruler ruler, int32_t slot) {
+    int64_t cell = (ruler.cells ? ruler.cells[slot] : slot) - ruler.lo;
+    if (ruler.cells) cell = ruler.shift >= 0 ? cell >> ruler.shift : cell / ruler.scale;
+    return least(most(cell, 0), ruler.last) * ruler.stride;
+}
+
+static void read_window(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
+    const Patch *patch = item->patch;
+    const Ruler across = ruler_of(sampling, patch, cells, 0), up = ruler_of(sampling, patch, cells, 1);
+    int through = 3 - sampling->axes[0].axis - sampling->axes[1].axis;
+    int64_t depth = sampling->question->body.reach.lo[through], width = width_of(conveyor->kind);
+    int32_t first = item->first[0], count = item->end[0] - first;
+    const char *plane = cells->base + offset_of(sampling->mesh->table->grid, patch, cells, through, depth);
+    int64_t *offsets = NULL, low = 0, span = count * width;
+    if (!across.cells && cells->kind == conveyor->kind && across.stride == width) {
+        plane += slot_offset(across, first);
+    } else {
+        if (conveyor->offsets_used + count > conveyor->offsets_room) take_all(conveyor);
+        offsets = conveyor->offsets + conveyor->offsets_used, conveyor->offsets_used += count;
+        for (int32_t at = 0; at < count; at++) offsets[at] = slot_offset(across, first + at);
+        low = least(offsets[0], offsets[count - 1]), span = most(offsets[0], offsets[count - 1]) + 1 - low;
+    }
+    int32_t apart = span > (count - 1) * LINE_BYTES && offsets ? least(count, ANNOUNCED_BYTES_MAX / LINE_BYTES) : 0;
+    int64_t pitch = item->pitch * width;
+    Kind kind = cells->kind;
+    for (int32_t slot = item->first[1], end = item->end[1]; slot < end; slot++, to += pitch) {
+        const char *row = plane + slot_offset(up, slot);
+        if (apart)
+            for (int32_t at = 0; at < apart; at++) __builtin_prefetch(row + offsets[at]);
         else
-            copy_row(cells->kind, row, offsets, count, kind, to + at);
+            announce(row + low, least(span, ANNOUNCED_BYTES_MAX));
+        announce(to, least(count * width, ANNOUNCED_BYTES_MAX));
+        put_run(conveyor, (Run){row, to, offsets, count, kind});
     }
 }
 
@@ -396,7 +471,7 @@ static int add_rectangle(Sampling *sampling, const Patch *patch) {
                 end = sample_from(axis, patch->box.hi[axis->axis]);
         if (first >= end) return 0;
         samples *= end - first;
-        int64_t origin = first_cell(axis, level);
+        int64_t origin = sampling->origins[patch->level][side];
         if (origin >= 0) {
             item.level = patch->level;
             first = coarsen(level, axis->axis, axis->cells[first]) - origin;
@@ -460,11 +535,16 @@ static int drop_covered(Sampling *sampling) {
 }
 
 int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
-    Sampling sampling = {mesh, question, read_window, true};
+    Item usual[ITEMS_USUAL];
+    int64_t origins[LEVELS_MAX][2];
+    Sampling sampling = {mesh, question, read_window, .origins = origins, .items = {(char *)usual, 0, sizeof usual}};
     if (!next_patch(mesh->table, NULL, &question->body.reach)) return 0;
     int status = lay_axes(mesh->table->grid, question, sampling.axes);
     if (status <= 0) return status;
-    if (!(sampling.offsets = scratch_take(&question->scratch, question->body.samples[0], sizeof(int64_t)))) return -1;
+    for (int level = 0; level < mesh->table->grid->levels; level++)
+        for (int side = 0; side < 2; side++)
+            origins[level][side] = first_cell(&sampling.axes[side], &mesh->table->grid->level[level]);
+    if (!(sampling.offsets = scratch_take(&question->scratch, 2 * sampling.axes[0].count, sizeof(int64_t)))) return -1;
     FOR_PATCHES(patch, mesh->table, &question->body.reach)
         if ((status = add_rectangle(&sampling, patch))) break;
     if (status >= 0 && question->body.flags & NESTED) status = drop_covered(&sampling);
