@@ -24,6 +24,7 @@ from livesteer.model.view import TooSlow
 STACK_CELLS_MAX = 1 << 17  # unless one patch has more
 
 _LOOP_WAIT_S = 0.01
+_FLOAT64 = np.dtype(np.float64)
 
 _DERIVING = threading.RLock()
 _resolve = cache(resolve_name)
@@ -50,6 +51,20 @@ def derive_buffers(field: Field, *inputs: bytearray) -> np.ndarray:
     return _derived(field, list(map(np.frombuffer, inputs)))
 
 
+def deriving_alone(field: Field) -> Callable[..., np.ndarray]:
+    """`derive_buffers` for a rank's kernels. No other thread calls the function, so they can read its own result."""
+    run = _QUIET.copy().run if _CONTEXT_IS_QUIET else quietly
+
+    def derive_alone(*inputs: bytearray) -> np.ndarray:
+        values = run(_resolve(field.derive), *map(np.frombuffer, inputs))
+        shape = (len(inputs[0]) // 8,)
+        if type(values) is np.ndarray and values.dtype is _FLOAT64 and values.shape == shape and values.flags.carray:
+            return values
+        return _checked_copy(field, values, shape)
+
+    return derive_alone
+
+
 def _derived(field: Field, inputs: list[np.ndarray]) -> np.ndarray:
     """The simulation's functions may keep work arrays, and even return them. So one runs at a time, and is copied."""
     shape = inputs[0].shape
@@ -58,15 +73,18 @@ def _derived(field: Field, inputs: list[np.ndarray]) -> np.ndarray:
             raise TooSlow
         _DERIVING.acquire()
     try:
-        values = quietly(_resolve(field.derive), *inputs)
-        if type(values) is not np.ndarray and np.ma.isMaskedArray(values):
-            values = np.ma.filled(values.astype(np.float64), np.nan)
-        values = np.array(values, np.float64, order="C")
+        return _checked_copy(field, quietly(_resolve(field.derive), *inputs), shape)
     finally:
         _DERIVING.release()
-    if values.shape != shape:
-        raise UsageError(f"{field.derive} must be elementwise, but made shape {values.shape} from {shape}")
-    return values
+
+
+def _checked_copy(field: Field, values: Any, shape: tuple[int, ...]) -> np.ndarray:
+    if type(values) is not np.ndarray and np.ma.isMaskedArray(values):
+        values = np.ma.filled(values.astype(np.float64), np.nan)
+    copy = np.array(values, np.float64, order="C")
+    if copy.shape != shape:
+        raise UsageError(f"{field.derive} must be elementwise, but made shape {copy.shape} from {shape}")
+    return copy
 
 
 def read_field(spec: ObjectSpec, name: str, read: Callable[[str], np.ndarray]) -> np.ndarray:

@@ -18,6 +18,7 @@ from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
 
 _PERIOD_S = 0.5
 _BYTES_A_PERIOD = 2 * STRETCH_BYTES
+_BLOCK_BYTES = STRETCH_BYTES // 4  # A block of small patches stays in the core's cache, with a function's temporaries.
 _ROUNDING = 1e-6  # as in native/reductions.c
 
 
@@ -32,10 +33,11 @@ class Audit:
         self._inputs = spec.fields[field].inputs if spec.fields[field].derive else (field,)
         self._place = 0  # That of the next patch among the rows.
         self._number = 0  # That of its next stretch.
+        self._ahead_bytes = 0.0  # That the last audit read beyond its allowance.
 
     def find_fault(self, now: float, array_of: Callable[[str], Any], rows: np.ndarray, bounds: np.ndarray) -> str:
         """Says which bound is not true, if it comes upon one. Raises whatever reading the field does."""
-        allowed = _BYTES_A_PERIOD if self.due_at else math.inf
+        allowed = _BYTES_A_PERIOD - self._ahead_bytes if self.due_at else math.inf
         self.due_at = (now // _PERIOD_S + 1) * _PERIOD_S  # A step waits for its slowest rank, so they audit together.
         storages = {name: array_of(name) for name in self._inputs}
         rows = rows[rows < len(bounds)]
@@ -45,6 +47,7 @@ class Audit:
             if len(some) and (fault := self._compare(cells.reshape(len(some), -1), some, bounds[some])):
                 return fault
             allowed -= len(some) and max(cells.nbytes, CALL_BYTES) * len(storages)
+        self._ahead_bytes = min(max(-allowed, 0.0), _BYTES_A_PERIOD / 2)
         return ""
 
     def _next_cells(self, storages: dict[str, Any], rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -54,23 +57,24 @@ class Audit:
         first = interior(storages[self._inputs[0]][rows[at]], ghosts, False)
         if first.nbytes <= STRETCH_BYTES:
             stacked = all([isinstance(it, np.ndarray) for it in storages.values()])
-            some = rows[at : at + (STRETCH_BYTES // first.nbytes if stacked else 1)]
+            some = rows[at : at + (_BLOCK_BYTES // first.nbytes + 1 if stacked else 1)]
             self._place += len(some)
             picked = {name: it[some] if stacked else it[rows[at]][None] for name, it in storages.items()}
-            return some, self._values({name: interior(it, ghosts) for name, it in picked.items()})
+            return some, self._values({name: interior(it, ghosts) for name, it in picked.items()}, stacked)
         if not (index := stretch(first, self._number)):
             self._place += 1
             self._number = 0
             return rows[:0], first
         self._number += 1
         picked = {name: interior(it[rows[at]], ghosts, False)[index] for name, it in storages.items()}
-        return rows[at : at + 1], self._values(picked)
+        return rows[at : at + 1], self._values(picked, False)
 
-    def _values(self, cells: dict[str, np.ndarray]) -> np.ndarray:
+    def _values(self, cells: dict[str, np.ndarray], are_copies: bool) -> np.ndarray:
         """A derived field's function gets copies, since it may work in its arguments."""
         if self._field in cells:
             return cells[self._field]
-        return read_field(self._spec, self._field, lambda name: np.array(cells[name], np.float64))
+        copy: Any = np.ascontiguousarray if are_copies and len(cells) == len(self._inputs) else np.array
+        return read_field(self._spec, self._field, lambda name: copy(cells[name], np.float64))
 
     def _compare(self, cells: np.ndarray, rows: np.ndarray, bounds: np.ndarray) -> str:
         with np.errstate(all="ignore"):

@@ -16,7 +16,7 @@ from math import inf
 from typing import Any
 
 from livesteer.frames.board import LAST
-from livesteer.model.pieces import make_pieces
+from livesteer.rank.answering import PiecesAtBoundary
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.node import Node
 from livesteer.views.batch import answer
@@ -52,15 +52,13 @@ class _Gateway:
 class Lane:
     """`due` says that the next boundary has questions to answer. It is the same on all ranks."""
 
-    __slots__ = ("_gateways", "_made", "_objects", "_previous", "_step", "_time", "due", "end")
+    __slots__ = ("_gateways", "_pieces", "due", "end")
 
     def __init__(self, gateways: int, first_vote: int, objects: Objects) -> None:
         self.end = first_vote + 2 * gateways  # of its votes
         self.due = False
         self._gateways = [_Gateway(number, first_vote) for number in range(gateways)]
-        self._objects, self._step, self._time = objects, 0, 0.0
-        self._made: dict[str, Any] = {}  # pieces of other objects than meshes, at this boundary
-        self._previous: dict[str, Any] = {}  # and at earlier ones, for their tables
+        self._pieces = PiecesAtBoundary(objects)
 
     def cast(self, votes: Any, node: Node | None, last: bool, now: float) -> None:
         """Fill in its votes, to be combined by minimum. Only if this rank is `last` does it give the lowest."""
@@ -87,30 +85,19 @@ class Lane:
             it.now = it.chosen
 
     def answer(self, node: Node | None, step: int, time: float, index: int, ordinal: int) -> None:
-        self._step, self._time, self.due = step, time, False
-        for it in self._gateways:
-            if it.now > it.answered and node and (space := node.outbox.space()) is not None:
-                after, last = int(it.answered + 1.0), int(it.now)
-                first, through, questions = node.board.questions(it.number, after, last)
-                answers = answer(questions, self._pieces_of, space)
-                if not node.outbox.put((it.number, after, last, first, through, step, time, index, ordinal), answers):
-                    node.outbox.put((it.number, after, last, 1, 0, step, time, index, ordinal), b"")
-            it.answered = it.now
-            if it.chosen > it.now:
-                self.due = True
-        if self._made:
-            self._let_go()
-
-    def _pieces_of(self, key: str) -> Any:
-        if mesh := self._objects.live_meshes.get(key):
-            return mesh.at(self._step, self._time)
-        if key not in self._made and (it := self._objects.by_query_key.get(key)):
-            self._made[key] = make_pieces(it.spec, [it.live_part()], self._step, self._time, self._previous.get(key))
-        return self._made.get(key)
-
-    def _let_go(self) -> None:
-        """The solver's arrays must be free to go."""
-        for it in self._made.values():
-            it.parts = []
-        known, self._made = self._previous | self._made, {}
-        self._previous = {key: it for key, it in known.items() if key in self._objects.by_query_key}
+        pieces = self._pieces
+        pieces.step, pieces.time = step, time
+        self.due = False
+        try:
+            for it in self._gateways:
+                if it.now > it.answered and node and (space := (outbox := node.outbox).space()) is not None:
+                    after, last = int(it.answered + 1.0), int(it.now)
+                    first, through, questions = node.board.questions(it.number, after, last)
+                    answers = answer(questions, pieces.__getitem__, space)
+                    if not outbox.put((it.number, after, last, first, through, step, time, index, ordinal), answers):
+                        outbox.put((it.number, after, last, 1, 0, step, time, index, ordinal), b"")
+                it.answered = it.now
+                if it.chosen > it.now:
+                    self.due = True
+        finally:
+            pieces.let_go()
