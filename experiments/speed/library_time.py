@@ -1,11 +1,14 @@
 """The library's time in a real Saltmarsh rank, call by call: `python -m experiments.speed.library_time [OPTIONS]`.
 
-One rank steps under `livesteer run`, with a client that asks for a maximum 50 times a second. The options are
-Saltmarsh's. Steps that keep a frame are split by whether they follow a regrid. It also runs against release 0.1.0.
+One rank of the Desk's tuned case steps under `livesteer run`, with a budget that lets every step keep a frame, and a
+client that asks for a maximum 50 times a second. The options are Saltmarsh's. Times are means, in µs a step.
+
+PARTS names further methods to time inside those calls, as in PARTS=rank.showing.Showing.update,frames.pool.Pool.take.
 """
 
 from __future__ import annotations
 
+import os
 import subprocess
 import sys
 import tempfile
@@ -14,15 +17,18 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from pkgutil import resolve_name
 from typing import Any
 
-import numpy as np
-
 import livesteer
-from livesteer.rank.objects import Mesh
-from livesteer.rank.publisher import Publisher
 
-STEPS, WARM_UP_STEPS = 700, 200
+STEPS, WARM_UP_STEPS = 500, 100
+TUNED = "--ranks 1 --pin 1 --seed 0 --regrid-every 4 --upheaval-every 0 --frames lent --patches 488 --patch-size 32 --work 4"
+CALLS = {
+    "rank.steering.Steering": ["agree", "apply", "publish", "empty", "release", "writing"],
+    "rank.objects.Mesh": ["set_bounds", "set_layout", "edit"],
+    "rank.objects.Points": ["set_rows"],
+}
 
 
 def simulate() -> None:
@@ -38,9 +44,9 @@ def simulate() -> None:
             step[label] += (time.perf_counter() - started) * 1e6
             if label == "publish":
                 if arguments[1] > WARM_UP_STEPS:
-                    steps[f"{'a' if step['(frame)'] else 'no'} frame{', regrid' * ('set_layout' in step)}"].append(
-                        +step
-                    )
+                    kind = ("frame" if step["(Publisher.publish)"] else "no frame") + " regrid" * ("set_layout" in step)
+                    steps[kind].append(+step)
+                    steps["all"].append(+step)
                 step.clear()
                 if arguments[1] == STEPS:
                     show(steps)
@@ -48,47 +54,38 @@ def simulate() -> None:
 
         return call
 
-    for owner, names in [
-        (livesteer.Steering, ["agree", "apply", "publish", "empty", "release", "writing"]),
-        (Mesh, ["__setitem__", "set_bounds", "set_layout", "edit"]),
-    ]:
-        for name in filter(lambda name: hasattr(owner, name), names):
+    for path, names in CALLS.items():
+        owner = resolve_name(f"livesteer.{path}")
+        for name in names:
             setattr(owner, name, timed(name, getattr(owner, name)))
-    Publisher.publish = timed("(frame)", Publisher.publish)
+    for part in filter(None, ["rank.publisher.Publisher.publish", *os.environ.get("PARTS", "").split(",")]):
+        path, name = part.rsplit(".", 1)
+        owner = resolve_name(f"livesteer.{path}")
+        setattr(owner, name, timed(f"({path.split('.')[-1]}.{name})", getattr(owner, name)))
     cli.main()
 
 
 def show(steps: dict[str, list[Counter[str]]]) -> None:
     for kind, rows in sorted(steps.items()):
-        medians = {label: np.median([row[label] for row in rows]) for label in rows[-1]}
-        total = np.median([sum(row.values()) - row["(frame)"] for row in rows])
-        print(f"> {kind}, {len(rows)} steps: {total:.0f} us:", *[f"{label} {us:.0f}," for label, us in medians.items()])
+        means = {label: total / len(rows) for label, total in sum(rows, Counter()).items()}
+        total = sum(us for label, us in means.items() if not label.startswith("("))
+        print(f"> {kind}, {len(rows)} steps: {total:.0f} us:", *[f"{label} {us:.0f}," for label, us in means.items()])
     sys.stdout.flush()
 
 
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
-        command = [
-            sys.executable,
-            "-m",
-            "livesteer",
-            "run",
-            "--dir",
-            folder,
-            "--",
-            sys.executable,
-            __file__,
-            "simulate",
-        ]
-        job = subprocess.Popen([*command, "--steps", str(STEPS), *sys.argv[1:]], stdout=subprocess.PIPE, text=True)
-        while "is ready" not in job.stdout.readline():
+        run_it = [sys.executable, "-m", "livesteer", "run", "--dir", folder, "--budget", "0.5", "--"]
+        solver = [sys.executable, __file__, "simulate", "--steps", str(STEPS), *TUNED.split(), *sys.argv[1:]]
+        job = subprocess.Popen([*run_it, *solver], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        while (line := job.stdout.readline()) and "is ready" not in line:
             pass
         with suppress(livesteer.SteeringError), livesteer.connect(Path(folder), timeout=3) as run:
             while job.poll() is None:
                 with suppress(KeyError, livesteer.Unavailable):
                     run["water"].max("speed")
                 time.sleep(0.02)
-        print(*[line for line in job.stdout if line.startswith((">", "{"))], sep="", end="")
+        print(*[line for line in job.stdout if line.startswith((">", "Error"))], sep="", end="")
 
 
 if __name__ == "__main__":
