@@ -57,3 +57,34 @@ and 147 and 133 against 101 for 4. That was inside the spread of the unchanged c
 
 With new layouts, three quarters of the agent's time is reading each rank's header and copying its table, at about 45 µs a rank.
 Ranks could work out their own covers, but the first query would then pay the same, and the ranks more.
+
+## A third pass, after fields became functions
+
+On the Desk's tuned case at 25 ms steps, frames and lending took about 520 µs a step. The aim was tens of µs, and **it was missed again**: this pass saved about a tenth.
+
+`experiments.speed.library_time` now times one rank of that case, with a frame at every step and a regrid at every fourth. The machine's speed drifts by a quarter between runs, so old and new ran
+at the same time on different cores. Over six such pairs, all of the library's calls went from 793 to 1,102 µs a step to 700 to 893. The unchanged ballot was also 5 to 26% quicker in those runs, so part of that is noise or shared cache.
+Each change's gain is from timing its own function, in the two quietest pairs.
+
+| Change | Before, µs a step | After |
+|---|---|---|
+| A frame reads all of an object's fields in one function, with no clock, and passes an array that is like the last with no further call (from separate runs, scaled by their ballots) | 78 | about 45 |
+| Small changing arrays go into the header with none of a static field's bookkeeping | 15 | Not timed apart |
+| A mirrored field is sampled at every eighth frame, as lent ones are. Its sweep is unchanged | 15 | 8 |
+| The solver's own `edit` calls `on_edit` with no context manager | 18 | 8 |
+| An edit of one array compares one span of memory with each static field | 26 | 18 |
+| The flags of owned rows are made once for each layout, and shared | 10 | 7 |
+| `Kept` makes no call when one frame is all that must stay | 29 | 25 |
+| A side with no bounds is skipped | 35 | 33 |
+
+In `bench table` the share charged to frames was 1.7 to 1.9% before and 1.7 to 2.1% after, in three alternated pairs on a busy host, so the gain doesn't show there.
+
+| What is left | µs a step | Why it stays |
+|---|---|---|
+| Copying a regrid's new rows into two mirrors | 75 | Saltmarsh refills rows that the last frame still names, so they must be copied |
+| Sweeps, samples and the audit of bounds | 60 | They read a fixed number of bytes a second, which sets how soon a false statement is found |
+| Waking the agent | 50 | One system call, on a cold path |
+| Four calls each of `empty` and `release` | 57 | As below |
+| The header, its buffer, tables, bounds and the rest | about 200 | Some thirty functions at 3 to 10 µs each, cold. No single one is large, so only moving the whole path to native code would help |
+
+Fresh frames already stop a minute after the last request. A run that was asked anything as it started keeps them for that minute, which is why an idle benchmark shows their cost.

@@ -23,7 +23,8 @@ from typing import Any
 import livesteer
 
 STEPS, WARM_UP_STEPS = 500, 100
-TUNED = "--ranks 1 --pin 1 --seed 0 --regrid-every 4 --upheaval-every 0 --frames lent --patches 488 --patch-size 32 --work 4"
+TUNED = "--ranks 1 --pin 1 --seed 0 --regrid-every 4 --upheaval-every 0 --gauges 3"
+TUNED += " --frames lent --patches 488 --patch-size 32 --work 4"
 CALLS = {
     "rank.steering.Steering": ["agree", "apply", "publish", "empty", "release", "writing"],
     "rank.objects.Mesh": ["set_bounds", "set_layout", "edit"],

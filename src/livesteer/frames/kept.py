@@ -53,7 +53,9 @@ class Kept:
         self._settle()
 
     def _settle(self) -> None:
-        self.least = _some(self._safe, self.lasting, self.newest)
+        """It runs twice a step with cold caches, so it makes no call where one frame is all that is needed."""
+        alone = self.newest and not (self._safe or self.lasting)
+        self.least = (self.newest,) if alone else _some(self._safe, self.lasting, self.newest)
         self.proved = (*self.least, self._before) if self._before else self.least
 
 

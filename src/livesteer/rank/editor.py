@@ -24,17 +24,22 @@ class Editor:
 
     def withdraw(self, edited: Fielded, field: str, values: Any, rows: Any) -> None:
         """Other fields in the same memory change too."""
-        pool, arrays = self._pool, _arrays(values)
-        buffers = [it for it in dict.fromkeys(map(pool.find, arrays)) if it]
-        reach = [*arrays, *[it.lent for it in buffers]]
-        for key, showing in self._showings.items() if buffers else ():
-            showing.note_edit(buffers, field if key == edited.key else None, rows)
-        if named := [it for it in buffers if it.first]:
-            self._free(named)
+        if type(values) is np.ndarray:
+            buffer = self._pool.find(values)
+            buffers = [buffer] if buffer else []
+            reach = [buffer.lent if buffer else values]
+        else:
+            buffers = [it for it in dict.fromkeys(map(self._pool.find, _arrays(values))) if it]
+            reach = [*_arrays(values), *[it.lent for it in buffers]]
+        if buffers:
+            for key, showing in self._showings.items():
+                showing.note_edit(buffers, field if key == edited.key else None, rows)
+            if named := [it for it in buffers if it.first]:
+                self._free(named)
         for owner in self._owners.values():
-            if owner.unchanged:
-                known = owner.static_values
-                owner.unchanged -= {name for name in owner.unchanged if _overlap(_arrays(known[name]), reach)}
+            for name in list(owner.unchanged):
+                if _overlap(owner.static_values[name], reach):
+                    owner.unchanged.discard(name)
 
     def _free(self, named: list[Buffer]) -> None:
         pool, started, allocating_s = self._pool, thread_time(), self._pool.allocating_s
@@ -52,10 +57,11 @@ def _arrays(storage: Any) -> list[np.ndarray]:
     return [storage] if isinstance(storage, np.ndarray) else [it for it in storage if isinstance(it, np.ndarray)]
 
 
-def _overlap(these: list[Any], those: list[Any]) -> bool:
-    """Whether any of these reaches over some of the same addresses as any of those."""
-    if len(these) == 1 and len(those) <= 2:
-        return any([np.may_share_memory(these[0], it) for it in those])
+def _overlap(storage: Any, those: list[Any]) -> bool:
+    """Whether any array of a field's storage reaches over some of the same addresses as any of those."""
+    if isinstance(storage, np.ndarray) and len(those) == 1:
+        return np.may_share_memory(storage, those[0])
+    these = _arrays(storage)
     (starts, ends), (firsts, lasts) = (np.frombuffer(spans(it), np.int64).reshape(-1, 2).T for it in (these, those))
     order = np.argsort(starts)
     furthest = np.maximum.accumulate(np.append(0, ends[order]))

@@ -27,6 +27,7 @@ _LOOPED = (
     "lambda name=name: q[name]. If the two are meant to be one array, bind one function to both"
 )
 _SAMPLED_ROWS = 64
+_NO_FLAGS = np.zeros(0, bool)
 
 
 class _OnDemand(Mapping[str, Any]):
@@ -69,6 +70,7 @@ class Fielded(Steerable):
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self.old_rules = False  # True while a command runs that was logged before format 3.
         self._fitting: dict[str, Any] = {}  # The shape, or a list's shapes, with which each field fitted this table.
+        self._owned = _NO_FLAGS
         self._lone_ndim = spec.dim if spec.kind == "mesh" else -1  # That of one patch which is not in a stack.
         self._bindings = publisher.bindings
         publisher.enrol(self)
@@ -128,17 +130,46 @@ class Fielded(Steerable):
 
     def array(self, field: str) -> Any:
         """The field's present values, by row. Raises UsageError unless they are as declared, and fit the table."""
+        began_s = clock.now_s()
         values = self._read(field)
-        shape = values.shape if type(values) is not list else list(map(getattr, values, repeat("shape"), repeat(None)))
-        if shape != self._fitting.get(field):
-            self._check_fit(field, values)
-            self._fitting[field] = shape
-        return values
+        self._publisher.fetching_s += clock.now_s() - began_s
+        return self._fitted(field, values)
+
+    def arrays(self) -> dict[str, Any]:
+        """The same for every stored field, with its UsageError in place of any that can't be read.
+
+        A frame runs this with cold caches, so an array that is like the field's last one passes with no further call.
+        """
+        found: dict[str, Any] = {}
+        answers = self._bindings.answers if self._bindings.holding else {}
+        for field, dtype in self.dtypes.items():
+            try:
+                if (binding := self.bound.get(field)) is None or binding in answers:
+                    found[field] = self._fitted(field, self._read(field))
+                    continue
+                values = binding.read()
+                if (
+                    type(values) is np.ndarray
+                    and values.dtype is dtype
+                    and values.shape == self._fitting.get(field)
+                    and (field not in self.static or values is self.static_values.get(field))
+                ):
+                    found[field] = answers[binding] = values
+                else:
+                    found[field] = self._fitted(field, self._take(field, values))
+            except Unusable as problem:
+                found[field] = self._refusal(field, problem)
+            except UsageError as error:
+                found[field] = error
+        return found
 
     def announce(self, field: str, rows: Any) -> None:
         """Call `on_edit` ahead of an edit. It may bring the values up to date, or bind the field again."""
         if self.on_edit:
             bindings = self._bindings
+            if not (bindings.holding or bindings.handling):  # It is the solver's own edit, so nothing is held.
+                self.on_edit(field, rows)
+                return
             with bindings.solver_runs():
                 handling, bindings.handling = bindings.handling, False
                 try:
@@ -161,7 +192,8 @@ class Fielded(Steerable):
         if bindings.handling and (finish := self.bound[field].begin_write(values, rows)):
             bindings.writes[self.bound[field]] = partial(self._finish_write, field, self.table, finish)
         self.unchanged.discard(field)
-        bindings.end_bounds()
+        if bindings.bounded:
+            bindings.end_bounds()
         return values
 
     def check_writable(self, field: str) -> None:
@@ -193,6 +225,14 @@ class Fielded(Steerable):
         """The rows of the fields' arrays that this rank owns, as int64."""
         raise NotImplementedError
 
+    def owned_flags(self, rows: int) -> np.ndarray:
+        """For each row of an array that has so many, whether this rank owns it. The result must not be changed."""
+        if len(self._owned) != rows:
+            owned = self.owned_rows()
+            self._owned = np.zeros(rows, bool)
+            self._owned[owned[(owned >= 0) & (owned < rows)]] = True
+        return self._owned
+
     def sampled_rows(self) -> bytes:
         """Some of those, spread over all."""
         rows = self.owned_rows()
@@ -215,6 +255,7 @@ class Fielded(Steerable):
         self.bounds.clear()
         self.unchanged.clear()
         self._fitting.clear()
+        self._owned = _NO_FLAGS
         for watcher in self.table_watchers:
             watcher()
 
@@ -225,22 +266,34 @@ class Fielded(Steerable):
 
     def _read(self, field: str) -> Any:
         """The values, which may not fit the table, since the solver may be halfway through a regrid."""
-        binding, bindings = self._binding(field), self._bindings
-        if (values := bindings.answers.get(binding)) is not None:
+        binding = self._binding(field)
+        if (values := self._bindings.answers.get(binding)) is not None:
             return values
-        began_s = clock.held_s()
         try:
-            values = self._as_declared(field, binding.read(), self.owned_rows)
-            self._publisher.fetching_s += clock.held_s() - began_s
+            return self._take(field, binding.read())
         except Unusable as problem:
-            self.unchanged.discard(field)
-            raise self.misfit(field, str(problem)) from problem.__cause__
+            raise self._refusal(field, problem) from problem.__cause__
+
+    def _take(self, field: str, values: Any) -> Any:
+        """Check what a binding has just given, and remember it."""
+        values = self._as_declared(field, values, self.owned_rows)
         if field in self.static:
             if field in self.unchanged and not is_same(values, self.static_values.get(field)):
                 self.unchanged.discard(field)
             self.static_values[field] = values
-        if bindings.holding:
-            bindings.answers[binding] = values
+        if self._bindings.holding:
+            self._bindings.answers[self.bound[field]] = values
+        return values
+
+    def _refusal(self, field: str, problem: Unusable) -> UsageError:
+        self.unchanged.discard(field)
+        return self.misfit(field, str(problem))
+
+    def _fitted(self, field: str, values: Any) -> Any:
+        shape = values.shape if type(values) is not list else list(map(getattr, values, repeat("shape"), repeat(None)))
+        if shape != self._fitting.get(field):
+            self._check_fit(field, values)
+            self._fitting[field] = shape
         return values
 
     def _as_declared(self, field: str, values: Any, used_rows: Callable[[], np.ndarray] | None) -> Any:

@@ -85,10 +85,10 @@ class Mirror:
 
     def _follow_table(self) -> None:
         """A row that the rank did not own may have been filled with no edit."""
-        owned, rows = np.zeros_like(self._owned), self._owner.owned_rows()
-        owned[rows[(rows >= 0) & (rows < len(owned))]] = True
+        owned = self._owner.owned_flags(len(self._owned))
+        gained = owned > self._owned
         for copy in self._copies:
-            copy.behind |= owned > self._owned
+            copy.behind |= gained
         self._owned = owned
 
 

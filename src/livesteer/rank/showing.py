@@ -84,8 +84,8 @@ class Showing:
         self.stretches: list[Stretch] = []  # to be compared at the next frame or call of `writing`
         self._copies: dict[str, tuple[np.ndarray, bytes | None]] = {}  # of static fields, with where patches start
         self._digests: dict[str, dict[int, int]] = {}  # of the stretches of static fields that are lent
-        self._owned: bytes | None = None  # a flag for each row, once it is needed
         self._named_in_place: dict[str, int] = {}  # How many frames have named each field so, until its probation ends.
+        self._unreadable: set[str] = set()  # The fields that have an error in `share`.
         self._wires = Tripwires()
         self._mirrors: dict[str, Mirror] = {}
         self._edited_at: dict[str, int] = {}  # the count of frames when some rows of a field were last edited
@@ -98,7 +98,9 @@ class Showing:
         owner, fields, lent = self._owner, self.share.fields, self._pool.lent
         if not self._fields and owner.table is self.shown_table:
             return
-        arrays = self._read_fields()
+        arrays = owner.arrays() if owner.table is self.shown_table or not owner.is_empty else {}
+        if self._unreadable or UsageError in map(type, arrays.values()):
+            self._note_unreadable(arrays)
         self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
             self.verify(None, self._thorough)
@@ -109,7 +111,7 @@ class Showing:
             self._store_table(serial)
         if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
             owner.unchanged -= self._copies.keys()
-        for field, mirror in list(self._mirrors.items()):
+        for field, mirror in list(self._mirrors.items()) if self._mirrors else ():
             if self._frames > self._edited_at[field] + _EDITING_FRAMES or not mirror.is_current():
                 self._end_mirror(field)
         self.fleeting = False
@@ -121,10 +123,17 @@ class Showing:
                 fields[field] = mirrored
             elif buffer and field not in self.distrusted and not (lasting and buffer.in_place):
                 fields[field] = self._name(field, array, buffer, serial)
+            elif type(array) is np.ndarray and array.nbytes <= INLINE_BYTES and field not in owner.static:
+                fields[field] = _inline(array)
             else:
                 fields[field] = self._copy(field, array, serial)
         if owner.bounds or self.share.bounds:
-            self.share.bounds = {field: (self._bytes(field, 0), self._bytes(field, 1)) for field in owner.bounds}
+            self.share.bounds = shown = {}
+            for field, (low, high) in owner.bounds.items():
+                shown[field] = (
+                    None if low is None else self._bytes(field, 0),
+                    None if high is None else self._bytes(field, 1),
+                )
         self._frames += 1
 
     def verify(self, buffers: list[Buffer] | None = None, thorough: bool = True) -> None:
@@ -139,7 +148,7 @@ class Showing:
             if buffer.generation != it.generation if buffer else field not in self._owner.unchanged:
                 del self._samples[field]
                 self._owner.unchanged.discard(field)
-            elif thorough or not buffer or buffer.last != UNTIL_DROPPED:
+            elif thorough or (buffer.last != UNTIL_DROPPED if buffer else field not in self._mirrors):
                 found = _digest(it.arrays, it.rows) if it.whole else self._checksum(it.arrays, it.rows, it.generation)
                 if found != it.checksum:
                     self._distrust(field, buffer)
@@ -163,8 +172,9 @@ class Showing:
     def note_edit(self, buffers: list[Buffer], field: str | None, rows: Any) -> None:
         """The solver is about to write to what is lent from these. If that is a field of this object, to these rows."""
         for name, mirror in self._mirrors.items():
-            if any([it.lent is mirror.lent for it in buffers]):
-                mirror.note_edit(rows if name == field else None)
+            for buffer in buffers:
+                if buffer.lent is mirror.lent:
+                    mirror.note_edit(rows if name == field else None)
         owner, buffer = self._owner, buffers[0]
         if rows is None or field is None or field not in owner.static or field in self.distrusted or buffer.in_place:
             return
@@ -197,22 +207,20 @@ class Showing:
             for verb in ("reads", "writes", "bounds"):
                 self._report(f"{self._owner.key} {verb} {field}", "")
 
-    def _read_fields(self) -> dict[str, Any]:
-        """The values of those that can be read. Each of the others has its error in `share`."""
-        owner, fields = self._owner, self.share.fields
-        arrays = {}
-        for field in () if owner.is_empty else owner.stored:
-            problem = ""
-            try:
-                arrays[field] = owner.array(field)
-            except UsageError as error:
-                if not self._frames:
-                    raise
-                owner.unchanged.discard(field)
-                problem = fields[field] = str(error)
-            if problem or type(fields.get(field)) is str:
-                self._report(f"{owner.key} reads {field}", problem)
-        return arrays
+    def _note_unreadable(self, arrays: dict[str, Any]) -> None:
+        """Move the errors from `arrays` into `share`, and report those that have come or gone."""
+        owner = self._owner
+        errors = {field: it for field, it in arrays.items() if type(it) is UsageError}
+        if errors and not self._frames:
+            raise next(iter(errors.values()))
+        for field in self._unreadable - errors.keys():
+            self._report(f"{owner.key} reads {field}", "")
+        for field, error in errors.items():
+            del arrays[field]
+            owner.unchanged.discard(field)
+            self.share.fields[field] = str(error)
+            self._report(f"{owner.key} reads {field}", str(error))
+        self._unreadable = set(errors)
 
     def _name(self, field: str, array: np.ndarray, buffer: Buffer, serial: int) -> Ref:
         if array is not buffer.lent:
@@ -259,7 +267,7 @@ class Showing:
             form = encode_form(buffer.slot, buffer.committed, 0, copy.dtype, copy.shape, copy.strides)
             ref = Ref(buffer.slot, buffer.generation, form, b"", starts)
         else:
-            ref = Ref(INLINE, 0, encode_form(INLINE, 0, 0, array.dtype, array.shape, None), _to_bytes(array))
+            ref = _inline(array)
         if field in owner.static and field not in self.distrusted and not self._pool.is_in_place(array):
             self._settle(field, array, None, buffer)
             self._copies[field] = copy if buffer else np.ndarray(array.shape, array.dtype, ref.data), starts
@@ -320,7 +328,7 @@ class Showing:
             buffer.slot, buffer.generation, len(data), tuple([(it.dtype.char, it.shape) for it in columns])
         )
         self.shown_table, self._fields = owner.table, tuple(owner.stored) if len(columns[0]) else ()
-        self._rows, self._owned = owner.sampled_rows(), None
+        self._rows = owner.sampled_rows()
         if not self._fields:
             self.share.fields.clear()
 
@@ -402,11 +410,7 @@ class Showing:
 
     def _owned_among(self, rows: int, some: slice) -> bytes:
         """The solver is free to write to the other rows."""
-        if self._owned is None or len(self._owned) != rows:
-            flags = np.zeros(rows, bool)
-            flags[self._owner.owned_rows()] = True
-            self._owned = flags.tobytes()
-        return self._owned[some]
+        return self._owner.owned_flags(rows)[some].tobytes()
 
     def _distrust(self, field: str, buffer: Buffer | None) -> None:
         owner = self._owner
@@ -434,6 +438,10 @@ class Showing:
         except UsageError as error:
             return str(error)
         return None if bounds is None else bounds.tobytes()
+
+
+def _inline(array: np.ndarray) -> Ref:
+    return Ref(INLINE, 0, encode_form(INLINE, 0, 0, array.dtype, array.shape, None), _to_bytes(array))
 
 
 def _digest(arrays: list[np.ndarray], owned: bytes) -> int:
