@@ -21,6 +21,11 @@ One that does so at every fifth step, in a million cells, gave none of 375 in ou
 The plan was to answer each field's first maximum, and every 64th, without bounds as well. That checks only the one bound that decides that answer, in two lanes and in native code, and a rank has no way to hear of an agent's finding.
 Comparing cells with bounds on the rank checks them all, in one place. The old audit took one patch at a time, 30 a second. It now takes small patches in blocks, and ranks of a node audit at the same moments, so their delays overlap.
 
+## Overlaps
+
+The first version raised a false alarm that stayed, in a fault trial. A node that moves to another station can be in both stations' summaries of one frame, and its area was added twice.
+That had been harmless while it only made one reply wait. Areas are now added only over holdings with no rank in common, so the total is never too high.
+
 ## Ids
 
 No check can tell points that move from points that are renumbered. But points that stay where they are can't have been renumbered, so gauges and the cells of a fixed mesh need no change.

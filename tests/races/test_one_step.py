@@ -184,6 +184,19 @@ def test_the_steps_in_doubt_are_reported_when_a_node_that_made_a_copy_while_sile
     assert 0 < first <= 60 and doubtful.step <= last
 
 
+@pytest.mark.parametrize("twice", ["node", "station"])
+def test_a_node_that_is_reported_twice_is_not_taken_for_an_overlap(boot, twice):
+    """A node that moves to another station can be in both stations' summaries of one frame."""
+    world = boot()
+    user = world.user("ann").ready()
+    run_state = world.roles["gateway0"].run_state
+    children = run_state._children if twice == "station" else world.roles["station0"]._children
+    children.current.append(children.current[0])
+    world.run(1)
+    assert not [it for it in run_state.problems() if "overlap" in it]
+    assert user.call(lambda run: run["row"].sum("level")).complete
+
+
 class Holed(Toy):
     """Nobody holds a plate's right half. Rank 0 holds its first quarter, and rank 1 the second, or the first too."""
 

@@ -14,7 +14,7 @@ from livesteer.model.errors import BadRequest, Resumed
 from livesteer.model.grid import grid_of
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import View, load_view
-from livesteer.tree.children import Children, Holding
+from livesteer.tree.children import Children, Holding, total_areas
 from livesteer.wire import api, codec, tree
 
 _decode_spec = codec.decoder(ObjectSpec).decode
@@ -235,7 +235,8 @@ class RunState:
             if mark and (ranks == self.everyone or serial <= vitals.proved):
                 self.mark = mark
                 if ranks == self.everyone:
-                    self._weigh_meshes([it.holdings[serial] for it in children if serial in it.holdings], mark.step)
+                    holdings = [it.holdings[serial] for it in children if serial in it.holdings]
+                    self._weigh_meshes([it for it in holdings if tree.is_one_step(it.mark, mark)], mark.step)
                     if lasts:
                         self._take_lasting(mark, now)
                 break
@@ -333,10 +334,9 @@ class RunState:
 
     def _weigh_meshes(self, holdings: list[Holding], step: int) -> None:
         """While a node is silent, replies are proved by area alone. Its return shows whether that was sound."""
+        areas = total_areas(holdings)
         self.overlapping = {
-            key
-            for name, key in self.keys.items()
-            if (area := sum([it.areas.get(key, 0) for it in holdings])) and area > grid_of(self.specs[name]).area
+            key for name, key in self.keys.items() if (area := areas.get(key)) and area > grid_of(self.specs[name]).area
         }
         for name, key in self.keys.items() if self.overlapping else ():
             if key in self.overlapping and key not in self._overlap_reports:

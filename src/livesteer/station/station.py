@@ -13,7 +13,7 @@ from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
 from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
-from livesteer.tree.children import Child, Children
+from livesteer.tree.children import Child, Children, total_areas
 from livesteer.tree.outcomes import ReceiptRelay
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
@@ -155,13 +155,12 @@ class Station:
             ranks, lasting = 0, all([it.lasting for it in holdings])
             covers: dict[str, int] = {}
             counts: Counter[str] = Counter()
-            areas: dict[str, int] = {}
+            areas = total_areas(holdings)
             for holding in holdings:
                 ranks |= holding.ranks
                 for key, cover in holding.covers.items():
                     covers[key] = covers.get(key, 0) | cover
                     counts[key] += holding.counts[key]
-                    areas[key] = min(areas.get(key, 0) + holding.areas.get(key, 0), 1 << 62)
             if holdings:
                 packed = {key: bits.pack(cover) for key, cover in covers.items()}
                 summaries.append(tree.Summary(holdings[0].mark, bits.pack(ranks), packed, dict(counts), lasting, areas))

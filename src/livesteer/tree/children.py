@@ -41,6 +41,18 @@ class Holding(Struct, gc=False):
     areas: dict[str, int]
 
 
+def total_areas(holdings: list[Holding]) -> dict[str, int]:
+    """Never more than the ranks hold. A node that has moved to another station may be in two of these holdings."""
+    areas: dict[str, int] = {}
+    counted = 0
+    for holding in holdings:
+        if not holding.ranks & counted:
+            counted |= holding.ranks
+            for key, area in holding.areas.items():
+                areas[key] = min(areas.get(key, 0) + area, 1 << 62)
+    return areas
+
+
 class Child:
     def __init__(self, link: Link, name: str, number: int) -> None:
         self.link, self.name, self._number = link, name, number
