@@ -55,6 +55,7 @@ class Marsh(Run):
         if self.step % 4 == 0:
             self.water.edit("bed", [0])[0], self.regridded = self.step, True
         self.board.cores[cores.ELSEWHERE] += self.agent_s
+        self.board.cores[cores.QUERIES] += self.agent_s
         steering.agree(0.5)
         if steering.looking and self.regridded:
             self.water.set_layout(np.zeros(PATCHES), self.lo, self.lo + 4)

@@ -228,6 +228,7 @@ def test_no_time_passes_and_nothing_is_counted_while_the_clock_is_stopped(run, p
         run.steering.stop_clock()
         run.now += 1.0
         table[cores.ELSEWHERE] += 0.5
+        table[cores.QUERIES] += 0.5
         run.steering.stop_clock()
         run.steering.start_clock()
     assert sum(it.elapsed_s for it in periods) == pytest.approx(300 * 0.025, rel=0.06)

@@ -168,7 +168,10 @@ class Agent:
             if not reported:
                 return self._look(in_full)
         self._want()
-        self.meter.charge()
+        if answers:
+            self.meter.charge()
+        else:
+            self.meter.charge_reports()
 
     def _want(self) -> None:
         stager, frames = self._stager, self.frames
@@ -219,7 +222,7 @@ class Agent:
         elif not message.more and message.after >= self._asked:
             self._wanted = None
         self._want()
-        self.meter.charge()
+        self.meter.charge_reports()
 
     def _resume(self, link: Link, batch: tree.Batch, later: Later, _: object) -> None:
         for message in self.answerer.resume(batch, later):

@@ -15,7 +15,7 @@ from livesteer.agent.cores import Cores, ranks_in
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.slack import Slack, move
 from livesteer.budget import clock, cores
-from livesteer.budget.cores import AGENT, ELSEWHERE, LOOP, THREADS
+from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, REPORTS, THREADS
 from livesteer.budget.rhythm import PERIOD_S
 from livesteer.frames import board, life, outbox
 from livesteer.frames.reader import RankReader
@@ -62,7 +62,7 @@ class Meter:
                 box.ints[outbox.CORES] = len(affinity)
                 box.ints[outbox.SHARERS] = sharers[affinity]
 
-    def charge(self, kind: int = LOOP) -> float:
+    def charge(self, kind: int = QUERIES) -> float:
         """Add the calling thread's CPU time since its last charge. Returns the most that it can have cost the step."""
         now_s = clock.cpu_s()
         cpu_s = now_s - getattr(self._thread, "cpu_s", now_s)
@@ -83,6 +83,10 @@ class Meter:
             shared.cores[word] += cost_s
             shared.cores[kind] += cost_s
         return cost_s
+
+    def charge_reports(self) -> None:
+        """For work that no query has caused."""
+        self.charge(REPORTS)
 
     def charge_view(self) -> None:
         """From the thread of a slow view."""

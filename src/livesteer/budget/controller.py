@@ -25,7 +25,7 @@ RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
 RECENT_S = 4.0  # shares are means over about this long
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
-_RANGE = 400.0  # a rate stays within this factor of its resting value
+_RANGE = 200.0  # a rate stays within this factor of its resting value
 
 
 def follow(rate: float, resting: float, load: float, elapsed_s: float, short: bool) -> float:
@@ -70,7 +70,7 @@ class Controller:
         target = TARGET * budget
         # A rank that was paused in a call raises the mean for long, so that counts only while periods bear it out.
         now = shares_of(reading.spent, elapsed_s)
-        fixed = min(recent.upkeep + recent.frames, 2 * (now.upkeep + now.frames))
+        fixed = min(recent.fixed, 2 * now.fixed)
         left = max(target - fixed, LEFT_MIN * target)
         for_background = min(recent.background + recent.copies, BACKGROUND_FLOOR * left)
         quick_aim = left - min(recent.commands, COMMANDS_FLOOR * left) - for_background

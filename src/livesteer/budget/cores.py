@@ -9,8 +9,8 @@ from __future__ import annotations
 # The words of a core's row: the ranks' time in the library, and the agent's.
 RANKS, AGENT = range(2)
 # The first row is the node's. It has the agent's time that slows the ranks although it is on none of their cores, and
-# all of the agent's time once more, by whether its event loop or its threads have used it.
-ELSEWHERE, LOOP, THREADS = range(3)
+# all of the agent's time once more, by what it was for: quick queries, work in threads, and reports and staging.
+ELSEWHERE, QUERIES, THREADS, REPORTS = range(4)
 
 _ROW_WORDS = 8  # a cache line
 _CORES = 512

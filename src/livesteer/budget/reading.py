@@ -13,8 +13,14 @@ class Spent(NamedTuple):
     frames: float = 0.0  # the fresh ones
     copies: float = 0.0  # lasting frames
     answers: float = 0.0  # the ranks' own
-    agents: float = 0.0  # their event loops: quick answers, staging and reports
+    agents: float = 0.0  # their quick answers, and sending those of the ranks
     background: float = 0.0  # their threads: slow views, gathers and uploads
+    reports: float = 0.0  # their reports, beats and staging of commands
+
+    @property
+    def fixed(self) -> float:
+        """The part that no refusal of a query would save."""
+        return self.upkeep + self.frames + self.reports
 
     @property
     def quick(self) -> float:
@@ -24,7 +30,8 @@ class Spent(NamedTuple):
     @property
     def shown(self) -> tuple[float, ...]:
         """By the Allowance's KINDS."""
-        return self.upkeep, self.commands, self.frames + self.copies, self.answers, self.agents + self.background
+        agents = self.agents + self.background + self.reports
+        return self.upkeep, self.commands, self.frames + self.copies, self.answers, agents
 
 
 class Signals(NamedTuple):

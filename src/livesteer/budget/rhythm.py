@@ -28,6 +28,8 @@ _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
 _RELAXED = 0.65  # the pressure under which there is room for a frame at every step again
+_STARVED_RATE = 0.25  # times the budget: at this rate answers are FRESH_S apart, and further as it falls
+_STARVED_GAP_S_MAX = 0.15
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -70,7 +72,7 @@ class Rhythm:
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
         self.frugal = controller.pressure > (_RELAXED if self.frugal else 1.0)
-        self._plan_answers(reading, allowance.budget, step_s)
+        self._plan_answers(reading, allowance, step_s)
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
         self._choose_lane(reading, controller)
@@ -102,10 +104,15 @@ class Rhythm:
             span = min(span, self.span_steps - (reading.drift < share))
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
 
-    def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
-        """Fetching costs the same for one query as for a hundred, so it gets the share that frames would have had."""
-        gap_s = min(reading.fetch_s / (_frames_share(reading) * budget), _SPAN_S_MAX)
-        self.answer_steps = max(math.ceil(gap_s / step_s), 1)
+    def _plan_answers(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
+        """Much of what a boundary's answers cost is the same for one query as for a hundred.
+
+        Fetching is, so it gets the share that frames would have had. And a rate that has had to fall very far shows
+        that refusing queries is saving little.
+        """
+        fetching_s = min(reading.fetch_s / (_frames_share(reading) * allowance.budget), _SPAN_S_MAX)
+        starved_s = min(FRESH_S * _STARVED_RATE * allowance.budget / allowance.rate, _STARVED_GAP_S_MAX)
+        self.answer_steps = max(math.ceil(fetching_s / step_s), int(starved_s / step_s), 1)
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
@@ -119,7 +126,7 @@ class Rhythm:
         if self._handed_over:
             self._handed_over = recent.quick > BALLOTS_SHARE * budget
         else:
-            self._handed_over = self.frugal and recent.agents > FRAMES_SHARE * budget
+            self._handed_over = self.frugal and recent.agents + recent.reports > FRAMES_SHARE * budget
         if reading.signals.watched:
             affordable_s = FRAMES_SHARE * budget * max(self.step_s, FRESH_S)
         else:

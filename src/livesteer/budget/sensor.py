@@ -23,7 +23,7 @@ from typing import Any
 
 from livesteer.budget import clock, cores
 from livesteer.budget.controller import RECENT_S
-from livesteer.budget.cores import AGENT, ELSEWHERE, LOOP, RANKS, THREADS
+from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
 from livesteer.budget.reading import Reading, Signals, Spent
 
 # The kinds of a rank's own work, as they are placed in `Spent`.
@@ -69,7 +69,7 @@ class Sensor:
 
         # This rank's, in this period.
         self._period_s = 0.0
-        self._period_seen = (0.0, 0.0)  # the agent's LOOP and THREADS, as it began
+        self._period_seen = [0.0] * 3  # the agent's totals by what they were for, as it began
         self._queued_s = 0.0  # the kernel's count, as it began
         self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
         self._spent_s = [0.0] * len(_OWN_KINDS)
@@ -248,9 +248,9 @@ class Sensor:
         own_s, felt = self._spent_s, self._felt
         crowding = 1 + felt * self._mates_s / (sum(own_s) or math.inf)
         agent_s = felt * self._agent_s + self._elsewhere_s
-        before, self._period_seen = self._period_seen, (self.table[LOOP], self.table[THREADS])
-        loop_s, threads_s = max(self._period_seen[0] - before[0], 0.0), max(self._period_seen[1] - before[1], 0.0)
-        background_s = agent_s * threads_s / (loop_s + threads_s or math.inf)
+        before, self._period_seen = self._period_seen, self.table[QUERIES : REPORTS + 1].tolist()
+        parts_s = [now - then if now > then else 0.0 for now, then in zip(self._period_seen, before, strict=True)]
+        scale = agent_s / (sum(parts_s) or math.inf)
 
         self._felt = 1.0
         if (queued_s := clock.queued_s()) is not None:
@@ -259,4 +259,4 @@ class Sensor:
             self._queued_s = queued_s
         self._spent_s = [0.0] * len(_OWN_KINDS)
         self._upkeep_s = self._mates_s = self._agent_s = self._elsewhere_s = 0.0
-        return [*[crowding * it for it in own_s], agent_s - background_s, background_s]
+        return [crowding * it for it in own_s] + [scale * it for it in parts_s]
