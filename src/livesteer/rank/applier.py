@@ -524,7 +524,7 @@ def _at(parts: Sequence[Command], place: int, result: Result) -> Result:
 
 def _sequel(command: Command, result: Result, changed: tuple[str, ...]) -> str:
     """What a failure has left behind, in words."""
-    words = f"; what was written to {changed[0]}{' and more' * (len(changed) > 1)} stays" if changed else ""
+    words = f"; anything written to {changed[0]}{' and more' * (len(changed) > 1)} stays" if changed else ""
     if 0 < result.part < len(command.parts):
         words += f"; the commands after command {result.part} did not run"
     return words + "; those before it were taken back" * result.undone
