@@ -30,6 +30,8 @@ Three more cases lost a confirmed command and exited with status 0:
 but one of them may be a confirmed command that is now rejected. So the attempt stops, and the message gives the range that accepts them all. The cost is a second start.
 Only the `time` of later outcomes is still corrected unasked after a skip. Comparing times in other resumes was rejected: solvers that round differently on other numbers of ranks would never resume.
 
+**A skip is saved when its attempt begins.** So it stays even if that attempt stops at a later command, and the message says so. To save it only once the attempt has caught up would need checkpoints and replies from a history that the log doesn't yet have. A replay tries a skip with no risk.
+
 **Environment variables as well as arguments.** A solver that passes only `resume` would otherwise have no cure but a new build. They serve C and Fortran too.
 
 **Ranks are compared only between attempts of one size.** At first a handler that had failed on some ranks had to fail on the same ones in any attempt, since what the others had finished depends on the layout.

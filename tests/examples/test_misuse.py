@@ -234,7 +234,7 @@ def test_a_region_is_a_region_before_it_is_set_and_after_and_in_a_resumed_run(tm
         wait_until(lambda: keep_stepping(steering, lambda: None, steps=0) or seen.done())
         assert seen.result() == {"where": [0, 0, 2, 3], "at": [4, 5]}
         steering.close()
-    for values in (zone, declare(livesteer.attach(resume=steering.checkpoint()))):
+    for values in (zone, declare(livesteer.attach(resume=steering.checkpoint(), unsteered=True))):
         assert (values["where"].bounds, values["at"].y) == ((0, 0, 2, 3), 5)
 
 

@@ -65,7 +65,8 @@ def test_a_command_in_doubt_is_refused_for_good_if_the_run_has_gone_back(boot, g
     assert sent.refused and isinstance(sent.error, Resumed)
 
 
-def test_a_client_that_looks_again_can_steer_at_once_and_holds_nobody_up(boot):
+@pytest.mark.parametrize("look", ["query", "status"])
+def test_a_client_that_looks_again_can_steer_at_once_and_holds_nobody_up(boot, look):
     world = running(boot)
     idle, other = world.user("ann").ready(), world.user("bob").ready()
     seen = seen_by(world, idle)
@@ -74,7 +75,7 @@ def test_a_client_that_looks_again_can_steer_at_once_and_holds_nobody_up(boot):
     stale = idle.send()
     world.until(lambda: stale.refused, "the command has not been refused")
     assert outcome(world, other.send()).step < seen
-    seen_by(world, idle)
+    seen_by(world, idle) if look == "query" else idle.call(lambda run: run.status())
     assert outcome(world, idle.send()).step < seen
 
 

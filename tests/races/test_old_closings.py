@@ -110,7 +110,7 @@ def test_a_start_with_too_few_declarations_does_not_decide_a_command_that_moves(
     world.run(1)
     job.kill()
     resume_to(world, before, before.step + 3)
-    assert "Nothing has been saved" in job.refusal and saved(user)[0].status == "applied"
+    assert "No new outcome has been saved" in job.refusal and saved(user)[0].status == "applied"
 
 
 def test_a_new_command_comes_after_a_repeated_closing_and_spoils_no_checkpoint(boot):

@@ -124,7 +124,7 @@ def test_a_resumed_run_has_every_command_once(start_cluster):
         cluster.kill("rank1")
         wait_until(lambda: not cluster.simulation_running())
         cluster.start_saltmarsh(options, ranks=3, resume=True)
-        cluster.wait_ready()
+        wait_until(lambda: (status := client.status()).attempt == 2 and status.state == "running")
         applied(water.add("inflow", 4.0))
         assert water.min("inflow").value == water.max("inflow").value == 7.0
     steered = cluster.end_simulation()

@@ -483,10 +483,14 @@ class Commands:
 
     def _disagree(self, saved: Outcome, now: str) -> NoReturn:
         index, reason = saved.index, f" ({saved.error})" * (saved.status == "failed")
+        skips = ", but a skip is saved as its attempt begins, and stays" * bool(
+            self._attempt and self._payloads.skipped
+        )
         self._go_astray(
             f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. "
-            f"Nothing has been saved. Mend the cause and start again. Or leave it out with skip=[{index}], or accept "
-            f"the change with revise=[{index}]. LIVESTEER_SKIP and LIVESTEER_REVISE do the same, and "
+            f"No new outcome has been saved{skips}. Mend the cause and start again. Or leave it out for good with "
+            f"skip=[{index}], or accept the change "
+            f"with revise=[{index}]. LIVESTEER_SKIP and LIVESTEER_REVISE do the same, and "
             f"LIVESTEER_REVISE={index}-{max(self._repeats.last_saved, index)} accepts those of all later commands too"
         )
 

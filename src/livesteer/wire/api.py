@@ -59,6 +59,8 @@ class Seen(Struct, frozen=True, array_like=True):
             return self.then(reply.attempt, reply.step, 0)
         if kind is Done and response.outcome.step is not None and response.outcome.status != "skipped":
             return self.then(0, -1, response.outcome.index)
+        if kind is Status and response.state == "running":  # It has been told of a resume, if there was one.
+            return self.then(response.attempt, -1, 0)
         return self
 
 
