@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -23,6 +23,7 @@ from bench.workload import Question, sample_points
 from faults.injuries import ANY_ROLE, DAMAGES, LOSSES, inflicted, keep_old_disks, kinds
 from faults.record import Attempt
 from faults.stage import CHECKPOINT_STEPS, RECOVERY_S, Stage, Stuck
+from livesteer.front import tokens
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.placement import ranks_of_node
 
@@ -259,14 +260,14 @@ def lost_nodes(stage: Stage, rounds: int = 5) -> None:
 def timers(stage: Stage, kinds: tuple[str, ...] = ANY_ROLE * 2) -> None:
     """Agents on their ranks' cores are woken by timers, and must hear those again after each fault.
 
-    One that didn't would still look at its ranks now and then, and no reply would be wrong. So steps are timed.
+    One that didn't would still look at its ranks now and then, and no reply would be wrong. So replies' ages are timed.
     """
+    token = tokens.issue(stage.cluster.folder, "listener", can_steer=False)
     for kind in (*stage.random.sample(kinds, len(kinds)), ""):
         stage.wait(lambda: _lacks_timers(stage))
-        stage.note("from one step seen to the next", gap_s := _gap_between_steps_s(stage))
-        step_s = np.diff(Steps.read(stage.folder / "steps").time[-HEARD_STEPS:]).mean()
-        heard = gap_s < stage.cluster.cluster.silence_s / 3 + 2 * step_s
-        stage.expect(heard, f"an agent seems deaf: steps of {step_s:.3f} s are seen {gap_s:.2f} s apart")
+        stage.note("from a step's end to its reply", age_s := _age_of_replies_s(stage, token))
+        heard = age_s < stage.cluster.cluster.silence_s / 4
+        stage.expect(heard, f"an agent seems deaf: replies come {age_s:.2f} s after their steps")
         if kind:
             with inflicted(stage, kind, "agent", stage.random.choice(stage.cluster.names("agent"))):
                 time.sleep(stage.random.choice((0.05, 0.5, HOLD_S_USUAL)))
@@ -281,19 +282,19 @@ def _lacks_timers(stage: Stage) -> str | None:
     return None
 
 
-def _gap_between_steps_s(stage: Stage) -> float:
-    """The median time for which a client is shown the same step. Waits for the budget don't count."""
-    with stage.connect(timeout=RECOVERY_S) as run:
-        shown_s: dict[int, float] = defaultdict(float)
+def _age_of_replies_s(stage: Stage, token: str) -> float:
+    """The median time from a step's end until a reply about it has come. Waits for the budget come before the step."""
+    with livesteer.connect(stage.urls, token=token, timeout=RECOVERY_S) as run:
+        replies: list[tuple[int, float]] = []
         deadline = time.monotonic() + RECOVERY_S
-        while len(shown_s) < HEARD_STEPS:
-            if (began := time.monotonic()) > deadline:
-                raise Stuck(f"in {RECOVERY_S:.0f} s, a client was shown only {len(shown_s)} of {HEARD_STEPS} steps")
+        while len(replies) < HEARD_STEPS:
+            if time.monotonic() > deadline:
+                raise Stuck(f"in {RECOVERY_S:.0f} s, a client was shown only {len(replies)} of {HEARD_STEPS} steps")
+            time.sleep(stage.cluster.cluster.silence_s / 7)  # so that they fall at all phases of an agent's own looks
             with suppress(livesteer.Overloaded):
-                step = run[stage.MESH].max("age").step
-                time.sleep(0.01)
-                shown_s[step] += time.monotonic() - began
-    return median(shown_s.values())
+                replies.append((run[stage.MESH].max("age").step, time.time()))
+    steps = Steps.read(stage.folder / "steps")
+    return median(at - float(np.interp(step, steps.step, steps.time)) for step, at in replies)
 
 
 def _unnamed(stage: Stage, node: str, gateway: int | None = None) -> str | None:
