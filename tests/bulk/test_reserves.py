@@ -43,7 +43,7 @@ class Node:
         self._path = folder / "rank-1-0"
         self.reader = RankReader(self._path, 0)
         frames = SimpleNamespace(attempt=1, readers=[self.reader])
-        self.reserves = Reserves(frames, SimpleNamespace(shared=True, allocated=lambda size: None))
+        self.reserves = Reserves(frames, SimpleNamespace(shared=True, allocated=lambda: None))
         self._publisher, self.step = Publisher(self.writer), 0
         spec = spatial_spec("dust", "points", (0, 0, 1, 1), {"a": livesteer.Field(dtype="u1")}, None)
         self._points = Points(spec, 0, self._publisher)
@@ -124,7 +124,7 @@ def test_a_pin_goes_ahead_if_the_agent_cannot_allocate(tmp_path, monkeypatch):
 
 def test_progress_is_not_claimed_while_allocation_is_stuck_and_frames_differ_in_size(tmp_path):
     node, go, begun = Node(tmp_path), threading.Event(), threading.Event()
-    node.reserves._pacer.allocated = lambda size: (begun.set(), go.wait())
+    node.reserves._pacer.allocated = lambda: (begun.set(), go.wait())
     try:
         node.reserves.prepare([(node.reader, node.newest)])
         assert begun.wait(TIMEOUT_S)
@@ -185,7 +185,7 @@ class HeldBack:
         frames.scan()
         self.go, self.asks, self.spec, self.counters = threading.Event(), asyncio.Queue(), spec, Counter()
         self.answerer = SimpleNamespace(lost=0)
-        self.reserves = Reserves(frames, SimpleNamespace(shared=True, allocated=lambda _: self.go.wait()))
+        self.reserves = Reserves(frames, SimpleNamespace(shared=True, allocated=lambda: self.go.wait()))
         self.single_frame = SingleFrame(frames, self.answerer)
         self.holds = Holds("node", frames, meter, self.reserves, self.single_frame)
         run_state = SimpleNamespace(spec=lambda _: spec, vitals=meter, regular=True, mark=1, lasting=1, step=1)

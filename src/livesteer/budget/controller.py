@@ -17,7 +17,10 @@ from __future__ import annotations
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.reading import Reading, Spent
 
-TARGET = 0.8  # of the budget; the rest is a margin for what no clock shows, such as the solver's caches going cold
+# The margin is for what no clock shows, such as the solver's caches going cold. Much of that comes with each ballot.
+TARGET = 0.9  # of the budget
+UNSEEN_S = 1.5e-4  # comes off the target for each ballot, down to the next share of the budget
+TARGET_MIN = 0.7
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
 COMMANDS_FLOOR = 1 / 3  # of what is left
 BACKGROUND_FLOOR = 1 / 6
@@ -67,7 +70,7 @@ class Controller:
         self._recent_spent = Spent._make([kept * a + b for a, b in zip(self._recent_spent, reading.spent, strict=True)])
         self.recent = recent = shares_of(self._recent_spent, self._recent_s)
 
-        target = TARGET * budget
+        target = max(TARGET * budget - UNSEEN_S * reading.ballots / (elapsed_s or 1.0), TARGET_MIN * budget)
         # A rank that was paused in a call raises the mean for long, so that counts only while periods bear it out.
         now = shares_of(reading.spent, elapsed_s)
         fixed = min(recent.fixed, 2 * now.fixed)

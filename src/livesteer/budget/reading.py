@@ -48,6 +48,7 @@ class Signals(NamedTuple):
 class Reading(NamedTuple):
     elapsed_s: float
     steps: int = 1
+    ballots: int = 1
     spent: Spent = Spent()
     signals: Signals = Signals()
     # What one of each takes of the busiest core. These choose how often there is one, and are not charged.

@@ -1,0 +1,199 @@
+"""The controller and the rhythm, in a closed loop with a made-up run whose gateways hear of each rate a period late."""
+
+from __future__ import annotations
+
+import math
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from livesteer.budget import controller
+from livesteer.budget.controller import RESTING_RATE, Controller
+from livesteer.budget.reading import Reading, Signals, Spent
+from livesteer.budget.rhythm import FRESH_S, PERIOD_S, Rhythm
+
+BUDGET = 0.05
+seeded = settings(derandomize=True, max_examples=100, deadline=None)
+
+
+class Run:
+    """A second of queries' reported work costs the step `weight` seconds."""
+
+    def __init__(self, weight: float = 1.0, upkeep: float = 0.005, step_s: float = 0.1) -> None:
+        self.weight, self.upkeep, self.step_s = weight, upkeep, step_s
+        self.budget = BUDGET
+        self.controller, self.rhythm = Controller(BUDGET), Rhythm()
+        self.heard = self.controller.allowance
+
+    def period(self, demand: float, signals: Signals = Signals(), **more: float) -> tuple[float, float]:
+        """Returns the share that was added, and the part of the demand that was served."""
+        work = min(demand, self.heard.rate)
+        steps = max(round(PERIOD_S / self.step_s), 1)
+        own_s = steps * self.step_s
+        kinds = {name: more.pop(name) for name in Spent._fields if name in more}
+        spent = Spent(**{"upkeep": self.upkeep * own_s, "answers": self.weight * work * own_s} | kinds)
+        signals = signals._replace(short=demand > self.heard.rate)
+        reading = Reading(own_s + sum(spent), steps, steps, spent, signals, **more)
+        self.heard = self.controller.allowance
+        self.controller.settle(reading, self.budget)
+        self.rhythm.settle(reading, self.controller)
+        return sum(spent) / own_s, work / demand if demand else 1.0
+
+    def run(self, periods: int, demand: float, **more: object) -> list[tuple[float, float]]:
+        return [self.period(demand, **more) for _ in range(periods)]  # type: ignore[arg-type]
+
+
+weights = st.floats(0.01, 8)
+steps_s = st.sampled_from([0.002, 0.025, 0.1, 0.8, 10.0])
+
+
+@seeded
+@given(weights, st.floats(0, 0.02), steps_s, st.floats(2, 1000))
+def test_any_overload_settles_under_the_budget_and_uses_most_of_it(weight, upkeep, step_s, times):
+    run = Run(weight, upkeep, step_s)
+    added = [share for share, _ in run.run(60, times * BUDGET / weight)[30:]]
+    assert min(added) > 0.6 * BUDGET and max(added) < 0.92 * BUDGET
+    assert run.controller.allowance.share == pytest.approx(added[-1], abs=0.002)
+
+
+@seeded
+@given(weights, steps_s, st.floats(0, 1))
+def test_a_load_that_fits_is_served_whole_from_the_first_period(weight, step_s, part):
+    demand = part * min(0.025 / weight, RESTING_RATE * BUDGET)
+    assert {served for _, served in Run(weight, step_s=step_s).run(40, demand)} == {1.0}
+
+
+@seeded
+@given(weights, st.integers(40, 400))
+def test_a_calm_after_cheap_overload_leaves_the_rate_at_rest(weight, calm):
+    run = Run(weight / 100)
+    run.run(40, 100.0)
+    run.run(calm, 0.001)
+    assert run.controller.allowance.rate == pytest.approx(RESTING_RATE * BUDGET)
+
+
+def test_the_rate_rises_by_at_most_double_in_a_period_and_falls_in_proportion():
+    resting = RESTING_RATE * BUDGET
+    assert controller.follow(resting, resting, 0.0, 100.0, short=True) == 2 * resting
+    assert controller.follow(resting, resting, 3.0, PERIOD_S, short=True) == resting / 2
+    assert controller.follow(resting, resting, 1.0, PERIOD_S, short=True) == resting
+
+
+@seeded
+@given(st.sampled_from(["commands", "background", "copies"]), st.floats(0.02, 5))
+def test_one_regrid_or_slow_view_takes_nothing_from_modest_queries(kind, cost_s):
+    run = Run()
+    run.run(10, 0.02)
+    run.period(0.02, **{kind: cost_s})
+    assert {served for _, served in run.run(40, 0.02)} == {1.0}
+
+
+@seeded
+@given(st.sampled_from(Spent._fields), st.floats(0.5, 1000))
+def test_a_rank_that_was_paused_in_a_call_is_forgotten_within_seconds(kind, pause_s):
+    run = Run()
+    run.run(10, 0.015)
+    run.period(0.015, **{kind: pause_s})
+    assert {served for _, served in run.run(20, 0.015)[4:]} == {1.0}
+    run.run(100, 0.015)
+    assert run.controller.allowance.share == pytest.approx(0.02, abs=0.002)
+
+
+def test_upkeep_beyond_the_budget_still_leaves_something_for_each_kind_of_request():
+    run = Run(upkeep=0.2)
+    assert run.run(40, 0.005)[-1][1] == 1
+    allowance = run.controller.allowance
+    assert allowance.command_rate > 0.003 and allowance.background_rate > 0.0015
+    assert allowance.shares[0] == pytest.approx(0.2)
+
+
+def test_floods_of_all_three_kinds_fit_the_budget_together_and_each_is_served():
+    run, added = Run(), 0.0
+    for _ in range(100):
+        heard = run.heard
+        commands_s, background_s = PERIOD_S * heard.command_rate, PERIOD_S * heard.pace
+        added, _ = run.period(10.0, Signals(pressed=True), commands=commands_s, background=background_s)
+    recent = run.controller.recent
+    assert added < 0.92 * BUDGET and min(recent.quick, recent.commands, recent.background) > 0.005
+
+
+def test_a_new_budget_moves_every_rate_at_once():
+    run = Run()
+    run.run(40, 10.0)
+    before, run.budget = run.controller.allowance, 10 * BUDGET
+    run.period(10.0)
+    after = run.controller.allowance
+    assert after.rate > 10 * before.rate and after.command_rate > 10 * before.command_rate
+
+
+readings = st.builds(
+    Reading,
+    st.floats(0, 1e4),
+    st.integers(0, 10**5),
+    st.integers(0, 10**5),
+    st.builds(Spent._make, st.lists(st.floats(0, 1e3), min_size=len(Spent._fields), max_size=len(Spent._fields))),
+    st.builds(Signals._make, st.lists(st.booleans(), min_size=len(Signals._fields), max_size=len(Signals._fields))),
+    *[st.floats(0, 100)] * 6,
+)
+
+
+@seeded
+@given(st.lists(st.tuples(readings, st.floats(1e-4, 1)), min_size=1, max_size=12))
+def test_no_reading_gives_a_rate_or_a_spacing_that_stops_service(periods):
+    run = Run()
+    for reading, budget in periods:
+        run.controller.settle(reading, budget)
+        run.rhythm.settle(reading, run.controller)
+        it, rhythm = run.controller.allowance, run.rhythm
+        assert all([0 < rate < math.inf for rate in (it.rate, it.command_rate, it.background_rate, it.pace)])
+        assert all([0 <= share < math.inf for share in it.shares])
+        assert min(rhythm.frame_steps, rhythm.answer_steps, rhythm.command_steps) >= 1
+        assert min(rhythm.skipped_steps, rhythm.span_steps) >= 0
+
+
+@pytest.mark.parametrize(
+    ("step_s", "frame_s", "signals", "frame_steps"),
+    [
+        (0.1, 0.0015, Signals(watched=True), 1),
+        (0.1, 0.003, Signals(watched=True), None),
+        (0.1, 0.0015, Signals(), None),
+        (0.1, 0.0001, Signals(), 1),
+        (0.1, 0.0001, Signals(watched=True, frameless=True), None),
+        (0.025, 0.0004, Signals(watched=True), 1),
+        (0.025, 0.0008, Signals(watched=True), 2),
+        (0.025, 0.0008, Signals(watched=True, followed=True), 1),
+        (0.005, 0.00001, Signals(watched=True), round(FRESH_S / 0.005)),
+    ],
+)
+def test_frames_are_kept_as_often_as_their_share_pays_for(step_s, frame_s, signals, frame_steps):
+    run = Run(step_s=step_s)
+    run.run(10, 0.0, signals=signals, frame_s=frame_s)
+    assert (run.rhythm.frame_steps if run.rhythm.regular else None) == frame_steps
+
+
+@pytest.mark.parametrize(("step_s", "skipped"), [(0.1, 0), (0.011, 0), (0.0009, 10), (1e-6, 200)])
+def test_ballots_are_skipped_where_they_would_take_over_their_share(step_s, skipped):
+    run = Run(step_s=step_s)
+    run.run(10, 0.0, ballot_s=5e-5)
+    assert run.rhythm.skipped_steps == skipped
+
+
+@pytest.mark.parametrize(("fetch_s", "answer_steps"), [(0.001, 1), (0.0055, 3), (10.0, 20)])
+def test_a_dear_fetch_is_shared_by_the_queries_of_several_steps(fetch_s, answer_steps):
+    run = Run()
+    run.run(10, 0.001, fetch_s=fetch_s)
+    assert run.rhythm.answer_steps == answer_steps
+
+
+def test_a_copy_is_made_at_once_on_request_and_the_next_when_that_is_paid_for():
+    run, copies = Run(), []
+    run.run(10, 0.0, frame_s=0.4, copy_s=0.4)
+    run.rhythm.note_copy()
+    run.rhythm.note_copy()
+    for period in range(100):
+        if copying := run.rhythm.copy_due:
+            run.rhythm.note_copy()
+            copies.append(period)
+        run.period(0.0, Signals(wanted=True), frame_s=0.4, copy_s=0.4, copies=0.4 * copying)
+    assert copies[0] == 1 and 3 < len(copies) < 1 + BUDGET * 100 * PERIOD_S / 0.4
