@@ -43,8 +43,8 @@ def decide(standing: Standing, rhythm: Rhythm) -> Due:
     early = standing.uncommanded_steps + 1 < rhythm.command_steps
     last = standing.applied if held or early else standing.frontier
     answers = standing.asked and standing.unanswered_steps + 1 >= rhythm.answer_steps
-    # A command's result is shown at once, unless the budget is short.
-    commanded = (standing.unframed_commands or last > standing.applied) and not rhythm.frugal
+    # A command's result is shown at once, since every query waits for a frame that has the confirmed ones.
+    commanded = standing.unframed_commands or last > standing.applied
     if rhythm.copy_due:
         frame = Frame.LASTING
     elif rhythm.regular and (commanded or standing.unframed_steps + 1 >= rhythm.frame_steps):
