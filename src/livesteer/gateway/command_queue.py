@@ -5,6 +5,7 @@ for a scheduled action when that runs. A cancellation needs no credit, since it 
 
 The simulation's own code may cost anything, and may run only so often in a step. So commands that call it pace
 themselves: a user may have a few of a kind open, and twice as many as have lately applied at one step.
+Schedules and cancellations come a thousand at a time, so they are spread over steps too.
 
 Large arrays must reach every node before any later command can apply. So only as many are open as agents fetch ahead.
 
@@ -43,6 +44,7 @@ if TYPE_CHECKING:
 _FEW_OPEN = 6
 # So many more may be if each is the only one of its connection, and again while something else holds commands up.
 _MORE_OPEN = 120
+_PLANS_SHARE = 0.25  # of a step, that a user's open schedules or cancellations may take
 _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # Beyond its own limit, the log refuses for good.
 _ACTION_RECEIPTS_MAX = KEPT[ACTIONS] - 48  # The rest is for what other gateways are logging.
 _UPLOADS_ANY_SIZE = 2  # commands with large arrays that may be open, however large those are
@@ -136,7 +138,7 @@ class CommandQueue:
         job = None
         if not (caller.gone or self._log.sealed or self._log.has_answered(request.client, request.seq)):
             job = self._bills.job(caller, request.guess) if request.guess else None
-            if not self._is_within_bounds(caller, request) or (job and not self._affords(job, request)):
+            if not self._is_within_bounds(caller, request, job) or (job and not self._affords(job, request)):
                 return Turn.WAIT
         if job:
             self._bills.scheduler.admit(job)
@@ -162,19 +164,28 @@ class CommandQueue:
             return scheduler.has_room(job) or (job.user, job.kind) not in self._open_by
         return scheduler.has_room(job)
 
-    def _is_within_bounds(self, caller: Caller, request: Request) -> bool:
+    def _is_within_bounds(self, caller: Caller, request: Request, job: Job | None) -> bool:
         log, guess = self._log, request.guess
         if (unsaved := log.head + self._committing - log.saved) >= _UNSAVED_MAX:
             return False
         if request.upload_load and self._uploads >= _UPLOADS_ANY_SIZE and self._upload_load >= blobs.AHEAD_LOAD:
             return False
-        if request.action:  # The ranks keep a receipt for each action that waits, and two for each new schedule.
-            return len(log.scheduled) + 2 * (unsaved - self._plain) < _ACTION_RECEIPTS_MAX
-        if not (guess and guess.opaque):
+        # The ranks keep a receipt for each action that waits, and two for each new schedule.
+        if request.action and len(log.scheduled) + 2 * (unsaved - self._plain) >= _ACTION_RECEIPTS_MAX:
+            return False
+        if not (guess and job and (guess.opaque or request.action or request.cancels)):
             return True
-        room: float = _FEW_OPEN + 2 * self._bills.at_one_step(guess.kind) - self._open_by[caller.user, guess.kind]
+        room: float = _FEW_OPEN - self._open_by[caller.user, guess.kind]
+        if guess.opaque:
+            room += 2 * self._bills.at_one_step(guess.kind)
+        else:
+            room += _PLANS_SHARE * self._run_state.vitals.step_s / max(job.cost_s, 1e-6)
         if room <= 0 and self._is_held_up():
-            room = math.inf if self._bills.is_timed(guess) or self._run_state.dead else room + _MORE_OPEN
+            room = (
+                math.inf
+                if self._bills.is_timed(guess) or self._run_state.dead or not guess.opaque
+                else room + _MORE_OPEN
+            )
         return room + _MORE_OPEN * (caller not in self._open_by) > 0
 
     def _is_held_up(self) -> bool:
