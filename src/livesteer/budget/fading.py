@@ -11,14 +11,14 @@ class Fading:
     def __init__(self, over_s: float) -> None:
         self._over_s = over_s
         self._count = 0.0
-        self._at = -math.inf
+        self.added_at = -math.inf
 
     def read(self, now: float) -> float:
-        return self._count * math.exp((self._at - now) / self._over_s)
+        return self._count * math.exp((self.added_at - now) / self._over_s)
 
     def per_s(self, now: float) -> float:
         return self.read(now) / self._over_s
 
     def add(self, count: float, now: float) -> None:
         self._count = self.read(now) + count
-        self._at = now
+        self.added_at = now

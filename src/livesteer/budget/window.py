@@ -3,6 +3,9 @@
 With more, a modest query would wait behind the rest at a node or on a link, and frames would expire before they were
 read. So queries wait in the gateway instead, where they can't go stale. `Ledger`'s rule shares the window between
 users. It turns over so quickly that a user's connections need only take turns.
+
+Others still wait behind whatever a user has in flight. So while they are asking, a user who keeps the agents busy gets a
+smaller window.
 """
 
 from __future__ import annotations
@@ -16,6 +19,9 @@ from livesteer.budget.ledger import Ledger
 _WORK_S = 0.03
 _BYTES_MIN, _BYTES_AHEAD_S = 2 << 20, 0.05
 _RATE_S, _BLOCKED_S = 0.25, 0.1
+# Beyond so many seconds of work a second, a user's window shrinks with the square, down to this part of it.
+_BUSY, _PART_MIN = 0.25, 1 / 16
+_COMPANY_S = 2.0  # Another user counts as asking for this long after a query.
 _SHARE_MAX = 0.5  # One slow query leaves room for its user's others.
 
 
@@ -26,13 +32,15 @@ class Window:
         self.shares = Ledger(2.0)
         self._landed_bytes = Fading(_RATE_S)
         self._landed_at = 0.0
+        self._works: dict[Hashable, Fading] = {}  # of the users who are asking, the latest last
 
-    def take(self, user: Hashable, work_s: float, size: float, now: float) -> float:
-        """Returns the share, for `free`."""
+    def take(self, user: Hashable, person: Hashable, work_s: float, size: float, now: float) -> float:
+        """Returns the share, for `free`. One `person` may be several users of the window."""
         share = work_s / _WORK_S
         if size > share * _BYTES_MIN:
             share = max(share, size / max(self._landed_bytes.per_s(now) * _BYTES_AHEAD_S, _BYTES_MIN))
-        self.shares.add(user, None, share := min(share, _SHARE_MAX))
+        share = min(share / self._part(person, work_s, now), _SHARE_MAX)
+        self.shares.add(user, None, share)
         return share
 
     def free(self, user: Hashable, share: float) -> None:
@@ -45,3 +53,13 @@ class Window:
     def note_landed(self, size: int, now: float) -> None:
         self._landed_bytes.add(size, now)
         self._landed_at = now
+
+    def _part(self, person: Hashable, work_s: float, now: float) -> float:
+        works = self._works
+        work = works[person] = works.pop(person, None) or Fading(_RATE_S)
+        work.add(work_s, now)
+        while now > works[oldest := next(iter(works))].added_at + _COMPANY_S:
+            del works[oldest]
+        if len(works) == 1 or (busy := work.per_s(now)) <= _BUSY:
+            return 1.0
+        return max((_BUSY / busy) ** 2, _PART_MIN)

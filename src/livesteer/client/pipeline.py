@@ -32,6 +32,8 @@ from livesteer.wire.link import Link
 
 WAITING_MAX = 65536
 WAITING_BYTES_MAX = 1 << 30
+# A gateway checks all that have come before it turns to other clients, which takes it about 0.1 ms for each.
+FLIGHT_MAX = 128
 FLIGHT_BYTES_MAX = 8 << 20
 OVERDUE_S = 1.0
 # Under overload, a command with less time left is refused, not sent and left in doubt.
@@ -74,7 +76,7 @@ class Pipeline:
         self._retry_at: float | None = None  # set after a setback, until the oldest command is settled
         self._retry_s = RETRY_S_MIN
         self._progress_at = 0.0
-        self._window = api.PIPELINE_MAX
+        self._window = FLIGHT_MAX
         self._overload: Overloaded | None = None  # the last that cut the window
         self._calm_at = 0.0  # when it asked to be tried again
 
@@ -151,7 +153,7 @@ class Pipeline:
         order.ids.remove(response.id)
         if isinstance(response, api.Ack):
             self._acked, order.proof = max(self._acked, (response.index, response.proof)), response.proof
-            self._window = min(self._window + 1, api.PIPELINE_MAX)
+            self._window = min(self._window + 1, FLIGHT_MAX)
             self._settle(order, response.index)
         elif response.final:
             self._settle(order, order.setback if order.submit.void and order.setback else response.error())
@@ -198,7 +200,7 @@ class Pipeline:
     def _is_too_late(self, order: PendingCommand) -> bool:
         """Whether a gateway that was overloaded just now may not answer by the command's deadline."""
         now = self._loop.time()
-        lately = self._window < api.PIPELINE_MAX and now < self._calm_at + OVERDUE_S
+        lately = self._window < FLIGHT_MAX and now < self._calm_at + OVERDUE_S
         return lately and order.deadline < max(now, self._calm_at) + ANSWER_S
 
     def _launch(self, order: PendingCommand, link: Link) -> None:
@@ -252,7 +254,7 @@ class Pipeline:
     def _expire(self, order: PendingCommand, error: SteeringError) -> None:
         if not order.submit.seq:
             unsent = "the command was not sent, and will never apply"
-            if self._overload and self._window < api.PIPELINE_MAX and self._gateways.link:
+            if self._overload and self._window < FLIGHT_MAX and self._gateways.link:
                 return self._settle(order, Overloaded(f"{unsent}: {self._overload}", self._overload.retry_after))
             self._settle(order, Unavailable(f"{unsent}: {error}"))
         elif order.live_copies:
@@ -294,7 +296,7 @@ class Pipeline:
             moved = True
         if moved:
             self._retry_s, self._progress_at = RETRY_S_MIN, self._loop.time()
-            if self._retry_at is not None or self._window < api.PIPELINE_MAX or (flight and flight[0].link is None):
+            if self._retry_at is not None or self._window < FLIGHT_MAX or (flight and flight[0].link is None):
                 self._retry_at = None
                 return self.rewind()
         self.pump()

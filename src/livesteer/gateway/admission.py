@@ -109,7 +109,7 @@ class Admission:
         flight.work_s = job.cost_s
         if from_frame:
             size = self._sizes.get(job.kind, bill.guessed_bytes)
-            share = window.take(user, job.cost_s, bill.guessed_bytes if size is None else size, now)
+            share = window.take(user, job.user, job.cost_s, bill.guessed_bytes if size is None else size, now)
             bill.share = window, user, share
         return Turn.GO
 

@@ -179,7 +179,7 @@ class CommandQueue:
         if guess.opaque:
             room += 2 * self._bills.at_one_step(guess.kind)
         else:
-            room += _PLANS_SHARE * self._run_state.vitals.step_s / max(job.cost_s, 1e-6)
+            room += _PLANS_SHARE * self._run_state.vitals.step_s / max(job.cost_s, guess.cost_s)
         if room <= 0 and self._is_held_up():
             room = (
                 math.inf
