@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from livesteer import aio
 from tests.found.still_solver_support import start_solver
 
@@ -17,7 +15,6 @@ def advance(step, effects):
 """
 
 
-@pytest.mark.xfail(strict=False, reason="bug 526: commands are admitted by their cost, whatever per_step allows")
 def test_a_burst_leaves_no_backlog_of_hundreds_of_steps(start_cluster, tmp_path):
     cluster = start_solver(start_cluster, tmp_path, MODEL, budget=1)
 

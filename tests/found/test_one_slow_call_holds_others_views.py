@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import pytest
 
-from livesteer import Overloaded, SteeringError, Unavailable
+from livesteer import Overloaded, SteeringError
 from tests.found.test_slow_view_that_is_not_counted import warm_up
 
 VIEWS = """
@@ -59,10 +59,6 @@ for step in itertools.count(1):
 """
 
 
-def bug(reason):
-    return pytest.mark.xfail(strict=False, raises=(Overloaded, Unavailable), reason=reason)
-
-
 @pytest.fixture
 def start(start_cluster, tmp_path, monkeypatch):
     (tmp_path / "uneven_views.py").write_text(VIEWS)
@@ -102,7 +98,6 @@ def test_a_cheap_view_is_served_during_and_after_one_slow_call(start):
         assert bob["water"].query("count", timeout=5).complete
 
 
-@bug("bug 510: a held view blocks its connection's queue")
 def test_stock_queries_pass_a_held_view_on_their_connection(start):
     def poll(until):
         while time.monotonic() < until:
@@ -120,7 +115,6 @@ def test_stock_queries_pass_a_held_view_on_their_connection(start):
             assert run["water"].max("h", timeout=1.5).complete
 
 
-@bug("bugs 511, 517: a cheap view that times out behind a slow one counts as slow")
 def test_a_cheap_view_is_served_after_it_has_timed_out_behind_one_slow_call(start):
     cluster = start()
     with cluster.connect(timeout=60) as ada, cluster.connect(timeout=60) as bob, ThreadPoolExecutor(1) as pool:

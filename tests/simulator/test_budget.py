@@ -10,11 +10,22 @@ import numpy as np
 import pytest
 
 from livesteer.budget import controller
-from livesteer.budget.ledger import Ledger
 from livesteer.budget.scheduler import Scheduler
+from livesteer.gateway.caller import Caller
 from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.loop import Violation
-from tests.simulator.traffic import Request, Stream, Team, any_command, churn, measure, probe, refine, slow_view
+from tests.simulator.traffic import (
+    Request,
+    Stream,
+    Team,
+    any_command,
+    churn,
+    confirmed_churn,
+    measure,
+    probe,
+    refine,
+    slow_view,
+)
 
 BUDGET, STATUS_ERROR = 0.05, 0.01
 STEP_S, ACK_S = 0.1, 0.02
@@ -73,6 +84,7 @@ def try_overload(layout: str, overload: str) -> None:
         teams = [Team(world, f"modest{number}-", 1) for number in range(5)]
         queries = [Stream(it, probe, 4, burst=2) for it in teams]
         commands = [Stream(it, churn, 0.5) for it in teams]
+        confirmations = Stream(teams[0], confirmed_churn, 0.5)
         greedy_team = Team(world, "greedy", connections)
         measure(world, ONSET_S)
         calm_s = p99(queries)
@@ -86,6 +98,7 @@ def try_overload(layout: str, overload: str) -> None:
     # Where agents share cores, an overload hands the queries over to the ranks, which may answer at every other step.
     require(slowest_s < (3 * STEP_S if "shared" in layout else 2 * calm_s), "fairness", (calm_s, slowest_s))
     require(max([it.percentile(1) for it in commands]) < ACK_S, "fairness", "an ack has waited")
+    require(confirmations.percentile(0.8) < 12 * STEP_S, "fairness", confirmations.waits)  # The log has one order.
     require(greedy.served > 0, "service", "the greedy user has had nothing")
     if layout != "tuned" or request in (churn, refine):
         require(greedy.served < 0.5 and stretch.added > BUDGET / 2, "service", (greedy.served, stretch))
@@ -128,16 +141,14 @@ def test_subscriptions_thin_out_before_any_query_is_refused():
     assert min(shares) > 0.03 and max(shares) < 0.5
 
 
+def _as_one(caller, user, *args, init=Caller.__init__):
+    init(caller, "everybody", *args)
+
+
 BROKEN = {
     "the rate never falls": (controller, "follow", lambda rate, *_: rate, "ten times capacity", "budget"),
     "nothing is charged": (Scheduler, "_charge", lambda *_: None, "a storm of commands", "budget"),
-    "all users share one account": (
-        Ledger,
-        "room",
-        lambda it, *_: it.depth / 2 - it.total,
-        "a process pool",
-        "fairness",
-    ),
+    "users are not told apart": (Caller, "__init__", _as_one, "a process pool", "fairness"),
     "dear work is never held back": (Scheduler, "dear_wait_s", lambda *_: 0.0, "dear views", "budget"),
 }
 

@@ -29,6 +29,10 @@ def churn(run: Any, _: Random) -> Awaitable[Any]:
     return run["row"].churn(timeout=2)
 
 
+async def confirmed_churn(run: Any, random: Random) -> Any:
+    return await (await churn(run, random)).wait(60)
+
+
 def refine(run: Any, _: Random) -> Awaitable[Any]:
     return run["row"].refine(timeout=2)
 

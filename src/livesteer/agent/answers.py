@@ -94,8 +94,8 @@ class Answerer:
 
     def own_errors(self, records: bytes) -> bytes:
         """For the records of one query, which any error ends: say that it was on this node."""
-        errors = {number: it.error for number, it in batches.split([records]).items() if it.error}
-        named = [batches.record(number, None, error=f"on {self._node}, {text}") for number, text in errors.items()]
+        errors = {number: it for number, it in batches.split([records]).items() if it.error}
+        named = [batches.record(key, None, 0, f"on {self._node}, {it.error}", it.cost_s) for key, it in errors.items()]
         return b"".join(named) or records
 
     def messages(self, batch: tree.Batch, answer: tuple[bytes, bytes] | None) -> list[tree.Answers]:

@@ -56,7 +56,7 @@ class Window:
 
     def _part(self, person: Hashable, work_s: float, now: float) -> float:
         works = self._works
-        work = works[person] = works.pop(person, None) or Fading(_RATE_S)
+        works[person] = work = works.pop(person) if person in works else Fading(_RATE_S)
         work.add(work_s, now)
         while now > works[oldest := next(iter(works))].added_at + _COMPANY_S:
             del works[oldest]

@@ -4,7 +4,7 @@ A command is open from when it is let in until some node has applied it. The sch
 for a scheduled action when that runs. A cancellation needs no credit, since it may be what ends a debt.
 
 The simulation's own code may cost anything, and may run only so often in a step. So commands that call it pace
-themselves: a user may have a few of a kind open, and twice as many as have lately applied at one step.
+themselves: a user may have a few of a kind open, or as many as would apply in eight steps at their latest pace.
 Schedules and cancellations come a thousand at a time, so they are spread over steps too.
 
 Large arrays must reach every node before any later command can apply. So only as many are open as agents fetch ahead.
@@ -40,8 +40,8 @@ from livesteer.wire.tree import stall_s
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
-# Of one kind that calls the simulation's code: how many of a user's may always be open.
-_FEW_OPEN = 6
+# Of one kind that calls the simulation's code: how many of a user's may always be open, and how many steps' worth.
+_FEW_OPEN, _STEPS_OPEN = 6, 8
 # So many more may be if each is the only one of its connection, and again while something else holds commands up.
 _MORE_OPEN = 120
 _PLANS_SHARE = 0.25  # of a step, that a user's open schedules or cancellations may take
@@ -175,11 +175,11 @@ class CommandQueue:
             return False
         if not (guess and job and (guess.opaque or request.action or request.cancels)):
             return True
-        room: float = _FEW_OPEN - self._open_by[caller.user, guess.kind]
         if guess.opaque:
-            room += 2 * self._bills.at_one_step(guess.kind)
+            most: float = _STEPS_OPEN * self._bills.at_one_step(guess.kind)
         else:
-            room += _PLANS_SHARE * self._run_state.vitals.step_s / max(job.cost_s, guess.cost_s)
+            most = _PLANS_SHARE * self._run_state.vitals.step_s / max(job.cost_s, guess.cost_s)
+        room = max(most, _FEW_OPEN) - self._open_by[caller.user, guess.kind]
         if room <= 0 and self._is_held_up():
             room = (
                 math.inf

@@ -119,7 +119,7 @@ class Boundary:
         self._announced = 0
         # How many boundaries there have been, and had been at the last frame, answers and batch.
         self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
-        self._unfinished = 0  # batches in a row that have ended with entries left over
+        self._unfinished = 0  # batches in a row that the clock has ended with entries left over
         self._join_node()
 
     def agree(self, value: float, step: int) -> float:
@@ -362,7 +362,7 @@ class Boundary:
         self._words[ANSWERING] = _AT_COMMANDS * bool(effects)
         if due:
             self._commanded_at = self._steps
-            self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied)
+            self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied and not commands.batch_full)
         self._commanding = self._has_commands()
         self._forget_outside_time()
         commands.note_cost(sensor.end(COMMANDS if commands.changes != changes else UPKEEP))

@@ -111,7 +111,7 @@ class Commands:
         self._reactions: dict[str, tuple[Callable[[], None], int]] = {}
         self._reacted: dict[str, int] = {}  # in this batch
         self._effects = set(resumed.effects) - {STOP}  # that the solver has yet to be given
-        self.applying = self._batch_full = self._closing = self._outlived = False
+        self.applying = self.batch_full = self._closing = self._outlived = False
         self._draining = False  # the log has been sealed, and no batch stops short of its end
         self._published = False  # at this boundary
         self._actions = 0
@@ -362,7 +362,7 @@ class Commands:
         self.changes += 1
         self._reacted.clear()
         self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps))
-        self.applying, self._batch_full = True, False
+        self.applying, self.batch_full = True, False
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
             self._fates.compare(ledger.batches, at_once=bool(self._repeated))
@@ -381,7 +381,7 @@ class Commands:
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
         while self._has_next(last):
             command = self._apply_entry()
-            if self._batch_full and not self._draining:
+            if self.batch_full and not self._draining:
                 last = 0
             if command and not (command.key or self._draining) and self._outruns_pace(command):
                 last = 0
@@ -620,5 +620,5 @@ class Commands:
                     self.failures.watch(describe(failure))
                     error = error or f"the reaction to {effect!r} raised {describe(failure)}"
                 self._reacted[effect] = self._reacted.get(effect, 0) + 1
-                self._batch_full |= self._reacted[effect] >= per_step
+                self.batch_full |= self._reacted[effect] >= per_step
         return error

@@ -22,7 +22,7 @@ class Standing(Struct, gc=False):
 
     applied: int
     frontier: int  # the last entry that every rank holds
-    unfinished: int  # how many batches in a row have ended with entries left over
+    unfinished: int  # how many batches in a row the clock has ended with entries left over
     unframed_steps: int  # since the last frame
     unanswered_steps: int  # since the ranks last answered
     uncommanded_steps: int  # since the last batch
