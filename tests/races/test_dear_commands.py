@@ -11,6 +11,7 @@ import pytest
 import livesteer
 from livesteer.front import tokens
 from livesteer.gateway.caller import Caller
+from livesteer.gateway.command_bills import DEAR_DEPTH_S
 from livesteer.model.errors import Overloaded
 from livesteer.wire import api
 from tests.simulator.toy import Toy
@@ -138,7 +139,7 @@ def test_a_first_burst_is_spread_over_boundaries(boot, cost_s, frozen):
     world.run(10)
     spent = world.job.ranks[0].spent
     assert max(spent.values()) < 0.05 + cost_s + 1e-9  # a second's budget, and the call that passes it
-    assert 0.05 < spent.total() < 0.05 * 11 + 5 * cost_s + 4 * cost_s * frozen
+    assert 0.05 < spent.total() < 0.05 * (11 + DEAR_DEPTH_S) + 3 * cost_s + 6 * cost_s * frozen
 
 
 def test_a_burst_is_not_acked_for_the_hold_up_that_its_own_first_handler_causes(boot):

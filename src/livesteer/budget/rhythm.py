@@ -27,6 +27,8 @@ _BALLOT_GAP_S_MAX = 0.02
 _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
+# Gateways let users run ahead by a few seconds of the budget. Holding acked commands delays everybody, so it takes more.
+_OVERDRAWN_S = 10.0
 _RELAXED = 0.65  # the pressure under which there is room for a frame at every step again
 _STARVED_RATE = 0.25  # times the budget: at this rate answers are FRESH_S apart, and further as it falls
 _STARVED_GAP_S_MAX = 0.15
@@ -119,7 +121,7 @@ class Rhythm:
         earned_s = allowance.command_rate * reading.elapsed_s
         self._commands_debt_s = max(self._commands_debt_s + reading.spent.commands - earned_s, 0.0)
         self.command_steps = math.ceil(FRESH_S / step_s) if self._commands_debt_s and reading.spent.commands else 1
-        self.overdrawn = self._commands_debt_s > RECENT_S / 2 * allowance.budget
+        self.overdrawn = self._commands_debt_s > _OVERDRAWN_S * allowance.budget
 
     def _choose_lane(self, reading: Reading, controller: Controller) -> None:
         budget, recent = controller.allowance.budget, controller.recent
