@@ -22,7 +22,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | What does a resume repeat, and what may closing move? | [history-states-facts](history-states-facts.md), [resume-repeats-outcomes](resume-repeats-outcomes.md), [closing-is-recorded](closing-is-recorded.md), [failing-again](failing-again.md) |
 | What do the ranks settle before a command writes? | [commands-agreeing](commands-agreeing.md), [commands-one-reduction](commands-one-reduction.md), [memory-edits-keep-the-array](memory-edits-keep-the-array.md), [handlers-arrays](handlers-arrays.md) |
 | Which array is a field, and what if the solver's word is untrue? | [bindings-are-functions](bindings-are-functions.md), [audits](audits.md) |
-| What does work of unknown cost pay? | [budget-prices](budget-prices.md) |
+| Whose request goes next, and who pays for a dear one? | [fair-scheduler](fair-scheduler.md), [simulated-cores](simulated-cores.md) |
 | Where do a run's last commands apply, and which step is kept? | [the-last-boundary](the-last-boundary.md) |
 | In which order does a run end? | [launch-ending](launch-ending.md) |
 | Why is there any C? | [views-native](views-native.md), [compiled-solvers](compiled-solvers.md) |
@@ -134,6 +134,7 @@ These run at commit 61162b4, or at the earlier commit that the entry names.
 | Design | Entries | Replaced by |
 |---|---|---|
 | Accounts with learned prices, and their results | [budget](budget.md), [budget-audit](budget-audit.md), [budget-price](budget-price.md), [budget-aim](budget-aim.md), [budget-results](budget-results.md), [budget-results-credit](budget-results-credit.md), [overload](overload.md), [quiet-steps](quiet-steps.md) | [grant](grant.md) |
+| Savings, loans and a reserve, at commit 8e48277 | [queue](queue.md), [overload-reserve](overload-reserve.md), [budget-prices](budget-prices.md) | [fair-scheduler](fair-scheduler.md) |
 | Admitting queries by measured capacity | [admission](admission.md), [admission-credit](admission-credit.md), [runaway](runaway.md), [crowds](crowds.md), [slow-links](slow-links.md), [recovery](recovery.md), [rounds](rounds.md) | [grant](grant.md) |
 | Agents as the only ones to answer | [speed-shared-cores](speed-shared-cores.md), [speed-tree](speed-tree.md), [freshness](freshness.md), [agent-upkeep](agent-upkeep.md) | [boundary-lane](boundary-lane.md) |
 | Frames that left fields out | [frames-thrift](frames-thrift.md) | [frames-memory](frames-memory.md) |

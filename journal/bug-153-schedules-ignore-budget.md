@@ -31,3 +31,5 @@ action runs, and by then all have been confirmed. So one of three things must gi
 We chose the last, which loses only time. The debt is repaid by stopping other commands, and one call of the handler beforehand avoids it.
 
 Schedules also [escaped the check as an attempt began](bug-326-first-steps-skip-overload.md), which is fixed.
+
+**Since [the fair scheduler](fair-scheduler.md)** it is a stated limit. The actions' time is charged to the user who scheduled them, and stops nobody's cheap commands.

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 526: 494 fixed, 24 partly fixed, 4 shown to be impossible, 3 not reached, 1 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 526: 498 fixed, 23 partly fixed, 4 shown to be impossible, 1 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -34,11 +34,7 @@ some of them. Of 526: 494 fixed, 24 partly fixed, 4 shown to be impossible, 3 no
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
-| [510](bug-510-held-view-blocks-stock-queries.md) | not reached | A view that is held back blocks its connection's stock queries |
-| [511](bug-511-waiting-view-counts-as-slow.md) | partly fixed | Polling a cheap view during one slow call has all own views refused |
-| [517](bug-517-timed-out-view-counts-as-slow.md) | not reached | A cheap view that times out behind one slow call has all own views refused |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
-| [526](bug-526-backlog-behind-a-reaction.md) | not reached | Acked commands pile up behind a reaction that runs once a step |
 
 ## Fixed
 
@@ -526,11 +522,14 @@ some of them. Of 526: 494 fixed, 24 partly fixed, 4 shown to be impossible, 3 no
 | [507](bug-507-slow-etcd-never-rejoins.md) | fixed | A log member whose etcd takes over 3 s to start never rejoined |
 | [508](bug-508-schedules-refused-in-a-long-step.md) | fixed | In a long step, a schedule was refused once 458 commands of any kind were waiting |
 | [509](bug-509-timed-wrappers-helper-hangs-run.md) | fixed | `run` never ends if a wrapper under `timeout` leaves a helper behind |
+| [510](bug-510-held-view-blocks-stock-queries.md) | fixed | A view that is held back blocks its connection's stock queries |
+| [511](bug-511-waiting-view-counts-as-slow.md) | fixed | Polling a cheap view during one slow call has all own views refused |
 | [512](bug-512-upright-box-read-as-flat.md) | fixed | On a 3-D mesh, a box named (xmin, zmin, xmax, zmax) was applied as x and y |
 | [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
 | [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed | A background `timeout` that kept its script's input lost its solver's save |
 | [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
 | [516](bug-516-steady-new-array-is-refused.md) | fixed | A field was refused for good after a handler had given the solver a steady new array |
+| [517](bug-517-timed-out-view-counts-as-slow.md) | fixed | A cheap view that times out behind one slow call has all own views refused |
 | [518](bug-518-action-deleted-on-a-prediction.md) | fixed | After a resume, a waiting action ends as `deleted` though its object is still there |
 | [519](bug-519-index-after-a-skip-in-an-upgraded-run.md) | fixed | In an upgraded run, `steering.index` differs from the replay's after a skip and a second resume |
 | [520](bug-520-write-reaches-the-earlier-object.md) | fixed | A write for a later object reaches the earlier one, if a resume skips the replacing command |
@@ -538,3 +537,4 @@ some of them. Of 526: 494 fixed, 24 partly fixed, 4 shown to be impossible, 3 no
 | [522](bug-522-new-patch-overwrites-stored-one.md) | fixed | A handler's list with some new patches overwrites the stored ones |
 | [523](bug-523-fortran-error-is-empty.md) | fixed | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |
+| [526](bug-526-backlog-behind-a-reaction.md) | fixed | Acked commands pile up behind a reaction that runs once a step |

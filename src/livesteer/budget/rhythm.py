@@ -9,7 +9,7 @@ from __future__ import annotations
 import math
 
 from livesteer.budget.allowance import Allowance
-from livesteer.budget.controller import RECENT_S, Controller
+from livesteer.budget.controller import Controller
 from livesteer.budget.reading import Reading
 
 PERIOD_S = 0.5  # the ranks compare their readings this often, and at most once a ballot
@@ -27,7 +27,7 @@ _BALLOT_GAP_S_MAX = 0.02
 _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
-# Gateways let users run ahead by a few seconds of the budget. Holding acked commands delays everybody, so it takes more.
+# Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
 _RELAXED = 0.65  # the pressure under which there is room for a frame at every step again
 _STARVED_RATE = 0.25  # times the budget: at this rate answers are FRESH_S apart, and further as it falls

@@ -4,8 +4,8 @@ With more, a modest query would wait behind the rest at a node or on a link, and
 read. So queries wait in the gateway instead, where they can't go stale. `Ledger`'s rule shares the window between
 users. It turns over so quickly that a user's connections need only take turns.
 
-Others still wait behind whatever a user has in flight. So while they are asking, a user who keeps the agents busy gets a
-smaller window.
+Others still wait behind whatever a user has in flight. So while they are asking, a user who keeps the agents busy gets
+a smaller window.
 """
 
 from __future__ import annotations

@@ -23,7 +23,7 @@ from livesteer.gateway.caller import Caller
 from livesteer.gateway.command_kinds import Guess
 from livesteer.gateway.run_state import RunState
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import BACKLOG_MAX, SCHEDULE, SCHEDULES_MAX
+from livesteer.model.entries import BACKLOG_MAX, RAN, SCHEDULE, SCHEDULES_MAX
 from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 
 # Seconds of the whole budget. At the default, one user may be 100 ms of commands ahead of it, and 500 ms of dear ones.
@@ -34,7 +34,6 @@ _SMALL_S, _FIRST_SCALE = 0.001, 3.0
 _SCALE_DOUBT_S = 0.001  # The scale counts as if so much more had been measured at 1.
 _MISLED = 2.0  # A weight is replaced if it was learned from a charge that proves so many times too high.
 _UNTIMED_ACTION_S = 0.01  # A schedule can't wait until the simulation's own code has been timed.
-_RAN = ("applied", "missed", "failed")
 _KINDS_MAX = 1024
 
 
@@ -115,7 +114,7 @@ class CommandBills:
         job.dear_rate = self._budget()
         step, count, before = self._batches.pop(job.kind, (None, 0, 0))
         # One pause of a rank can show in all of a step's receipts, so only the first of a kind teaches its weight.
-        self.scheduler.done(job, cost_s, whole=receipt.fate in _RAN, learn=step != receipt.step)
+        self.scheduler.done(job, cost_s, whole=receipt.fate in RAN, learn=step != receipt.step)
         self._batches[job.kind] = (step, count + 1, before) if step == receipt.step else (receipt.step, 1, count)
         if len(self._batches) > _KINDS_MAX:
             del self._batches[next(iter(self._batches))]
