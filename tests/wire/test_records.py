@@ -10,7 +10,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from livesteer.model.cluster import Cluster, split_address
-from livesteer.wire import records, secure
+from livesteer.wire import codec, records, secure
+from livesteer.wire.link import Link, dial, frame
 from livesteer.wire.records import BadRecord, Opener, Sealer
 from tests.front.fake import until
 
@@ -123,6 +124,24 @@ async def test_another_run_gets_no_records_through():
     await until(lambda: listener.counters["dropped_unproven"])
     listener.close()
     assert not made
+
+
+async def test_a_link_is_not_silent_while_a_record_is_on_its_way():
+    got = []
+    far = Link(codec.decoder(), lambda _, message: got.append(message), lambda _: None, accepted=True)
+    listener = await secure.listen(secure.tree_keys(OURS), "127.0.0.1:0", None, lambda: far)
+    address = listener.address.replace("127.0.0.1", "localhost")
+    near = await dial(address, codec.decoder(), lambda *_: None, lambda _: None, secure.tree_keys(OURS))
+    await until(lambda: far.received_bytes)
+    record = sealed(near.transport._sealer, frame("slow"))
+    for byte in record:
+        far.heard_at = 0.0
+        near.transport._transport.write(bytes([byte]))
+        await until(lambda: far.heard_at)
+    assert got == ["slow"]
+    near.close()
+    far.close()
+    listener.close()
 
 
 async def test_a_bad_record_ends_the_link():

@@ -196,13 +196,17 @@ class Tls(asyncio.Protocol, asyncio.Transport):
         self._opener = Opener(theirs)
 
     def _read_records(self, opener: Opener, data: bytes) -> None:
+        """Bytes that complete no record are passed on as none, since a slow link must not be taken for a silent one."""
+        plain = None
         try:
             for plain in opener.open(data):
                 if self._transport.is_closing():
                     return
                 self._inner.data_received(plain)
         except ssl.SSLError:
-            self._transport.abort()
+            return self._transport.abort()
+        if plain is None and data and not self._transport.is_closing():
+            self._inner.data_received(b"")
 
     def _read(self) -> None:
         tls, incoming, is_closing = self._tls, self._incoming, self._transport.is_closing
