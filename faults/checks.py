@@ -138,11 +138,37 @@ def never_backwards(trial: Trial) -> Iterator[str]:
                 yield f"{describe(event)} shows {event.index} commands, after its client's {confirmed} was confirmed"
 
 
+def follows_what_was_seen(trial: Trial) -> Iterator[str]:
+    """No command applies before a step that its client had last seen, and only a resume excuses `Resumed`.
+
+    A client that looks at a new attempt while it sends may go by either. Plain HTTP's commands don't say what was seen.
+    """
+    shown = defaultdict(list)
+    for read in (read for read in trial.reads if read.step >= 0):
+        shown[read.client].append(read)
+    done_at, newest = {}, {}
+    for client, reads in shown.items():
+        reads.sort(key=lambda read: read.done)
+        done_at[client] = [read.done for read in reads]
+        newest[client] = list(accumulate(((read.attempt, read.step) for read in reads), max))
+    for sent in (sent for sent in trial.sent if sent.front != "http"):
+        if not (count := bisect_right(done_at.get(sent.client, []), sent.due)):
+            continue
+        attempt, step = newest[sent.client][count - 1]
+        if sent.code == "resumed" and attempt == len(trial.attempts):
+            yield f"{name_of(sent)} was told that the run had resumed, after it had seen the last attempt"
+        if sent.step is not None and sent.status != "skipped" and sent.step < step:
+            meanwhile = shown[sent.client][count : bisect_right(done_at[sent.client], sent.acked)]
+            if not any(read.attempt > attempt and read.step <= sent.step for read in meanwhile):
+                yield f"{name_of(sent)} applied at step {sent.step}, after its client saw {step} of attempt {attempt}"
+
+
 def is_held_up(trial: Trial, read: Read) -> bool:
     """Whether the ranks had stalled, or may have been waiting to close, or one has a fault that is not yet mended."""
     if any(since < read.done and read.sent < until + TOLD_S for since, until in trial.stalls):
         return True
-    closing = read.done > trial.attempts[read.attempt - 1].stopped + 1.0
+    # Without `last`, no step is kept that has the commands of `close()`.
+    closing = read.done > trial.attempts[read.attempt - 1].stopped + (1.0 if trial.names_last else 0.0)
     return closing or _is_unmended(trial, [it for it in trial.faults if it.role == "rank"], read.sent, read.done)
 
 
@@ -166,6 +192,8 @@ def honest_gaps(trial: Trial) -> Iterator[str]:
     for read in trial.reads:
         if read.status == "bad_request" and _has_excuse(read.error) and read.questions:
             continue
+        if read.status == "ended" and not trial.names_last:
+            continue
         if read.status not in _HONEST:
             yield f"{describe(read)} is valid, yet got {read.status}: {read.error}"
         elif read.flaw:
@@ -177,7 +205,15 @@ def honest_gaps(trial: Trial) -> Iterator[str]:
                 yield f"{describe(read)} names the gap {gap}, in a run of {size} ranks"
 
 
-RECORD_CHECKS = (logged_once, applied_once, in_order, never_backwards, honest_gaps, honest_deaths)
+RECORD_CHECKS = (
+    logged_once,
+    applied_once,
+    in_order,
+    never_backwards,
+    follows_what_was_seen,
+    honest_gaps,
+    honest_deaths,
+)
 
 
 @dataclasses.dataclass

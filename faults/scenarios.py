@@ -492,9 +492,9 @@ def ending(stage: Stage, kind: str, role: str, resume: bool = False) -> None:
 
 
 def closings(stage: Stage, rounds: int = 4) -> None:
-    """Abacus closes with commands that only closing can apply, and resumes from before `close()` or from after it.
+    """Abacus ends with commands that only its last step can apply, and resumes from before `close()` or from after it.
 
-    Every third time its gateways are killed as it closes.
+    Every third time its gateways are killed as it ends. Without `last`, it can go on only from after `close()`.
     """
     for turn in range(rounds):
         time.sleep(stage.random.uniform(1.0, 2.0))
@@ -506,7 +506,7 @@ def closings(stage: Stage, rounds: int = 4) -> None:
             stage.end_run()
         stage.wait(lambda: _not_ended(stage))
         stage.end_attempt()
-        if lacks_closing := turn % 2 == 0:
+        if lacks_closing := turn % 2 == 0 and stage.setting.names_last:
             shutil.copy(stage.folder / "before-closing", stage.folder / "checkpoint")
         stage.resume(stage.random.choice((2, 3, 5)), [])
         stage.trial.attempts[-1].lacks_closing = lacks_closing

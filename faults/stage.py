@@ -58,6 +58,7 @@ class Setting:
     memory: str = "lent"  # or "own" or "in-place": what the solver computes in
     agree: bool = True  # whether Abacus has a reduction for the ballot to ride in
     stride: int = 1  # Abacus has a boundary only at every so many steps
+    names_last: bool = True  # If not, Abacus never passes `last`, and `close()` applies the last commands.
 
     @property
     def ranks(self) -> int:
@@ -92,6 +93,7 @@ class Stage:
             spec = run[self.MESH].spec
         self.trial = Trial(Grid(tuple(spec.domain), tuple(spec.cells)), setting.nodes, [Attempt(setting.ranks)])
         self.trial.stride = setting.stride
+        self.trial.names_last = setting.names_last
 
     def saltmarsh_options(self) -> list[str]:
         setting = self.setting
@@ -198,6 +200,13 @@ class Stage:
             self.note("end of the run", time.monotonic() - began)
             attempt.steps, attempt.checksum = summary["steps"], summary["checksum"]
 
+    def expect_last_step(self) -> None:
+        """Of a run that has ended with no fault, and whose solver has passed `last`."""
+        with self.connect(timeout=RECOVERY_S) as run:
+            shown = run[self.MESH].max("age", last_kept=True).step
+        last = self.trial.attempts[-1].steps
+        self.expect(shown == last, f"the run ended at step {last}, and shows step {shown}")
+
     def records(self) -> list[Record]:
         """The load may have filled the gateway, which then refuses the harness as it would anybody."""
         deadline = time.monotonic() + RECOVERY_S
@@ -276,11 +285,13 @@ def perform(folder: Path, setting: Setting, scenario: Callable[[Stage], None], k
             stage.wait(stage.ailment)
             time.sleep(1.0)
             scenario(stage)
-            if not stage.trial.attempts[-1].checksum:
+            if ends_well := not stage.trial.attempts[-1].checksum:
                 stage.wait(stage.ailment)
                 time.sleep(1.0)
             stage.end_run()
             time.sleep(0.5)
+        if ends_well and setting.names_last:
+            stage.expect_last_step()
         stage.trial.history = stage.history()
         stage.end_attempt()
     stage.trial.stalls = stalls(folder / "steps")

@@ -12,7 +12,7 @@ import numpy as np
 
 from faults import checks
 from faults.abacus import shapes
-from faults.abacus.model import Fate, Loads, Model, flaw
+from faults.abacus.model import Loads, Model, flaw
 from faults.checks import Verdict, describe, name_of
 from faults.record import Read, Sent, Trial
 
@@ -41,7 +41,7 @@ def _is_changed_by_skip(trial: Trial, plan: int) -> bool:
     return any(index == plan or trial.commands[index - 1]["args"].get("index") == plan for index in trial.skipped)
 
 
-def _outcome(trial: Trial, sent: Sent, models: list[Model], moved: dict[int, Fate]) -> Iterator[str]:
+def _outcome(trial: Trial, sent: Sent, models: list[Model]) -> Iterator[str]:
     """A command that is skipped changes what becomes of later ones, so each attempt's model may vouch for it."""
     if not _is_as_sent(trial.commands[sent.index - 1], *sent.call):
         yield f"{name_of(sent)} was sent as {sent.call}, and logged as {trial.commands[sent.index - 1]}"
@@ -56,8 +56,7 @@ def _outcome(trial: Trial, sent: Sent, models: list[Model], moved: dict[int, Fat
     elif sent.index not in trial.skipped:
         last = models[-1].entries.get(sent.index)
         told = sent.status, sent.step
-        was = moved.get(sent.index)
-        if told not in fates or (last and last[1] != sent.step and not (was and last[1] == was[1] + trial.stride)):
+        if told not in fates or (last and last[1] != sent.step):
             yield f"{name_of(sent)} was {sent.status} at {sent.step}; the ranks had {fates}, and lastly {last}"
 
 
@@ -119,25 +118,23 @@ def _denials(trial: Trial, folder: Path) -> Iterator[str]:
 
 
 def check(trial: Trial, folder: Path) -> Verdict:
-    common = (checks.logged_once, checks.in_order, checks.never_backwards, checks.honest_gaps, checks.honest_deaths)
+    common = [it for it in checks.RECORD_CHECKS if it is not checks.applied_once]  # The model decides the outcomes.
     verdict = Verdict([*trial.violations, *(line for each in common for line in each(trial)), *_denials(trial, folder)])
     boundaries: list[Boundary] = []
     models: list[Model] = []
-    moved: dict[int, Fate] = {}
     for number, attempt in enumerate(trial.attempts, 1):
         trace, *others = _traces(folder, number)
         if any(other != trace[: len(other)] for other in others):
             verdict.violations.append(f"the ranks of attempt {number} applied a command at different steps")
-        if attempt.lacks_closing:
-            _, last = boundaries.pop()
-            moved |= {index: models[-1].entries[index] for index in range(boundaries[-1][1] + 1, last + 1)}
+        if trial.names_last and attempt.checksum and trace[-1] != trace[-2]:
+            verdict.violations.append(f"close() applied commands in attempt {number}, after the last `apply`")
         boundaries = [it for it in boundaries if not trace or it[0] < trace[0][0]] + trace
-        models.append(model := Model(trial.commands, attempt.skipped, dict(moved)))
+        models.append(model := Model(trial.commands, attempt.skipped))
         states = {boundary: model.reach(*boundary) for boundary in boundaries}
         for read in (read for read in trial.reads if read.step >= 0 and read.attempt == number):
             verdict.violations += _reply(read, states, attempt.ranks)
             verdict.replayed += 1
     for sent in (sent for sent in trial.sent if sent.index and sent.index <= len(trial.history)):
-        verdict.violations += _outcome(trial, sent, models, moved)
+        verdict.violations += _outcome(trial, sent, models)
     verdict.violations += _history(trial, models[-1])
     return verdict

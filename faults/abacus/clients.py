@@ -21,6 +21,7 @@ from livesteer.wire.api import Gap
 
 COMMANDS_PER_QUERY, GATHERS_PER_QUERY = 0.1, 0.02
 NEVER = 10**9  # a step
+SUBTRACTED_EVERY = 3  # of the marks of `add`. A load can't go below zero, so some of these are `partial`.
 _RESULTS = ("value", "mask", "ids", "count", "plain")
 
 
@@ -147,7 +148,10 @@ class Client:
             return name, "fold", {"value": value, "region": self._box(0.25)}
         by_id = name in POINTS and random.random() < 0.5
         where = {"ids": random.sample(range(POINTS[name]), 3)} if by_id else {"region": self._box(0.25)}
-        return name, random.choice(("add", "add", "set")), {"field": "load", "value": value, **where}
+        command = random.choice(("add", "add", "set"))
+        if command == "add" and self._marks % SUBTRACTED_EVERY == 0:
+            value = -value - 0.5  # The half tells its mark from a cancellation's.
+        return name, command, {"field": "load", "value": value, **where}
 
     def _group(self) -> Any:
         return "", "all", {"commands": [_fields(self._call()) for _ in range(self._random.randint(2, 4))]}

@@ -129,6 +129,7 @@ class _ByJson:
     def __init__(self, random: Random) -> None:
         self._random, self._client, self._seqs = random, secrets.token_hex(8), count(1)
         self._place, self._seen = random.randrange(1 << 20), (0, -1, 0)
+        self._seen_before: dict[int, tuple[int, int, int]] = {}  # by the command's number
 
     async def open(self, connection: Path) -> None:
         known = json.loads(connection.read_text())
@@ -155,6 +156,7 @@ class _ByJson:
 
     async def submit(self, sent: Sent, call: Any) -> tuple[int, Awaitable[Json]]:
         seq = next(self._seqs)
+        self._seen_before[seq] = self._seen
         answer = await self._until_certain(sent, seq, call)
         if self._random.random() < REPEATED_SHARE:
             self._place += 1
@@ -224,6 +226,8 @@ class _ByJson:
 
 
 class Http(_ByJson):
+    """It names its commands by a key and by a number in turn, and sends one at a time."""
+
     name = "http"
 
     def __init__(self, random: Random) -> None:
@@ -234,8 +238,8 @@ class Http(_ByJson):
         async with self._turn:
             return await super().submit(sent, call)
 
-    async def _request(self, method: str, path: str, body: Any = None, **options: Any) -> Json:
-        headers = {"Authorization": f"Bearer {self._token}"}
+    async def _request(self, method: str, path: str, body: Any = None, key: str = "", **options: Any) -> Json:
+        headers = {"Authorization": f"Bearer {self._token}"} | ({"Idempotency-Key": key} if key else {})
         async with self._session.request(method, self._url + path, params=options, json=body, headers=headers) as got:
             return await got.json()
 
@@ -256,7 +260,9 @@ class Http(_ByJson):
         else:
             action = args["action"] if args["action"]["object"] else args["action"]["args"]
             route = "POST", "/api/schedules", action | {key: at for key, at in args.items() if key != "action"}
-        return self._request(*route, client=self._client, seq=seq, void=int(void))
+        if seq % 2:
+            return self._request(*route, key=f"{self._client}-{seq}", void=int(void))
+        return self._request(*route, client=self._client, seq=seq // 2, void=int(void))
 
     def _await(self, index: int) -> Awaitable[Json]:
         return self._request("GET", f"/api/commands/{index}", timeout=TRY_S)
@@ -333,7 +339,7 @@ class WebSocket(_ByJson):
         return self._request(kind, **fields, timeout_s=QUERY_S, seen=self._seen, last_kept=last_kept)
 
     def _submit(self, seq: int, call: Any, void: bool) -> Awaitable[Json]:
-        fields = dict(zip(("object", "command", "args"), call, strict=True))
+        fields = dict(zip(("object", "command", "args"), call, strict=True)) | {"seen": self._seen_before[seq]}
         return self._request("Submit", client=self._client, born=0, seq=seq, void=void, **fields)
 
     def _await(self, index: int) -> Awaitable[Json]:

@@ -17,18 +17,15 @@ Fate = tuple[str, int | None]  # a status and its step
 
 
 class Model:
-    """Commands are dicts with a `key`, a `name`, `args` and `parts`, as the history gives them.
+    """Commands are dicts with a `key`, a `name`, `args` and `parts`, as the history gives them."""
 
-    `moved` has the entries that a resume has moved from a closing, with the fates that they had there.
-    """
-
-    def __init__(self, commands: list[dict[str, Any]], skipped: Iterable[int], moved: dict[int, Fate]) -> None:
+    def __init__(self, commands: list[dict[str, Any]], skipped: Iterable[int]) -> None:
         self.loads: Loads = {name: np.zeros(len(shapes.cells(name, 0).x)) for name in NAMES} | {"dial": np.zeros(1)}
         self.entries: dict[int, Fate] = {}
         self.actions: dict[int, Fate] = {}
         self._commands, self._skipped = commands, set(skipped)
         self._waiting: dict[int, dict[str, Any]] = {}
-        self._moved, self._step, self._step_before = moved, 0, 0
+        self._step = self._step_before = 0
 
     def reach(self, step: int, index: int) -> Loads:
         """One boundary. Arrays are replaced and never changed, so the result stays true."""
@@ -36,9 +33,6 @@ class Model:
             self.loads["brief"] = np.zeros_like(self.loads["brief"])
         if step != self._step:
             self._step_before, self._step = self._step, step
-        while (number := len(self.entries) + 1) <= index and number in self._moved:
-            self._take(number)
-            self._run_actions(self._step_before)
         self._run_actions(step)
         for number in range(len(self.entries) + 1, index + 1):
             self._take(number)
@@ -46,15 +40,7 @@ class Model:
         return dict(self.loads)
 
     def _take(self, index: int) -> None:
-        command, (earlier, _) = self._commands[index - 1], self._moved.get(index, ("", None))
-        if index in self._skipped:
-            status = "skipped"
-        elif earlier in ("rejected", "deleted"):
-            status = earlier
-        elif earlier and command["name"] == "schedule":
-            status = self._keep(index, command)
-        else:
-            status = self._enter(index, command)
+        status = "skipped" if index in self._skipped else self._enter(index, self._commands[index - 1])
         self.entries[index] = status, self._step
 
     def _enter(self, index: int, command: dict[str, Any]) -> str:
@@ -70,9 +56,6 @@ class Model:
         (action,) = command["parts"]
         if not all(map(self._exists, action["parts"] or [action])):
             return "deleted"
-        return self._keep(index, command)
-
-    def _keep(self, index: int, command: dict[str, Any]) -> str:
         self._waiting[index], self.actions[index] = command, ("scheduled", None)
         return "applied"
 
@@ -95,12 +78,14 @@ class Model:
                 return "deleted"
             if part["name"] == "fold" and part["args"]["value"] % shapes.REJECTED_EVERY == 0:
                 return "rejected"
+            if part["key"].partition("#")[0] == "nest" and _is_hidden(self._step, part["args"]["region"]):
+                return "rejected"
         statuses = []
         for part in parts:
             statuses.append(self._change(part["key"].partition("#")[0], part["name"], part["args"]))
             if statuses[-1] == "failed":  # which ends its group
                 break
-        return next(status for status in ("failed", "missed", "applied") if status in statuses)
+        return next(status for status in ("failed", "partial", "missed", "applied") if status in statuses)
 
     def _change(self, name: str, command: str, args: dict[str, Any]) -> str:
         load, value = self.loads[name], args["value"]
@@ -111,15 +96,25 @@ class Model:
         else:
             chosen = shapes.inside(name, self._step, args["region"])
         changed = {"set": value, "add": load + value, "fold": (3 * load + value) % shapes.PRIME}[command]
-        self.loads[name] = np.where(chosen, changed, load)
+        self.loads[name] = np.where(chosen, np.maximum(changed, 0), load)
         if command == "fold" and value % shapes.FAILED_EVERY == 0:
             return "failed"
+        if (chosen & (changed < 0)).any():
+            return "partial"
         return "applied" if chosen.any() else "missed"
 
 
 def _is_due(schedule: dict[str, Any], step: int) -> bool:
     args = schedule["args"]
     return step >= args["at_step"] if "at_step" in args else step * shapes.STEP_TIME >= args["at_time"]
+
+
+def _is_hidden(step: int, region: tuple[float, ...]) -> bool:
+    """Whether one of the finest cells that the region holds of `nest` lies under a finer patch."""
+    (x, y, size), held = shapes.cells("nest", step), shapes.inside("nest", step, region)
+    chosen = held & (size == size[held].min(initial=math.inf))
+    shown = _finest("nest", step - step % shapes.MOVE_STEPS)[y[chosen].astype(int), x[chosen].astype(int)]
+    return bool((size[shown] < size[chosen]).any())
 
 
 @lru_cache(1024)

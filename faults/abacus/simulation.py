@@ -25,7 +25,7 @@ from faults.abacus.shapes import MESHES, NAMES, SIDE
 STEP_S = 0.012
 CHECKPOINT_STEPS = 100
 GHOST_VALUE = 1e30
-FIELDS = {"age": livesteer.Field(writable=False), "load": "1"}
+FIELDS = {"age": livesteer.Field(writable=False), "load": livesteer.Field("1", low=0.0)}
 
 
 class Abacus:
@@ -145,8 +145,9 @@ def _save(abacus: Abacus, steering: livesteer.Steering, path: Path) -> None:
 @click.option("--agree/--no-agree", default=True, help="Whether the ballot rides in a reduction of the solver's.")
 @click.option("--step-s", default=STEP_S)
 @click.option("--stride", default=1, help="The steps from one boundary to the next.")
+@click.option("--last/--no-last", default=True, help="Whether `apply` is told of the last step.")
 @click.option("--skip", type=int, multiple=True)
-def main(folder: Path, memory: str, agree: bool, step_s: float, stride: int, skip: tuple[int, ...]) -> None:
+def main(folder: Path, memory: str, agree: bool, step_s: float, stride: int, last: bool, skip: tuple[int, ...]) -> None:
     comm, stops, checkpoint = MPI.COMM_WORLD, [], folder / "checkpoint"
     signal.signal(signal.SIGTERM, lambda *_: stops.append(True))
     step, loads, state = 0, {name: np.zeros(len(shapes.cells(name, 0).x)) for name in NAMES}, None
@@ -166,7 +167,7 @@ def main(folder: Path, memory: str, agree: bool, step_s: float, stride: int, ski
             going = comm.allreduce(not stops, MPI.MIN)
         if looking := not going or steering.looking:
             abacus.bind()
-        steering.apply(step, step * shapes.STEP_TIME, last=not going)
+        steering.apply(step, step * shapes.STEP_TIME, last=last and not going)
         print(step, steering.index, file=trace)
         steering.publish(step, step * shapes.STEP_TIME)
         if looking:

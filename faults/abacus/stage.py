@@ -31,7 +31,7 @@ class AbacusStage(Stage):
     def launch(self, ranks: int, resume: bool = False, skip: Sequence[int] = ()) -> None:
         argv = [sys.executable, "-m", "mpi4py", "-m", "faults.abacus.simulation", self.folder]
         argv += ["--memory", self.setting.memory, "--agree" if self.setting.agree else "--no-agree"]
-        argv += [f"--stride={self.setting.stride}"]
+        argv += [f"--stride={self.setting.stride}", "--last" if self.setting.names_last else "--no-last"]
         argv += [f"--step-s={self.setting.step_s}"] if self.setting.step_s else []
         path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
         env = {"PYTHONPATH": path, "MPIR_CVAR_ENABLE_HEAVY_YIELD": "1"}  # ranks that share a core must not spin

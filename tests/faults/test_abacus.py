@@ -53,6 +53,10 @@ def test_a_solver_whose_steps_skip_resumes_from_before_and_after_closing(tmp_pat
     assert [it.lacks_closing for it in trial.attempts] == [False, True, False, True]
 
 
+def test_a_solver_that_never_passes_last_resumes_from_after_closing(tmp_path):
+    assert len(play(tmp_path, partial(scenarios.closings, rounds=3), 3, names_last=False).attempts) == 4
+
+
 def first_read(trial, kind):
     return next(it for it in trial.reads if it.status == "ok" and it.question.kind == kind and it.step > 30)
 
@@ -84,6 +88,14 @@ def deny_an_object_that_is_there(trial):
     trial.reads, trial.faults, read.done = [read], [], trial.attempts[0].began + 1e-3
 
 
+def call_a_clipped_add_applied(trial):
+    next(it for it in trial.sent if it.status == "partial").status = "applied"
+
+
+def last_fenced(trial):
+    return next(it for it in reversed(trial.sent) if it.status == "applied" and it.front == "websocket")
+
+
 def shift(record, field):
     setattr(record, field, getattr(record, field) + 1)
 
@@ -97,6 +109,9 @@ PLANTS = {
     "did not have at that step": lambda trial: shift(first_read(trial, "dial.values"), "index"),
     "the ranks had": lambda trial: shift(first_sent(trial, "all"), "step"),
     "was missed": lambda trial: setattr(first_sent(trial, "add"), "status", "missed"),
+    "the ranks had {('partial'": call_a_clipped_add_applied,
+    "after its client saw": lambda trial: setattr(last_fenced(trial), "step", 1),
+    "after it had seen the last attempt": lambda trial: setattr(last_fenced(trial), "code", "resumed"),
     "the action of entry": lambda trial: trial.actions.update({first_sent(trial, "schedule").index: ("applied", 0)}),
     "and logged as": lambda trial: trial.commands[first_sent(trial, "fold").index - 1].update(name="add"),
     "while all were alive": lambda trial: first_sent(trial, "add").told_of_deaths.append(trial.well_at[-1]),
