@@ -12,7 +12,7 @@ from livesteer.model.errors import Ended
 from livesteer.wire.codec import decoder
 from tests.races.support import answered
 from tests.races.test_resumes import Lingering, Shed, close_with, last_seen, resume_to, saved
-from tests.races.test_schedules import Timed, done, run_to
+from tests.races.test_schedules import Timed, done, run_to, widen_at
 from tests.simulator.toy import Lazy
 
 
@@ -135,6 +135,30 @@ def test_a_reaction_that_fails_at_the_last_step_loses_no_command_and_no_effect(b
     world.until(lambda: job.ended, "the run has not ended")
     assert job.ranks[0].seen[step] == 5 and not job.ranks[0].closing_effects
     assert decoder(Progress).decode(job.around_closing[1].steering).effects == ["applied", "dt"]
+
+
+def test_an_action_that_a_closing_ran_is_not_dropped_in_silence_if_the_time_differs(boot):
+    class Slowed(Closing):
+        def time_of(self, step):
+            return (step / (10 if len(self.job.world.jobs) == 1 else 20),)
+
+        def before_closing(self):
+            super().before_closing()
+            if len(self.job.world.jobs) > 1:
+                with pytest.raises(livesteer.UsageError, match=r"action of command 2 .* is not due there"):
+                    self.steering.close()
+                self.phase = "ended"
+                self.process.sleep(1e6)
+
+    world = boot(toy=Slowed)
+    user = world.user("ann").ready()
+    widen_at(user, at_step=10**6)  # so that the last `apply` has actions to think of
+
+    def plan():
+        return user.call(lambda run: run.schedule("gate", "widen", {"by": 1}, at_time=world.job.step / 10))
+
+    _, before, _ = close_with(world, plan)
+    assert last_seen(world.job) == 1 and last_seen(resume_to(world, None, before.step)) == 0
 
 
 def test_a_resume_that_ends_with_last_at_a_closing_repeats_it_in_close(boot, monkeypatch):

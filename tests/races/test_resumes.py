@@ -252,3 +252,22 @@ def test_a_command_keeps_the_step_at_which_a_dead_attempts_reply_showed_it(boot)
     world.start("gateway0")
     restart_ranks(world)
     assert outcome(world, sent).step == shown
+
+
+def test_a_failure_that_was_saved_without_its_first_rank_does_not_contradict_the_checkpoint(boot):
+    class Clumsy(Timed):
+        def declare(self):
+            super().declare()
+            self.steering.parameters("vase").command(lambda target: 1 / 0, name="drop")
+
+    world = boot(toy=Clumsy)
+    user = world.user("ann").ready()
+    step = world.job.step + 40
+    done(user, lambda run: run.schedule("vase", "drop", {}, at_step=step))
+    thaw = world.freeze("agent0")
+    run_to(world, step + 30)
+    thaw()
+    (action,) = [it.outcome for it in user.call(lambda run: run.history()) if it.outcome.action]
+    assert (action.status, action.pieces, action.ranks) == ("failed", None, (0, 1, 2))
+    restart_ranks(world, world.job.checkpoints[-1])
+    assert not world.job.refusal

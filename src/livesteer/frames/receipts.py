@@ -15,10 +15,11 @@ from livesteer.wire import codec
 from livesteer.wire.receipts import Receipt
 
 KEPT = (BACKLOG_MAX, 2048)  # by series
-# Number, index, hash, step, time, pieces, a rank that raised or -1, flags, cause, its text's length and place, cost,
-# part, ranks in all, and undone.
-_ROW = struct.Struct("<qqqqdiiBBHIdHI?x")
-_NUMBER_BYTES, _RAISED_AT, _FLAGS_AT, _CAUSE_AT = 8, 44, 48, 49
+# Number, index, hash, step, time, pieces, two ranks that raised or -1, flags, cause, its text's length and place,
+# cost, part, ranks in all, and undone.
+_ROW = struct.Struct("<qqqqdiiiBBHIdHI?5x")
+_RAISED = struct.Struct("<ii")
+_NUMBER_BYTES, _RAISED_AT, _FLAGS_AT, _CAUSE_AT = 8, 44, 52, 53
 _DECIDED, _CLOSING, _REVISES, _FATE = 0x80, 0x40, 0x10, 0x0F
 _TEXTS_BYTES, _ERROR_BYTES_MAX, _COUNTS_BYTES = 256 << 10, 320, 16
 _STARTS = (_COUNTS_BYTES, _COUNTS_BYTES + KEPT[0] * _ROW.size)
@@ -39,7 +40,7 @@ class ReceiptRings:
         newest = self.newest.tolist()
         for it in receipts:
             time, pieces = math.inf if it.time is None else it.time, min(max(it.pieces, 0), 2**31 - 1)
-            row = (it.number, it.index, it.hash, it.step, time, pieces, it.raised[0] if it.raised else -1, _flags(it))
+            row = (it.number, it.index, it.hash, it.step, time, pieces, *_raised(it), _flags(it))
             ending = (_CAUSES.index(it.cause), *self._write_text(it), it.cost_s, it.part, it.ranks_in_all, it.undone)
             at, data = _place(it.series, it.number), _ROW.pack(*row, *ending)
             self._memory[at : at + _NUMBER_BYTES] = bytes(_NUMBER_BYTES)
@@ -66,7 +67,7 @@ class ReceiptRings:
         """Give a receipt, if it has been written, the fate that the ranks have decided since."""
         if 0 <= self.newest[it.series] - it.number < KEPT[it.series]:
             at = _place(it.series, it.number)
-            self._memory[at + _RAISED_AT : at + _FLAGS_AT].cast("i")[0] = it.raised[0] if it.raised else -1
+            _RAISED.pack_into(self._memory, at + _RAISED_AT, *_raised(it))
             self._memory[at + _CAUSE_AT] = _CAUSES.index(it.cause)
             fence()
             self._memory[at + _FLAGS_AT] = _flags(it)
@@ -74,15 +75,14 @@ class ReceiptRings:
     def read(self, series: int, number: int) -> Receipt | None:
         """None if it is not there."""
         row = self._steady(_place(series, number), _ROW.size)
-        found, index, digest, step, time, pieces, raised, flags, cause, length, text_at, *ending = _ROW.unpack(row)
+        found, index, digest, step, time, pieces, own, first, flags, cause, length, text_at, *ending = _ROW.unpack(row)
         if found != number:
             return None
         time, fate = None if time == math.inf else time, FATES[flags & _FATE]
         receipt = Receipt(series, number, index, digest, step, time, fate, flags >= _DECIDED, pieces)
         receipt.cause = _CAUSES[cause]
         receipt.cost_s, receipt.part, receipt.ranks_in_all, receipt.undone = ending
-        if raised >= 0:
-            receipt.raised = (raised,)
+        receipt.raised = tuple(sorted({own, first} - {-1}))
         receipt.closing, receipt.revises = bool(flags & _CLOSING), bool(flags & _REVISES)
         if length and (text := self._steady(text_at, length)).startswith(label := f"{series}.{number} ".encode()):
             error, receipt.changed, receipt.shortfall = _decode_text(text[len(label) :])
@@ -106,6 +106,11 @@ def end_with(error: str, words: str) -> str:
 
 def _place(series: int, number: int) -> int:
     return _STARTS[series] + number % KEPT[series] * _ROW.size
+
+
+def _raised(it: Receipt) -> tuple[int, int]:
+    """This rank if it raised, and the first that did. So an outcome names the first even if that rank is not heard."""
+    return (it.raised[0], it.raised[-1]) if it.raised else (-1, -1)
 
 
 def _flags(it: Receipt) -> int:

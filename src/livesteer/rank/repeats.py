@@ -107,6 +107,8 @@ class Repeats:
 
     def take_actions_before(self, step: int) -> list[tuple[int, int]]:
         """The step and index of those that had run by then, each once."""
+        if self.steps:  # A closing that is still to come may schedule and run some of its step's.
+            step = min(step, self.steps[0])
         taken = []
         while self._ran and self._ran[0][0] < step:
             taken.append(self._ran.popleft())
