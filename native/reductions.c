@@ -9,8 +9,8 @@
 
 #define CHUNK_CELLS 12288 /* stays in a core's cache, with a derived field's temporaries */
 #define CHUNK_JOBS 256
-#define LIKELIEST_FIRST 2 /* patches that the first pass of an extreme reads; each later one reads four times more */
-#define LIKELIEST_MAX 32
+#define LIKELIEST_FIRST 4 /* patches that the first pass of an extreme may read; each later one reads four times more */
+#define LIKELIEST_MAX 64
 #define BOUND_ROUNDING 1e-6 /* a solver may work its bounds out in another way, or in single precision */
 
 typedef struct {
@@ -282,12 +282,22 @@ static size_t rank_candidates(const Scan *scan, Candidate *candidates, size_t co
     return kept;
 }
 
+/* If the bound of a patch that is wholly in the region is tight, no less likely patch can beat it. */
+static size_t through_first_whole(const Scan *scan, const Candidate *candidates, size_t count) {
+    for (size_t at = 0; at < count; at++) {
+        Box within = clipped(&candidates[at].patch->box, &scan->question->body.reach);
+        if (!memcmp(&within, &candidates[at].patch->box, sizeof within)) return at + 1;
+    }
+    return count;
+}
+
 static int search(Scan *scan, Candidate *candidates, size_t count) {
     scan->searching = true;
     for (size_t likeliest = LIKELIEST_FIRST; count && !scan->disproved; likeliest *= 4) {
         bool last = likeliest > LIKELIEST_MAX;
         count = rank_candidates(scan, candidates, count, last ? 0 : likeliest);
         size_t chosen = last ? count : (size_t)least(count, likeliest);
+        if (likeliest == LIKELIEST_FIRST) chosen = through_first_whole(scan, candidates, chosen);
         for (size_t at = 0; at < chosen; at++)
             if (may_win(scan, &candidates[at]) &&
                 selection_visit(&scan->selection, candidates[at].patch, enqueue, scan))
