@@ -11,6 +11,8 @@ from __future__ import annotations
 
 import gc
 import hashlib
+import statistics
+import struct
 import sys
 import tempfile
 from pathlib import Path
@@ -92,13 +94,16 @@ class Rank:
 
     def answer(self, step, warm):
         """The time that it took, and the answers."""
+        if not warm:
+            np.add(BALLAST, 1, out=BALLAST)
+            statistics.mean(
+                [np.array([step, 0.5]).min(), *struct.unpack("2d", memoryview(bytes(16)))]
+            )  # As a ballot would, this wakes Python.
         if step % 4 == 1:
             self.mesh.set_layout(self.layout.level, self.layout.lo, self.layout.hi, self.layout.row)
         self.mesh.set_bounds("speed", high=lambda: np.sqrt(self.squares) * (1 + 1e-15))
         self.lane.count([step, -step] * GATEWAYS, 0.0)
         self.lane.begin()
-        if not warm:
-            np.add(BALLAST, 1, out=BALLAST)
         thread_time()
         began = thread_time()
         with self.publisher.bindings:

@@ -86,6 +86,27 @@ def test_a_later_audit_reads_only_a_part_and_then_rests(tmp_path, monkeypatch):
     assert sum(read) == 2 << 20
 
 
+@pytest.mark.parametrize("cells", [36, 420])
+def test_audits_of_small_and_large_fields_keep_to_a_megabyte_a_second(tmp_path, monkeypatch, cells):
+    scene, _ = make(tmp_path, monkeypatch, cells)
+    audit, read = Audit(scene.water.spec, "level", 1), []
+    rows = np.resize(np.arange(6), 600)
+    monkeypatch.setattr(Audit, "_compare", lambda _, cells, *rest: read.append(cells.nbytes))
+    audit.due_at = 100.0
+    for now in np.arange(100, 140, 0.1):
+        if now >= audit.due_at:
+            audit.find_fault(now, scene.water.array, rows, BOUNDS)
+    assert sum(read) / 40 == pytest.approx(1 << 20, rel=0.1)
+
+
+@pytest.mark.parametrize("cell", [np.nan, np.inf, -np.inf])
+@pytest.mark.parametrize("side", ["low", "high"])
+def test_a_finite_bound_is_untrue_of_a_cell_that_is_not_finite(tmp_path, monkeypatch, side, cell):
+    scene, level = make(tmp_path, monkeypatch, 4)
+    level[0, 2, 2] = cell
+    assert not bounds_shown(scene, **{side: np.ones(6)})
+
+
 @pytest.mark.parametrize("form", [np.array, np.asfortranarray, list])
 def test_any_write_to_a_small_static_field_is_right_in_the_next_frame(tmp_path, monkeypatch, form):
     monkeypatch.setattr(publisher.Sweep, "advance", lambda *_: None)

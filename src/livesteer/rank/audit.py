@@ -13,10 +13,12 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.stacks import read_field
+from livesteer.model.stacks import quietly, read_field
 from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
 
 _PERIOD_S = 0.5
+_PERIODS_MAX = 4  # Beginning an audit costs as much as half a period's reading, so a long lap takes several at once.
+_AUDITS_A_LAP = 4  # At the least, for that to be done.
 _BYTES_A_PERIOD = 2 * STRETCH_BYTES
 _BLOCK_BYTES = STRETCH_BYTES // 4  # A block of small patches stays in the core's cache, with a function's temporaries.
 _ROUNDING = 1e-6  # as in native/reductions.c
@@ -34,11 +36,13 @@ class Audit:
         self._place = 0  # That of the next patch among the rows.
         self._number = 0  # That of its next stretch.
         self._ahead_bytes = 0.0  # That the last audit read beyond its allowance.
+        self._periods = 1  # From one audit to the next.
 
     def find_fault(self, now: float, array_of: Callable[[str], Any], rows: np.ndarray, bounds: np.ndarray) -> str:
         """Says which bound is not true, if it comes upon one. Raises whatever reading the field does."""
-        allowed = _BYTES_A_PERIOD - self._ahead_bytes if self.due_at else math.inf
-        self.due_at = (now // _PERIOD_S + 1) * _PERIOD_S  # A step waits for its slowest rank, so they audit together.
+        period_s = self._periods * _PERIOD_S
+        allowed = self._periods * _BYTES_A_PERIOD - self._ahead_bytes if self.due_at else math.inf
+        self.due_at = (now // period_s + 1) * period_s  # A step waits for its slowest rank, so they audit together.
         storages = {name: array_of(name) for name in self._inputs}
         rows = rows[rows < len(bounds)]
         end = self._place + len(rows)
@@ -48,6 +52,8 @@ class Audit:
                 return fault
             allowed -= len(some) and max(cells.nbytes, CALL_BYTES) * len(storages)
         self._ahead_bytes = min(max(-allowed, 0.0), _BYTES_A_PERIOD / 2)
+        lap_bytes = sum([getattr(it, "nbytes", 0) for it in storages.values()])
+        self._periods = _PERIODS_MAX if lap_bytes >= _AUDITS_A_LAP * _PERIODS_MAX * _BYTES_A_PERIOD else 1
         return ""
 
     def _next_cells(self, storages: dict[str, Any], rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -76,7 +82,15 @@ class Audit:
         copy: Any = np.ascontiguousarray if are_copies and len(cells) == len(self._inputs) else np.array
         return read_field(self._spec, self._field, lambda name: copy(cells[name], np.float64))
 
+    def _is_within(self, cells: np.ndarray, bounds: np.ndarray) -> bool:
+        """True only if nothing is amiss. It takes half the work of finding what is."""
+        if self._high:
+            return bool((cells.max(1) <= bounds).all()) and cells.min() > -math.inf
+        return bool((cells.min(1) >= bounds).all()) and cells.max() < math.inf
+
     def _compare(self, cells: np.ndarray, rows: np.ndarray, bounds: np.ndarray) -> str:
+        if quietly(self._is_within, cells, bounds):
+            return ""
         with np.errstate(all="ignore"):
             extremes = (np.fmax if self._high else np.fmin).reduce(cells, 1).astype(np.float64)
             beyond = (extremes - bounds if self._high else bounds - extremes) > _ROUNDING * abs(bounds)

@@ -131,18 +131,20 @@ class Fielded(Steerable):
     def array(self, field: str) -> Any:
         """The field's present values, by row. Raises UsageError unless they are as declared, and fit the table."""
         began_s = clock.now_s()
-        values = self._read(field)
+        values = self.arrays((field,))[field]
         self._publisher.fetching_s += clock.now_s() - began_s
-        return self._fitted(field, values)
+        if isinstance(values, UsageError):
+            raise values
+        return values
 
-    def arrays(self) -> dict[str, Any]:
-        """The same for every stored field, with its UsageError in place of any that can't be read.
+    def arrays(self, fields: Iterable[str] | None = None) -> dict[str, Any]:
+        """The same for several, or for every stored field, with its UsageError in place of any that can't be read.
 
-        A frame runs this with cold caches, so an array that is like the field's last one passes with no further call.
+        This runs with cold caches, so an array that is like the field's last one passes with no further call.
         """
         found: dict[str, Any] = {}
         answers = self._bindings.answers if self._bindings.holding else {}
-        for field, dtype in self.dtypes.items():
+        for field in self.dtypes if fields is None else fields:
             try:
                 if (binding := self.bound.get(field)) is None or binding in answers:
                     found[field] = self._fitted(field, self._read(field))
@@ -150,7 +152,7 @@ class Fielded(Steerable):
                 values = binding.read()
                 if (
                     type(values) is np.ndarray
-                    and values.dtype is dtype
+                    and values.dtype is self.dtypes[field]
                     and values.shape == self._fitting.get(field)
                     and (field not in self.static or values is self.static_values.get(field))
                 ):
@@ -159,6 +161,7 @@ class Fielded(Steerable):
                     found[field] = self._fitted(field, self._take(field, values))
             except Unusable as problem:
                 found[field] = self._refusal(field, problem)
+                found[field].__cause__ = problem.__cause__
             except UsageError as error:
                 found[field] = error
         return found
