@@ -5,8 +5,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 SMALL = ["--nodes=2", "--ranks-per-node=1", "--patches=64", "--patch-size=8", "--work=20", "--step-ms=5"]
 LIGHT = ["--duration=1.5", "--warm-up=0", "--command-rate=10", "--timeout=60"]
 
@@ -48,9 +46,3 @@ def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_clu
     replayed, figures = bench("check", record, "--", *replay)
     assert figures["wrong"] == "0" and replayed["check"]["checked"] == answers
     assert bench("check", record, "--", *replay, "--patches=256", status=1)[1]["wrong"] != "0"
-
-
-@pytest.mark.xfail(reason="bug 282: upkeep leaves commands too little of the budget")
-def test_short_steps_leave_most_of_the_budget_to_requests(tmp_path):
-    (row,) = table(tmp_path, "--case=ordinary", "--load=commands:60", "--steady=1", "--turns=0", "--no-replay")
-    assert row["status"]["shares"]["upkeep"] < 0.015

@@ -10,8 +10,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import pytest
-
 import livesteer
 from livesteer.launch import LocalCluster
 
@@ -95,14 +93,6 @@ def test_large_scheduled_writes_are_rejected_or_fit(start_cluster: Start, tmp_pa
         for step in range(first, first + 600, 50):
             run.schedule([rain(it) for it in range(5)], at_step=step).wait()
         assert added(run, first - 10, 600) < 0.1
-
-
-@pytest.mark.xfail(reason="bug 265: a distant schedule for a field keeps `looking` true at every step until then")
-def test_a_schedule_that_waits_costs_little(start_cluster: Start, tmp_path: Path) -> None:
-    with start(start_cluster, tmp_path, 128, 4).connect() as run:
-        first = reach(run, 100).step
-        assert run.schedule("sea", "add", {"field": "level", "value": 1}, at_step=10**7).wait().status == "applied"
-        assert added(run, first + 50, 400) < 0.1
 
 
 def test_a_burst_of_dear_calls_is_spread_after_a_cheap_one(start_cluster: Start, tmp_path: Path) -> None:

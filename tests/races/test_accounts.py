@@ -215,18 +215,21 @@ def test_binding_that_no_request_causes_shows_as_upkeep(boot):
     assert status.shares["upkeep"] == pytest.approx(share / (1 - share), rel=0.1) and "fewer steps" in status.advice
 
 
-@pytest.mark.parametrize(
-    "action",
-    [
-        ("knobs", "set", {"gain": 2}),
-        pytest.param(
-            ("row", "add", {"field": "level", "value": 0}),
-            marks=pytest.mark.xfail(strict=True, reason="bug 157: the next step may be any, so the solver must bind"),
-        ),
-    ],
-)
-def test_a_distant_schedule_causes_no_binding(boot, action):
+def test_a_distant_schedule_for_parameters_causes_no_binding(boot):
     world = boot(toy=Binding, step_s=0.025, nodes=1, ranks=1, stations=1)
-    world.user("ann").call(lambda run: run.schedule(*action, at_step=10**9))
+    world.user("ann").call(lambda run: run.schedule("knobs", "set", {"gain": 2}, at_step=10**9))
     world.run(5)
     assert share_of_binding(world, 10) < 0.05
+
+
+def test_binding_for_a_distant_schedule_shows_in_status_and_requests_are_still_served(boot):
+    """The next step may be any, so the solver is told to bind at each."""
+    world = boot(toy=Binding, step_s=0.025, nodes=1, ranks=1, stations=1)
+    user = world.user("ann").ready()
+    user.call(lambda run: run.schedule("row", "add", {"field": "level", "value": 0}, at_step=10**9))
+    world.run(10)
+    assert user.call(lambda run: run.status()).overhead > 0.15
+    for _ in range(10):
+        sent = user.send()
+        assert outcome(world, sent).status == "applied" and sent.confirmed_at - sent.began < 0.3
+        assert answered(world, user.ask("sum")).reply.complete

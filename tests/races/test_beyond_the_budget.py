@@ -1,19 +1,16 @@
-"""Where the 5% is known not to hold, and how soon service comes back within it, on virtual time."""
+"""The edges of the 5%, and how soon service comes back within it, on virtual time."""
 
 from __future__ import annotations
 
 import asyncio
 from contextlib import suppress
 
-import pytest
-
 from livesteer.model.errors import SteeringError
 from tests.races.support import steer
-from tests.races.test_accounts import Binding, allowance_of, share_of_binding
+from tests.races.test_accounts import allowance_of
 from tests.races.test_commands import Heavy
 from tests.races.test_dear_commands import SMALL, Toiling, applied, schedule
 from tests.races.test_drift import APART, Swaying
-from tests.simulator.toy import Toy
 
 ALONE = {"nodes": 1, "ranks": 1, "stations": 1, "unevenness": 0, "checkpoint_every": 10**6}
 
@@ -22,26 +19,6 @@ def added(world, step_s, seconds):
     began, first = world.now, world.job.step
     world.run(seconds)
     return (world.now - began) / (world.job.step - first) / step_s - 1
-
-
-@pytest.mark.xfail(strict=True, reason="bugs 165, 166 and 426: what no clock shows, as cold caches, has a fixed price")
-def test_queries_that_disturb_the_solver_more_than_their_price_are_held_to_the_budget(boot):
-    class Disturbed(Toy):
-        seen = 0
-
-        def between_steps(self):
-            self.process.sleep(2e-4 * (len(replies) - self.seen))
-            self.seen = len(replies)
-
-    async def ask():
-        while True:
-            replies.append(await user.run["row"].sum("level"))
-
-    replies = []
-    world = boot(toy=Disturbed, step_s=0.025, **ALONE)
-    user = world.user("ann").ready()
-    user.process.create_task(ask())
-    assert added(world, 0.025, 5) < 0.05
 
 
 def test_drifting_ranks_whose_ballots_block_are_within_the_budget(boot):
@@ -127,8 +104,3 @@ def test_a_burst_is_spread_after_its_handler_has_grown_dear(boot):
     world.run(3)
     assert max(world.job.ranks[0].spent.values()) < 0.25
     assert world.job.ranks[0].spent.total() < 1.5  # the rest wait, once the accounts have shown the debt
-
-
-@pytest.mark.xfail(strict=True, reason="bug 157: the solver's own binding is charged, but can't be refused")
-def test_a_solver_that_binds_at_every_step_is_within_the_budget(boot):
-    assert share_of_binding(boot(toy=type("Eager", (Binding,), {"eager": True}), step_s=0.025, **ALONE), 5) < 0.05

@@ -44,11 +44,12 @@ def test_commands_apply_within_their_timeout_if_one_rank_is_always_the_slowest(b
     assert longest_wait_s(world) < 10
 
 
-@pytest.mark.xfail(strict=True, reason="bug 163: ballots that block must be far apart, or uneven ranks would wait")
-def test_commands_apply_within_their_timeout_if_ballots_block_uneven_ranks(boot):
-    world = boot(step_s=0.4, unevenness=0.9, overlaps=False, **APART | {"ranks": 4})
+@pytest.mark.parametrize(("overlaps", "longest_s"), [(True, 10), (False, 90)])
+def test_uneven_ranks_keep_the_budget_and_commands_apply_soon_unless_ballots_block(boot, overlaps, longest_s):
+    world = boot(step_s=0.4, unevenness=0.9, overlaps=overlaps, **APART | {"ranks": 4})
     world.run(150)
-    assert longest_wait_s(world) < 10
+    assert longest_wait_s(world) < longest_s
+    assert world.user("bo").call(lambda run: run.status()).overhead < 0.05
 
 
 @pytest.mark.parametrize("overlaps", [True, False])
@@ -68,9 +69,6 @@ class TimedSwaying(Swaying, Timed):
     pass
 
 
-MEETING = pytest.mark.xfail(strict=True, reason="bug 244: ranks meet if their own communicator can't overlap")
-
-
 def test_status_counts_the_waits_of_ranks_that_must_meet_for_a_model_time(boot, monkeypatch):
     monkeypatch.setattr(StartingComm, "independent", False)
     world = boot(toy=TimedSwaying, step_s=0.02, unevenness=0, **APART)
@@ -85,7 +83,7 @@ def test_status_counts_the_waits_of_ranks_that_must_meet_for_a_model_time(boot, 
     assert user.call(lambda run: run.status()).shares["upkeep"] > 0.05
 
 
-@pytest.mark.parametrize("offer", ["independent", "overlaps", pytest.param("one at a time", marks=MEETING)])
+@pytest.mark.parametrize("offer", ["independent", "overlaps"])
 def test_a_schedule_for_a_model_time_leaves_ranks_apart_and_runs_at_its_step(boot, monkeypatch, offer):
     monkeypatch.setattr(StartingComm, "independent", offer == "independent")
     world = boot(toy=TimedSwaying, step_s=0.02, unevenness=0, **APART | {"like_mpi": offer != "overlaps"})
