@@ -140,6 +140,8 @@ def installed(world: World) -> Iterator[None]:
     patches = [
         *(patch.object(it, key, getattr(clocks, name) if name else clocks) for it, key, name in _clock_users()),
         patch("livesteer.wire.link.exchange", exchange),
+        # This watchdog runs in real time, and a killed rank would leave it to end the whole test process.
+        patch("livesteer.rank.failures.Failures.watch", lambda *_: None),
         patch.multiple("livesteer.wire.secure", listen=_listen, connect=_connect),
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
