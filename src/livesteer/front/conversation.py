@@ -23,6 +23,7 @@ class Numbered(Struct):
 _DECODER, _NUMBERED = codec.decoder(api.Request | AskTicket), codec.decoder(Numbered)
 _DECODED_BYTES_MAX = 32 << 20
 _READS = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
+_AFTER_SEEN = frozenset((api.Query, api.QueryAll, api.Submit))
 _OF_COMMANDS = frozenset((api.Submit, api.Await))
 _ASKED_AGAIN_FREELY = frozenset((api.Reply, api.Replies, api.Records, api.Status, api.Catalogue))
 _REQUEST_BYTES = 2048  # what the gateway keeps for any request
@@ -46,8 +47,8 @@ class Conversation:
         self._seen = api.Seen()
 
     def ask(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
-        """As `pass_on`, for a client that may not say what it has seen. This connection is shown nothing older."""
-        if type(request) is api.Query or type(request) is api.QueryAll:
+        """As `pass_on`, for a client that may not say what it has seen. No reply or command comes before that."""
+        if type(request) in _AFTER_SEEN:
             request.seen = self.added_to(request.seen)
         self.pass_on(request, size, partial(self._note, respond))
 

@@ -82,8 +82,7 @@ class HistoryOptions(Options):
     limit: Count = 100
 
 
-class ReadOptions(Options):
-    last_kept: bool = False
+class SeenOptions(Options):
     seen: Annotated[str, Meta(pattern=r"^[0-9]{1,18},-?[0-9]{1,18},[0-9]{1,18}$")] = "0,-1,0"
 
     @property
@@ -91,12 +90,16 @@ class ReadOptions(Options):
         return api.Seen(*map(int, self.seen.split(",")))
 
 
+class ReadOptions(SeenOptions):
+    last_kept: bool = False
+
+
 class ViewOptions(ReadOptions):
     allow_partial: bool = False
     step_min: Count | None = None
 
 
-class CommandOptions(Options):
+class CommandOptions(SeenOptions):
     wait: bool = False
     client: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.-]{1,64}$")] | None = None
     seq: Annotated[int, Meta(ge=1, lt=1 << 62)] | None = None
@@ -362,6 +365,7 @@ async def _submit(
     submit = api.Submit(
         0, client, options.born, seq, target, name, args, options.incarnation, void=options.void, untyped=untyped or {}
     )
+    submit.seen = options.newest_seen
     again = {"client": client, "seq": seq, "born": options.born} if options.client else {}
     head_before = log.head
     ack = await _ask(request, submit, options)
