@@ -39,9 +39,9 @@ class BulkFront:
         gathers, answer = self._gateway.gathers, self._threads.answer
         match request:
             case bulk.Pin():
-                return lambda stream: answer(stream, gathers.pin(caller, request), only_for_caller=True)
+                return lambda stream: answer(stream, partial(gathers.pin, caller, request), only_for_caller=True)
             case bulk.Keep():
-                return lambda stream: answer(stream, gathers.keep(request))
+                return lambda stream: answer(stream, partial(gathers.keep, request))
             case bulk.Ping():
                 return bulk.Ready()
             case bulk.Read():
@@ -67,4 +67,4 @@ class BulkFront:
 
     def _upload(self, request: bulk.Upload, stream: socket.socket) -> None:
         self._gateway.blobs.receive(request.blob, stream, announce=True)
-        self._threads.answer(stream, self._gateway.blobs.uploaded(request.blob))
+        self._threads.answer(stream, partial(self._gateway.blobs.uploaded, request.blob))

@@ -42,7 +42,7 @@ class BlobServer:
     def _work(self, request: bulk.Fetch | bulk.Replicate) -> Work | bulk.Message:
         store, blob = self._store, request.blob
         if isinstance(request, bulk.Replicate):
-            return lambda stream: self._threads.answer(stream, store.hold(blob))
+            return lambda stream: self._threads.answer(stream, lambda: store.hold(blob))
         if store.has(blob):
             elsewhere = self._parent(blob.digest, request.node) if request.node else None
             return elsewhere or partial(store.send, blob, request.offset)

@@ -8,7 +8,7 @@ import logging
 import os
 import socket
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from concurrent import futures
 from typing import Any, cast
 
@@ -57,12 +57,12 @@ class StreamThreads:
         if len(self.streams) >= self._threads_max:
             raise Overloaded(f"{self._threads_max} bulk transfers are already under way here", 0.5)
 
-    def answer(self, stream: socket.socket, work: Coroutine[Any, Any, Any], only_for_caller: bool = False) -> None:
+    def answer(self, stream: socket.socket, work: Callable[[], Awaitable[Any]], only_for_caller: bool = False) -> None:
         """From a thread: do `work` on the loop, and send its result or Done.
 
         Ready goes at once and then twice a second, so that the caller can tell slow work from a frozen process.
         """
-        result = asyncio.run_coroutine_threadsafe(work, self._loop)
+        result = asyncio.run_coroutine_threadsafe(_answer_of(work), self._loop)
         try:
             bulk.send(stream, bulk.Ready())
             while not futures.wait([result], _BEAT_S).done:
@@ -72,7 +72,7 @@ class StreamThreads:
                 result.cancel()
             raise
         if not result.cancelled():
-            bulk.send(stream, result.result() or bulk.Done())
+            bulk.send(stream, result.result())
 
     def close(self) -> None:
         for stream in self.streams:
@@ -97,6 +97,14 @@ class StreamThreads:
         stream.close()
         if done:
             done()
+
+
+async def _answer_of(work: Callable[[], Awaitable[Any]]) -> Any:
+    """A refusal is an answer like any other, so that asyncio reports no error if the caller has gone."""
+    try:
+        return await work() or bulk.Done()
+    except SteeringError as error:
+        return api.Failure.of(0, error)
 
 
 def lower_priority() -> None:
