@@ -20,6 +20,7 @@ MISTAKES = {
     "given": "has no parameter 'absent'",
     "endless text": "declare name with max_bytes",
     "endless array": "declare list with max_items",
+    "endless point": "declare at with max_items",
     "large default": "type = 'int64'",
 }
 # Each row is a parameter, the most that its variable holds, and a value that it doesn't.
@@ -34,6 +35,10 @@ VALUES = [
     ("rate", 3e38, 4e38),
     ("rate", -3e38, -1e300),
     ("weights", [4, 5, 6], [1, 2, 3, 4]),
+    ("source", [3, 4], [3, 4, 5]),
+    ("probe", [3, 4, 5], [3, 4, 5, 6]),
+    ("zone", [0, 0, 2, 2], [0, 0, 0, 2, 2, 2]),
+    ("zone", {"type": "Polygon", "coordinates": [[[0, 0], [2, 0], [0, 2], [0, 0]]]}, [0, 0, 0, 2, 2, 2]),
 ]
 
 

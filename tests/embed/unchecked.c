@@ -26,6 +26,7 @@ int main(int count, char **words) {
     IF("given") livesteer_given("job", "absent");
     IF("endless text") livesteer_parameters("more", "name = {type = 'str'}", 0, NULL, NULL);
     IF("endless array") livesteer_parameters("more", "list = {type = 'array'}", 0, NULL, NULL);
+    IF("endless point") livesteer_parameters("more", "at = {type = 'point'}", 0, NULL, NULL);
     IF("large default") livesteer_parameters("more", "seed = {type = 'int', default = 5000000000}", 0, NULL, NULL);
     puts("went on");
 }

@@ -30,6 +30,9 @@ program main
                             "mode = {default = 'a', choices = ['a', 'longer']}, " // &
                             "count = {type = 'int', default = 1, low = 0}, " // &
                             "seed = {type = 'int64', default = 1}, rate = {type = 'float32', default = 1}, " // &
+                            "source = {type = 'point', default = [1, 2]}, " // &
+                            "zone = {type = 'region', default = [0, 0, 1, 1]}, " // &
+                            "probe = {type = 'point', default = [1, 2], max_items = 3}, " // &
                             "weights = {type = 'array', default = [1, 2, 3]}")
   call livesteer_command("job", "careless", "depth = {type = 'float', nullable = true}", careless)
   do step = 1, 1000000

@@ -147,7 +147,7 @@ class Bridge:
             self._arrays[name].reset()
 
     def parameters(self, name: str, params: str | None, count: int, defaults: int, options: str | None) -> None:
-        declared: Any = declarations.params(params, array_at(defaults, float, (count,), "defaults").tolist())
+        declared: Any = declarations.values(params, array_at(defaults, float, (count,), "defaults").tolist())
         self._objects[name] = self._run.parameters(_named(name), **declarations.keywords(options), **declared)
 
     def view(self, owner: str, name: str, path: str) -> None:

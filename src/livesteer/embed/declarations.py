@@ -16,6 +16,7 @@ import numpy as np
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, Param
 
+_UNBOUNDED = "declare {} with {} = N, so that no client can send more than its variable holds"
 logger = logging.getLogger(__name__)
 
 
@@ -66,6 +67,17 @@ def params(text: str | None, defaults: Sequence[float] = ()) -> dict[str, Param]
     return {name: _bounded(name, it) for name, it in declared.items()}
 
 
+def values(text: str | None, defaults: Sequence[float]) -> dict[str, Param]:
+    """Those of a parameters object, which has no domain to say how many numbers a point or a region has."""
+    declared = params(text, defaults)
+    for name, param in declared.items():
+        if param.type in ("point", "region") and param.max_items is None:
+            if not isinstance(param.default, list):
+                raise UsageError(_UNBOUNDED.format(name, "max_items"))
+            declared[name] = msgspec.structs.replace(param, max_items=len(param.default))
+    return declared
+
+
 def check_holds(kind: str, name: str, param: Param, value: float) -> None:
     """A variable of this kind must hold every value that the declaration lets in, whatever the present one is."""
     room = _SIZED[kind]
@@ -98,7 +110,7 @@ def _bounded(name: str, param: Param) -> Param:
     else:
         return param
     if not size:
-        raise UsageError(f"declare {name} with {limit} = N, so that no client can send more than its variable holds")
+        raise UsageError(_UNBOUNDED.format(name, limit))
     if limit == "max_bytes" and not param.choices:
         logger.warning("%s takes only %d bytes, as its default does; declare max_bytes to allow more", name, size)
     return msgspec.structs.replace(param, **{limit: size})

@@ -53,9 +53,9 @@ def typed(param: Param) -> Param:
     if kind is None:
         raise UsageError(f"cannot tell a parameter's type from the default {brief(default)}; give Param(type=...)")
     param = replace(param, type=kind, default=default, choices=tuple(param.choices))
-    for limit, of_kind in (("max_bytes", "str"), ("max_items", "array")):
-        if (most := getattr(param, limit)) is not None and (kind != of_kind or most < 0):
-            raise UsageError(f"{limit} must be 0 or more, and is only for a parameter of type {of_kind!r}")
+    for limit, kinds in (("max_bytes", ("str",)), ("max_items", ("array", "point", "region"))):
+        if (most := getattr(param, limit)) is not None and (kind not in kinds or most < 0):
+            raise UsageError(f"{limit} must be 0 or more, and is only for a parameter of type {' or '.join(kinds)}")
     if default is None or kind == "field" or (kind == "region" and isinstance(default, str)):
         return param
     try:
@@ -250,11 +250,14 @@ def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
     wire = box(value) if isinstance(value, (list, tuple)) else placed_region(spec, param, value).to_wire()
     if isinstance(wire, list) and len(wire) > len(spec.domain) > 0:
         raise BadRequest(f"{spec.name} is 2-D, so {name} must be [x0, y0, x1, y1], not 6 numbers")
+    check_size(name, param, len(wire) if isinstance(wire, list) else 4)  # A polygon's bounds are four numbers.
     return holding_walls(spec, wire) if spec.kind == "points" else wire
 
 
 def _point(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[float]:
-    return coordinates(value, name, (spec.dim,) if spec.domain else (2, 3))
+    point = coordinates(value, name, (spec.dim,) if spec.domain else (2, 3))
+    check_size(name, param, len(point))
+    return point
 
 
 def _shape(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[int]:

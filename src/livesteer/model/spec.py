@@ -25,7 +25,7 @@ class Param(Struct, frozen=True):
     required: bool = False
     nullable: bool = False
     max_bytes: int | None = None  # of a text, in UTF-8
-    max_items: int | None = None  # of an array
+    max_items: int | None = None  # of an array, a point or a region's bounds
 
 
 class Field(Struct, frozen=True):
