@@ -23,7 +23,6 @@ class Numbered(Struct):
 _DECODER, _NUMBERED = codec.decoder(api.Request | AskTicket), codec.decoder(Numbered)
 _DECODED_BYTES_MAX = 32 << 20
 _READS = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
-_AFTER_SEEN = frozenset((api.Query, api.QueryAll, api.Submit))
 _OF_COMMANDS = frozenset((api.Submit, api.Await))
 _ASKED_AGAIN_FREELY = frozenset((api.Reply, api.Replies, api.Records, api.Status, api.Catalogue))
 _REQUEST_BYTES = 2048  # what the gateway keeps for any request
@@ -48,8 +47,11 @@ class Conversation:
 
     def ask(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
         """As `pass_on`, for a client that may not say what it has seen. No reply or command comes before that."""
-        if type(request) in _AFTER_SEEN:
+        if type(request) is api.Query or type(request) is api.QueryAll:
             request.seen = self.added_to(request.seen)
+        elif type(request) is api.Submit and not request.seen.attempt:
+            # A stated step stands, since the connection may have been shown a resumed run after the command was made.
+            request.seen = self._seen
         self.pass_on(request, size, partial(self._note, respond))
 
     def added_to(self, seen: api.Seen) -> api.Seen:
