@@ -65,6 +65,17 @@ def test_a_load_that_fits_is_served_whole_from_the_first_period(weight, step_s, 
 
 
 @seeded
+@given(weights, st.lists(st.floats(0, 1), min_size=60, max_size=60))
+def test_bursts_of_a_load_that_fits_never_cut_the_rate(weight, bursts):
+    run = Run(weight / 8)
+    run.run(10, 0.0)
+    for burst in bursts:
+        for part in (1 - burst, 1 + burst):
+            run.period(min(part * 0.03 / run.weight, RESTING_RATE * BUDGET))
+            assert run.controller.allowance.rate >= RESTING_RATE * BUDGET
+
+
+@seeded
 @given(weights, st.integers(40, 400))
 def test_a_calm_after_cheap_overload_leaves_the_rate_at_rest(weight, calm):
     run = Run(weight / 100)

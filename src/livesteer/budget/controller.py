@@ -21,6 +21,7 @@ from livesteer.budget.reading import Reading, Spent
 TARGET = 0.9  # of the budget
 UNSEEN_S = 1.5e-4  # comes off the target for each ballot, down to the next share of the budget
 TARGET_MIN = 0.7
+COMMANDS_SEEN = 0.85  # of what a storm of commands adds; their reductions leave ranks out of step
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
 COMMANDS_FLOOR = 1 / 3  # of what is left
 BACKGROUND_FLOOR = 1 / 6
@@ -28,6 +29,7 @@ RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
 RECENT_S = 4.0  # shares are means over about this long
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
+_BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
 
@@ -77,7 +79,7 @@ class Controller:
         left = max(target - fixed, LEFT_MIN * target)
         for_background = min(recent.background + recent.copies, BACKGROUND_FLOOR * left)
         quick_aim = left - min(recent.commands, COMMANDS_FLOOR * left) - for_background
-        command_rate = max(left - recent.quick - for_background, COMMANDS_FLOOR * left)
+        command_rate = max(COMMANDS_SEEN * (left - recent.quick - for_background), COMMANDS_FLOOR * left)
         background_rate = max(left - recent.quick - recent.commands, BACKGROUND_FLOOR * left)
 
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
@@ -86,6 +88,8 @@ class Controller:
         background_load = (reading.spent.background / own_s + recent.copies) / background_rate
         pressure = (fixed + quick_load * quick_aim) / (target - left + quick_aim)
         self.pressure += (min(pressure, _FALL_MAX) - self.pressure) * min(elapsed_s / RESPONSE_S, 0.5)
+        if recent.quick < quick_aim and quick_load < _BURST_MAX:  # a burst that the last few seconds have room for
+            quick_load = min(quick_load, 1.0)
         if signals.short:  # gateways hear of a cut late and have savings, so it has yet to show
             quick_load = max(quick_load * self._last_cut, min(quick_load, 1.0))
         scale = budget / before.budget
