@@ -85,7 +85,8 @@ class Controller:
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
         quick_load = reading.spent.quick / own_s / quick_aim
-        background_load = (reading.spent.background / own_s + recent.copies) / background_rate
+        threads_aim = background_rate - min(recent.copies, background_rate / 2)
+        threads_load = reading.spent.background / own_s / threads_aim
         pressure = (fixed + quick_load * quick_aim) / (target - left + quick_aim)
         self.pressure += (min(pressure, _FALL_MAX) - self.pressure) * min(elapsed_s / RESPONSE_S, 0.5)
         if recent.quick < quick_aim and quick_load < _BURST_MAX:  # a burst that the last few seconds have room for
@@ -95,6 +96,7 @@ class Controller:
         scale = budget / before.budget
         rate = follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short)
         self._last_cut = min(rate / (scale * before.rate), 1.0)
+        pace = follow(scale * before.pace, threads_aim, threads_load, elapsed_s, signals.pressed)
         self.allowance = Allowance(
             period=before.period + 1,
             budget=budget,
@@ -104,5 +106,5 @@ class Controller:
             background_rate=background_rate,
             clock_s=before.clock_s + elapsed_s,
             commands_s=before.commands_s + reading.spent.commands,
-            pace=follow(scale * before.pace, background_rate, background_load, elapsed_s, signals.pressed),
+            pace=max(pace, threads_aim / _FALL_MAX),  # slow views are in threads too, and must not stop gathers
         )
