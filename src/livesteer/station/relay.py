@@ -11,6 +11,7 @@ import asyncio
 from collections.abc import Callable
 
 from livesteer.model import bits
+from livesteer.station.convoy import Convoy
 from livesteer.tree import fanout
 from livesteer.tree.children import Child, Children
 from livesteer.views import batch as batches
@@ -40,6 +41,7 @@ class Relay:
     def __init__(self, children: Children, before_answers: Callable[[], None]) -> None:
         self._children, self._before_answers = children, before_answers
         self._loop = asyncio.get_running_loop()
+        self._convoy = Convoy(children)
         self._gateways: dict[int, Link] = {}
         self._open: dict[_Key, Collection] = {}
         self._holding: dict[_Key, Collection] = {}
@@ -47,10 +49,10 @@ class Relay:
 
     def ask(self, gateway: Link, batch: tree.Batch) -> None:
         self._gateways[batch.gateway] = gateway
+        if batch.serial == tree.BOUNDARY:
+            return self._convoy.add(batch)
         wanted = {key: bits.unpack(cover) for key, cover in batch.covers.items()}
         asked, skipped, found = fanout.send(self._children, batch, wanted)
-        if batch.serial == tree.BOUNDARY:
-            return
         key, numbers = (batch.gateway, batch.serial, batch.number), (batch.number, batch.number)
         collection = Collection({it for it in asked if it.heard}, batch.questions if batch.ask else b"")
         if skipped:
@@ -94,6 +96,7 @@ class Relay:
                     self._send(collection)
 
     def close(self) -> None:
+        self._convoy.close()
         if self._timer:
             self._timer.cancel()
 

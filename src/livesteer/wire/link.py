@@ -234,12 +234,8 @@ class Link(asyncio.BufferedProtocol):
 
     def send(self, message: Any, apart: Sequence[Any] = ()) -> None:
         """Never waits, and does nothing once closed. `apart` is from `set_apart`, and must not change afterwards."""
-        transport = self.transport
-        if self.closed or transport.is_closing():
+        if not self._can_send():
             return
-        if transport.get_write_buffer_size() > UNSENT_BYTES_MAX:
-            logger.warning("dropping a link: its peer has stopped reading")
-            return transport.abort()
         data = bytearray(4)
         _encode_into(message, data, 4)
         if apart:
@@ -253,7 +249,24 @@ class Link(asyncio.BufferedProtocol):
         if self.send_large and size >= _STRIPED_BYTES_MIN:
             self.send_large(pieces, size)
         else:
-            transport.writelines(pieces)
+            self.transport.writelines(pieces)
+
+    def send_framed(self, frames: bytes, count: int) -> None:
+        """The same for so many small messages from `frame`, end to end. They wake the peer once."""
+        if self._can_send():
+            self.sent_at = self._loop.time()
+            self.sent_messages += count
+            self.sent_bytes += len(frames)
+            self.transport.write(frames)
+
+    def _can_send(self) -> bool:
+        if self.closed or self.transport.is_closing():
+            return False
+        if self.transport.get_write_buffer_size() > UNSENT_BYTES_MAX:
+            logger.warning("dropping a link: its peer has stopped reading")
+            self.transport.abort()
+            return False
+        return True
 
     def close(self, *, flush: bool = False) -> None:
         if self.closed:
