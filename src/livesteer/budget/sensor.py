@@ -44,7 +44,7 @@ class Sensor:
         *("_delay_s", "_drift_s", "_elsewhere_s", "_felt", "_first", "_mates_s", "_neighbourly", "_period_s"),
         *("_period_seen", "_queued_s", "_quick_s", "_recent", "_row", "_seen", "_slack_s", "_spent_s", "_stopped"),
         *("_upkeep_s", "_waits", "cast_at", "copy_s", "elapsed_s", "fetch_s", "frame_s", "left_at", "most_s"),
-        *("steps", "table"),
+        *("steps", "table", "_busy_s"),
     )
 
     def __init__(self, rank: int, size: int) -> None:
@@ -61,6 +61,7 @@ class Sensor:
         # This rank's, since its last ballot.
         self._quick_s = 0.0
         self.cast_at = self.left_at = clock.now_s()  # when it entered that ballot's reduction, and left it
+        self._busy_s = 0.0  # before it entered that
         self._cpu_s = 0.0
         self._blocked_s = 0.0
         self._core = clock.core()
@@ -198,7 +199,8 @@ class Sensor:
         since_s = now - self.cast_at
         self.cast_at = now
         self._period_s += since_s
-        return since_s * self._first, now - self.left_at, taken_s  # one rank's times add up to the clock
+        self._busy_s = now - self.left_at
+        return since_s * self._first, self._busy_s, taken_s  # one rank's times add up to the clock
 
     def count(self, since_s: float, busy_s: float, unsteered_s: float, taken_s: float) -> None:
         """After a ballot, with the greatest of each that any rank has voted."""
@@ -206,6 +208,9 @@ class Sensor:
         self.elapsed_s += since_s
         self._delay_s += busy_s - unsteered_s
         self.most_s += taken_s
+        ranks_s, agent_s, elsewhere_s = self._seen
+        if (used_s := self.table[self._row + AGENT] - agent_s) > 0.0:  # free, while the slowest rank was still at work
+            self._seen = ranks_s, agent_s + min(used_s, max(busy_s - self._busy_s, 0.0)), elsewhere_s
         if self.left_at > self.cast_at:
             self._slack_s += self.left_at - self.cast_at
 
@@ -234,7 +239,7 @@ class Sensor:
         spent_s[UPKEEP] += min(drift * self.elapsed_s, drift_s_max)
         spent = Spent._make(spent_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
-        reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
+        reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times, in_step=in_step)
         self.steps = self._ballots = 0
         self.elapsed_s = self._delay_s = self.most_s = 0.0
         return reading

@@ -48,7 +48,17 @@ class Boundary:
     """`looking` says whether the next `apply` or `publish` may use the objects. It is the same on all ranks."""
 
     __slots__ = (
-        *("_agreed", "_announced", "_answered_at", "_answering", "_asked", "_attempt", "_binding_clock", "_binding_s"),
+        *(
+            "_agreed",
+            "_announced",
+            "_holder",
+            "_answered_at",
+            "_answering",
+            "_asked",
+            "_attempt",
+            "_binding_clock",
+            "_binding_s",
+        ),
         *("_bindings", "_comm", "_commanding", "_commands", "_effects", "_frame", "_framed_at", "_gateways"),
         *("_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects", "_ordinal", "_passed"),
         *("_passed_before", "_publisher", "_regular_from", "_reopened", "_rhythm", "_sensor", "_settled", "_shown"),
@@ -117,6 +127,7 @@ class Boundary:
         self._shown = 0  # the commands' changes, as the last frame had them
         self._regular_from = 0  # the serial from which frames have been fresh
         self._announced = 0
+        self._holder: Node | None = None  # set while the last boundary's answers wait for an idle core
         # How many boundaries there have been, and had been at the last frame, answers and batch.
         self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
         self._unfinished = 0  # batches in a row that the clock has ended with entries left over
@@ -133,9 +144,14 @@ class Boundary:
         began = clock.now_s()
         self._take_outside_time()
         voter.cast(value, step, began)
+        if holder := self._holder:
+            holder.end_step()
         sensor.add_quick(began)
         self._untimed.minimum(voter.votes)
         sensor.left_at = began = clock.now_s()
+        if holder:
+            holder.release()
+            self._holder = None
         value = voter.count()
         self._decide()
         self._look()
@@ -396,7 +412,7 @@ class Boundary:
                     sensor.end(ANSWERS)
                 cause = COPIES if self._keeping is _LASTING else FRAMES
                 aside_s = self._keep_frame(step, time)
-        self._announce(step, time, news or cause != UPKEEP, listed)
+        self._announce(step, time, bool(news) or self._keeping is not _NONE, listed)
         self._forget_outside_time()
         spent_s = sensor.end(cause)
         if self._keeping is not _NONE:
@@ -425,11 +441,13 @@ class Boundary:
         if self._settled or new_lane or listed or self._objects.unshown:
             self._show_state(step, time)
             listed |= self._show_objects()
-        if news := news or new_lane:
+        urgent = news or new_lane
+        if news := urgent or self._answering:
             self._announced += 1
         if writer and (news or listed) and writer.announce(self._ledger.applied):
             if node and news:
-                node.finish(self._announced)
+                self._holder = node if self._answering and self._rhythm.sends_in_slack else None
+                node.finish(self._announced, urgent, bool(self._holder))
             if listed or not node:
                 writer.folder.ring()
 

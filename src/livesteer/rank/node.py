@@ -5,9 +5,11 @@ from __future__ import annotations
 import contextlib
 
 from livesteer._native import arrive
-from livesteer.frames.board import CATALOGUE, LISTENER, PLACES, Board
+from livesteer.budget import clock, cores
+from livesteer.budget.cores import FINISHED, FINISHED_AFTER
+from livesteer.frames.board import CATALOGUE, HELD, IDLE_CORE, LISTENER, PLACES, Board
 from livesteer.frames.late_bell import LateBell
-from livesteer.frames.outbox import PLACE, Outbox
+from livesteer.frames.outbox import CORES, PLACE, SHARERS, Outbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
 from livesteer.wire import codec
@@ -47,12 +49,34 @@ class Node:
         place = self._words[PLACE]
         return place > 0 and arrive(self._voted, self.ints[PLACES], place - 1, ballot)
 
-    def finish(self, boundary: int) -> None:
-        """Say that this rank has left its news of a boundary. The last to do so wakes the agent."""
+    def finish(self, boundary: int, rings: bool = True, holds: bool = False) -> None:
+        """Say that this rank has left its news of a boundary. The last to do so wakes the agent.
+
+        If it `holds` the answers, the agent leaves them until `end_step` or `release`.
+        """
         place = self._words[PLACE]
         if place and not arrive(self._finished, self.ints[PLACES], place - 1, boundary):
             return
+        self.ints[HELD] = boundary if holds and place else 0
+        if self.ints[HELD] and not rings:
+            return
         if not (listener := self.ints[LISTENER]) or not self._late_bell.press(listener):
+            self._folder.ring()
+
+    def end_step(self) -> None:
+        """This rank is about to wait for the others. If that leaves its core idle, the agent may use it for nothing."""
+        if boundary := self.ints[HELD]:
+            table, core = self.board.cores, clock.core()
+            row = cores.row_of(core)
+            table[row + FINISHED] = finished = table[row + FINISHED] * (table[row + FINISHED_AFTER] == boundary) + 1
+            table[row + FINISHED_AFTER] = boundary
+            if finished * self._words[CORES] >= self._words[SHARERS]:
+                self.ints[IDLE_CORE] = core + 1
+                self.release()
+
+    def release(self) -> None:
+        if self.ints[HELD]:
+            self.ints[HELD] = 0
             self._folder.ring()
 
     def show(self, catalogue: Catalogue) -> bool:
@@ -71,5 +95,6 @@ class Node:
         return True
 
     def close(self) -> None:
+        self.release()
         self.outbox.close()
         self._late_bell.close()
