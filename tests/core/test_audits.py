@@ -86,16 +86,17 @@ def test_a_later_audit_reads_only_a_part_and_then_rests(tmp_path, monkeypatch):
     assert sum(read) == 2 << 20
 
 
+@pytest.mark.parametrize("sharers", [1, 4.5])
 @pytest.mark.parametrize("cells", [36, 420])
-def test_audits_of_small_and_large_fields_keep_to_a_megabyte_a_second(tmp_path, monkeypatch, cells):
+def test_audits_of_small_and_large_fields_keep_to_a_megabyte_a_second_a_core(tmp_path, monkeypatch, cells, sharers):
     scene, _ = make(tmp_path, monkeypatch, cells)
     audit, read = Audit(scene.water.spec, "level", 1), []
     rows = np.resize(np.arange(6), 600)
     monkeypatch.setattr(Audit, "_compare", lambda _, cells, *rest: read.append(cells.nbytes))
     audit.due_at = 100.0
-    for now in np.arange(100, 140, 0.1):
+    for now in np.arange(100, 100 + 40 * sharers, 0.1):
         if now >= audit.due_at:
-            audit.find_fault(now, scene.water.array, rows, BOUNDS)
+            audit.find_fault(now, scene.water.array, rows, BOUNDS, sharers)
     assert sum(read) / 40 == pytest.approx(1 << 20, rel=0.1)
 
 

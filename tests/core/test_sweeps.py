@@ -58,6 +58,20 @@ def test_one_write_to_one_static_cell_is_shown_within_the_stated_time(tmp_path, 
     assert total(scene.publish(), "bed") == 8
 
 
+@pytest.mark.parametrize("sharers", [1, 4.5])
+def test_ranks_that_share_a_core_divide_its_sweeps_between_them(tmp_path, clock, monkeypatch, sharers):
+    scene, bed = settled(tmp_path, clock, "stack", 2 * CELLS)
+    scene.writer.sharers, read = sharers, []
+    monkeypatch.setattr(showing, "digest", lambda cells, rows: read.append(cells.nbytes) or digest(cells, rows))
+    for _ in frames(clock, 10 * sharers):
+        scene.publish()
+    assert sum(read) / 2 / 10 == pytest.approx(4e6, rel=0.1)
+    bed[3, 77, 5] = 7
+    for _ in frames(clock, (4 * BYTES / 4e6 + 0.5) * sharers):
+        frame = scene.publish()
+    assert total(frame, "bed") == 7
+
+
 @pytest.mark.parametrize("cells", [4, 32])
 def test_a_small_static_field_is_right_in_the_next_frame(tmp_path, clock, cells):
     scene, bed = settled(tmp_path, clock, "stack", cells)

@@ -43,6 +43,7 @@ class FrameWriter:
         self.folder = NodeFolder(folder)
         self.rank, self._attempt, self._warned = rank, attempt, False
         self.shared = False
+        self.sharers = 1.0  # how many ranks take turns on this one's core, once an agent has said
         self._handed_to = (0, 0)  # an agent's socket
         self.offers = array("d", [0] * OFFERS)
         self._steady: tuple[int, ...] = ()

@@ -31,6 +31,7 @@ class Accounts:
         self._due_s = 0.0  # how long the sensor's period is to be
         # True if this rank could not keep its last frame.
         self.cramped = False
+        self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
         # The agent's count of requests for a lasting frame: as last seen, and when the last one was kept.
         self._wanted = 0
@@ -66,9 +67,9 @@ class Accounts:
         )
         words[outbox.SLACK_US] += (int(1e6 * self.sensor.slack_s) - words[outbox.SLACK_US]) // 2
         words[outbox.CORE] = clock.core()
-        sharers = max(words[outbox.SHARERS] / (words[outbox.CORES] or 1), 1.0)
+        self.sharers = max(words[outbox.SHARERS] / (words[outbox.CORES] or 1), 1.0)
         # The newest budget counts, since a node whose agent is lost hears of no change.
-        return [-floats[board.BUDGET], *self.sensor.cast_period(signals, sharers)]
+        return [-floats[board.BUDGET], *self.sensor.cast_period(signals, self.sharers)]
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm

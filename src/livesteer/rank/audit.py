@@ -1,7 +1,7 @@
 """Compares a solver's bounds with its cells, since one that is too tight keeps queries from the patch that shows it.
 
 All of a field's bounds are compared before the first reply uses any, which finds a solver that works them out wrongly.
-After that the audit goes round the patches at a fixed rate.
+After that the audit goes round the patches at a fixed rate for each core.
 """
 
 from __future__ import annotations
@@ -38,9 +38,11 @@ class Audit:
         self._ahead_bytes = 0.0  # That the last audit read beyond its allowance.
         self._periods = 1  # From one audit to the next.
 
-    def find_fault(self, now: float, array_of: Callable[[str], Any], rows: np.ndarray, bounds: np.ndarray) -> str:
+    def find_fault(
+        self, now: float, array_of: Callable[[str], Any], rows: np.ndarray, bounds: np.ndarray, sharers: float = 1.0
+    ) -> str:
         """Says which bound is not true, if it comes upon one. Raises whatever reading the field does."""
-        period_s = self._periods * _PERIOD_S
+        period_s = self._periods * _PERIOD_S * sharers
         allowed = self._periods * _BYTES_A_PERIOD - self._ahead_bytes if self.due_at else math.inf
         self.due_at = (now // period_s + 1) * period_s  # A step waits for its slowest rank, so they audit together.
         storages = {name: array_of(name) for name in self._inputs}

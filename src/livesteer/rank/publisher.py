@@ -59,6 +59,11 @@ class Publisher:
         self._copies = Sweep(_COPIES_BYTES_PER_S, self._lap_of(Showing.sweep_copies))
         self._named = Sweep(_NAMED_BYTES_PER_S, self._lap_of(Showing.sweep_named))
 
+    @property
+    def sharers(self) -> float:
+        """How many ranks take turns on this one's core, and so divide its audits between them."""
+        return self._writer.sharers if self._writer else 1.0
+
     def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
         if self._pool and not self._pool.forked:
             began_at = monotonic()
@@ -238,20 +243,20 @@ class Publisher:
             objects = list(objects)
             self._store_catalogue(serial, objects)
         fleeting, showings, now = False, self._showings, monotonic()
-        if self._copies.due_at <= now and self._copies.suits(now, serial, lasting):
-            self._aside(self._copies.advance, now)
+        if self._copies.due_at <= now and self._copies.suits(now, serial, lasting, self.sharers):
+            self._aside(self._copies.advance, now, self.sharers)
         for it in objects:
             if showing := showings.get(it.key):
                 if showing.stretches:
-                    self._aside(showing.verify_stretches, None)
+                    self._aside(showing.verify_stretches)
                 showing.update(serial, lasting)
                 if showing.table is not self._contents.tables[it.key]:
                     self._contents.tables[it.key], self._changed = showing.table, True
                 fleeting |= showing.fleeting
             else:
                 self._head.shares[it.key].values = it.encoded or self._values(it)  # type: ignore[arg-type, attr-defined]
-        if self._named.due_at <= now and self._named.suits(now, serial, lasting):
-            self._aside(self._named.advance, now)
+        if self._named.due_at <= now and self._named.suits(now, serial, lasting, self.sharers):
+            self._aside(self._named.advance, now, self.sharers)
         if self._changed:
             self._head.contents, self._changed = Raw(_encode(self._contents)), False
             self._revision += 1
@@ -261,11 +266,11 @@ class Publisher:
         showings = self._showings
         return lambda: chain.from_iterable(map(sweep, list(showings.values())))
 
-    def _aside(self, check: Callable[[Any], None], argument: Any) -> None:
+    def _aside(self, check: Callable[..., None], *arguments: float) -> None:
         """Its time is charged with the frame's. Fewer frames would save none of it, so it doesn't choose the lane."""
         assert self._pool
         started = thread_time()
-        check(argument)
+        check(*arguments)
         self._pool.allocating_s += thread_time() - started
 
     def _store_catalogue(self, serial: int, objects: list[Steerable]) -> None:

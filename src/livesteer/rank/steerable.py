@@ -33,6 +33,9 @@ class Frames(Protocol):
     binding_s: float
     fetching_s: float
 
+    @property
+    def sharers(self) -> float: ...
+
     def enrol(self, owner: Any) -> None: ...
 
     def redeclare(self) -> None: ...

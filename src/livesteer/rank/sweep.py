@@ -1,4 +1,7 @@
-"""Goes through whole arrays a stretch at a time, at a fixed number of bytes a second."""
+"""Goes through whole arrays a stretch at a time, at a fixed number of bytes a second for each core.
+
+`sharers` is how many ranks take turns on this one's core. All of a sweep's times are so many times as long.
+"""
 
 from __future__ import annotations
 
@@ -22,23 +25,24 @@ class Sweep:
         self._lap: Iterator[int] = iter(())
         self._long = False  # the last lap took more than one frame
 
-    def suits(self, now: float, serial: int, lasting: bool) -> bool:
+    def suits(self, now: float, serial: int, lasting: bool, sharers: float) -> bool:
         """A step waits for its slowest rank, so all ranks go on with long laps at the same frames."""
-        return not self._long or lasting or not serial % _TOGETHER_FRAMES or now > self.due_at + _LATE_S
+        together = not serial % (_TOGETHER_FRAMES * int(sharers))
+        return not self._long or lasting or together or now > self.due_at + _LATE_S * sharers
 
-    def advance(self, now: float) -> None:
+    def advance(self, now: float, sharers: float) -> None:
         """Spend what has been earned, but on no more than the rest of this lap and one whole one."""
         self.due_at, self._long = self.due_at or now, True
-        if self._finish_lap(now):
+        if self._finish_lap(now, sharers):
             self._lap, began_at = self._new_lap(), self.due_at
-            if self._finish_lap(now):
-                self.due_at, self._long = now + _REST_S * (self.due_at == began_at), False
+            if self._finish_lap(now, sharers):
+                self.due_at, self._long = now + _REST_S * sharers * (self.due_at == began_at), False
 
-    def _finish_lap(self, now: float) -> bool:
+    def _finish_lap(self, now: float, sharers: float) -> bool:
         while self.due_at <= now:
             if (cost := next(self._lap, None)) is None:
                 return True
-            self.due_at += cost / self._bytes_per_s
+            self.due_at += sharers * cost / self._bytes_per_s
         return False
 
 

@@ -316,6 +316,7 @@ class Voter:
     def _follow_step_time(self, step_s: float) -> None:
         if self._writer:
             self._writer.floats[STEP_S] = step_s
+            self._writer.sharers = self._accounts.sharers
         if (room := carry.room(step_s)) != len(self.ballot.carried):
             self.votes = self._longest[: len(self._words) + room]
             self.ballot.carried = self.votes[len(self._words) :]
