@@ -167,7 +167,9 @@ def test_no_reading_gives_a_rate_or_a_spacing_that_stops_service(periods):
     ("step_s", "frame_s", "signals", "frame_steps"),
     [
         (0.1, 0.0015, Signals(watched=True), 1),
-        (0.1, 0.003, Signals(watched=True), None),
+        (0.1, 0.003, Signals(watched=True), 1),
+        (0.1, 0.0038, Signals(watched=True), 2),
+        (0.1, 0.006, Signals(watched=True), None),
         (0.1, 0.0015, Signals(), None),
         (0.1, 0.0001, Signals(), 1),
         (0.1, 0.0001, Signals(watched=True, frameless=True), None),
@@ -181,6 +183,24 @@ def test_frames_are_kept_as_often_as_their_share_pays_for(step_s, frame_s, signa
     run = Run(step_s=step_s)
     run.run(10, 0.0, signals=signals, frame_s=frame_s)
     assert (run.rhythm.frame_steps if run.rhythm.regular else None) == frame_steps
+
+
+@pytest.mark.parametrize(("frame_s", "frame_steps"), [(0.001, 1), (0.003, 2)])
+def test_under_pressure_only_dear_frames_leave_out_a_long_step(frame_s, frame_steps):
+    run = Run(upkeep=0.05)
+    run.run(10, 0.0, signals=Signals(watched=True), frame_s=frame_s)
+    assert run.rhythm.frugal and run.rhythm.regular and run.rhythm.frame_steps == frame_steps
+
+
+@pytest.mark.parametrize(("demand", "regular"), [(0.01, False), (0.032, True)])
+def test_frames_beyond_their_share_are_kept_if_the_ranks_answers_took_more(demand, regular):
+    run = Run()
+    for _ in range(40):
+        run.period(demand * (not run.rhythm.regular), Signals(watched=True), frame_s=0.0055)
+    assert run.rhythm.regular == regular
+    run.run(2, 0.0, frame_s=0.0055)
+    run.run(2, 0.0, signals=Signals(watched=True), frame_s=0.008)
+    assert not run.rhythm.regular
 
 
 @pytest.mark.parametrize(("step_s", "skipped"), [(0.1, 0), (0.011, 0), (0.0009, 10), (1e-6, 200)])

@@ -13,7 +13,7 @@ from livesteer.budget.controller import Controller
 from livesteer.budget.reading import Reading
 
 PERIOD_S = 0.5  # the ranks compare their readings this often, and at most once a ballot
-FRESH_S = 0.05  # frames are never further apart than this, unless one step is longer
+FRESH_S = 0.05  # frames are never further apart than this, or than two steps
 # Shares of the budget.
 BALLOTS_SHARE = 0.1
 DRIFT_SHARE = 0.6  # for the waits of ranks that drift apart, before ballots grow longer than a few seconds
@@ -56,6 +56,7 @@ class Rhythm:
         self.sends_in_slack = False  # answers wait in their nodes until a core is idle, at the end of the next step
         self.overdrawn = False  # commands have taken far more than their rate
         self._handed_over = False  # the agents take too much of the ranks' cores
+        self._answers_share = 0.0  # that the ranks' answers took when they last gave them, while the run is watched
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
         self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
         self._uncopied_s = 0.0
@@ -141,8 +142,12 @@ class Rhythm:
         else:
             self._handed_over = self.frugal and recent.agents + recent.reports > FRAMES_SHARE * budget
         if reading.signals.watched:
-            affordable_s = FRAMES_SHARE * budget * max(self.step_s, FRESH_S)
+            # Frames may exceed their share where the ranks' own answers have proved dearer still.
+            self._answers_share = self._answers_share if self.regular else recent.answers
+            share = min(max(self._answers_share, FRAMES_SHARE * budget), FOLLOWED_SHARE * budget)
+            affordable_s = share * max(2 * self.step_s, FRESH_S)
         else:
+            self._answers_share = 0.0
             affordable_s = UNWATCHED_SHARE * budget * self.step_s
         affordable = reading.frame_s <= affordable_s * (_HYSTERESIS if self.regular else 1)
         self.regular = affordable and not reading.signals.frameless and not self._handed_over
@@ -153,6 +158,9 @@ class Rhythm:
         affordable_s = _frames_share(reading) * budget * step_s
         every = reading.frame_s <= affordable_s and step_s >= _FRAME_GAP_S and self._unwanted_s >= 1.0
         self.frame_steps = 1 if every and not self.frugal else math.ceil(FRESH_S / step_s)
+        # Leaving out a long step makes replies older, so it is done only where it saves much.
+        if reading.frame_s > (FRAMES_SHARE if self.frugal else FOLLOWED_SHARE) * budget * step_s:
+            self.frame_steps = max(self.frame_steps, 2)
 
     def _plan_copies(self, reading: Reading, budget: float, rate: float) -> None:
         """A copy that is asked for is made as soon as the earlier ones have been paid for."""
