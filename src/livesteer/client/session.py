@@ -235,7 +235,9 @@ class Session:
         ):
             if isinstance(error, Overloaded) and type(call.message) in _QUERIES:
                 self._note_refusal(error, now)
-            self._finish(id, error)
+            # A last try that left the gateway no time says only that it ran out. The try before gave the reason.
+            hurried = type(error) is Unavailable and getattr(call.message, "timeout_s", MARGIN_S) < MARGIN_S
+            self._finish(id, call.error if hurried and isinstance(call.error, Unavailable) else error)
         else:
             call.error, call.retry_at = error, now + call.retry_s
             call.retry_s = min(2 * call.retry_s, RETRY_S_MAX)
