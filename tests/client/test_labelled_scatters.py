@@ -231,6 +231,25 @@ def test_a_global_array_covers_a_mesh_in_either_convention(lon, west, east, crs)
     assert np.abs((under - x + 180) % 360 - 180).max() < 1
 
 
+@pytest.mark.parametrize("first", [0.0, -2.5, 3.5])
+def test_a_coarse_mesh_gets_all_of_a_global_array_on_both_sides_of_its_seam(first):
+    lon = first + np.arange(360)
+    array = DataArray(np.tile(lon % 360, (3, 1)), {"lat": Y, "lon": lon})
+    got = sent(array, domain=(0, 10, 360, 16), crs="EPSG:4326", mesh={"cells": (36, 1)})
+    (low, _, high, _), x = got["region"], np.arange(0.25, 360, 0.5)
+    assert low <= 0 and high >= 360
+    under = got["values"][0, ((x - low) / (high - low) * got["values"].shape[1]).astype(int)]
+    assert np.abs((under - x + 180) % 360 - 180).max() < 0.5
+
+
+def test_no_whole_column_is_dropped_at_the_seam_of_a_coarse_mesh():
+    place = {"domain": (0, 10, 360, 16), "crs": "EPSG:4326", "mesh": {"cells": (12, 1)}}
+    array = DataArray(VALUES, {"lat": Y, "lon": np.arange(4.0)})
+    assert sent(array, **place)["region"] == [-0.5, 10, 3.5, 16]
+    with pytest.raises(BadRequest, match="at both ends"):
+        sent(array.assign_coords(lon=array.lon - 2), **place)
+
+
 def test_an_array_across_a_seam_is_joined_or_refused():
     array = DataArray(VALUES, {"lat": Y, "lon": [0.5, 1.5, 358.5, 359.5]})
     got = sent(array, domain=(-10, 10, 10, 16), crs="EPSG:4326")

@@ -53,7 +53,10 @@ def of(spec: ObjectSpec, array: Any, axes: list[Axis], box: list[float], chosen:
         size = size or _lone_size(spec, array, centres, axis, name)
         span, slack = Span(it.order, float(it.rising[0] - size / 2), float(it.rising[-1] + size / 2)), it.slack(size)
         if turn := axes[axis].turn:
-            span = _wrapped(span, low, high, turn, slack if chosen else max(slack, crs.grain_of(spec) / 2.01))
+            goes_round = span.high - span.low >= turn - slack
+            # An array that doesn't go round may end in a column that is centred on the seam, as one from 0 to 40 does.
+            overhang = 0.0 if chosen or goes_round else min(crs.grain_of(spec) / 2.01, size / 2 + slack)
+            span = _wrapped(span, low, high, turn, max(slack, overhang))
         rounding = _rounding_shown(axes[axis], it)
         is_cut = span.low > spec.domain[axis] + slack or span.high < spec.domain[axis + spec.dim] - slack
         _check_rounding(spec, axis, name, size, rounding, is_cut and not chosen)
