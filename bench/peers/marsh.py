@@ -61,8 +61,14 @@ class Marsh:
         bounds = {"speed": (None, boundary.model.speed_bounds())} if boundary.model.options.bounds else {}
         return MeshPart(boundary.comm.rank, self.layout, {name: boundary.fields[name] for name in FIELDS}, bounds)
 
-    def edit(self, field: str, rows: Any) -> np.ndarray:
+    def array(self, field: str) -> np.ndarray:
         return self._boundary.fields[field]
+
+    def announce(self, field: str, rows: Any) -> None:
+        """A peer keeps no frame that would need the old values."""
+
+    def edit(self, field: str, rows: Any, announced: bool = False) -> np.ndarray:
+        return self.array(field)
 
     def apply(self, target: str, name: str, args: dict[str, Any]) -> None:
         """Collective."""
