@@ -38,6 +38,9 @@ An attempt that goes past their step raises, and refuses checkpoints from then o
 - **`moved` and `early` could not be deleted.** Logs of formats 1 to 3 hold them, and a checkpoint from just before such a `close()` must still resume. They are now reached only through
   `Repeats.is_old_closing`. The log's state already had the index of the last closing, so it only stops counting at format 4.
 
+With the released code and with this, a format 3 run that closed with two commands was resumed from three checkpoints and replayed to and past its end. All 15 results were equal.
+[Generated programs](generated-programs.md) then found four mistakes in the new rule's first version.
+
 ## Limits that no rule closes
 
 - **A run that ends while nothing is reachable** (bug 30). The end must not wait for ever, since a scheduler is about to kill the job. If no gateway answers, no node has the command and rank 0 can't read the log, nothing near the ranks knows it. It is `not_applied`, and a resume applies it.
