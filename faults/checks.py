@@ -246,12 +246,10 @@ def _check_attempt(trial: Trial, setting: Setting, number: int, attempt: Attempt
     last, steps = number == len(trial.attempts), counted_steps(script)
     for read in (read for read in trial.reads if read.step >= 0 and read.attempt == number):
         expected = bisect_right(steps, read.step)
-        # Closing applies more commands at the last step, which has then been shown both without and with them.
-        closing = read.step == attempt.steps and bisect_right(steps, read.step - 1) <= read.index
         # A skipped command changes nothing, and is counted as soon as the one before it has applied.
         if read.index >= expected and {*range(expected + 1, read.index + 1)} <= {*script.skipped}:
             usable.append(read)
-        elif (closing and read.index < expected) or (not last and read.index > len(script.steps)):
+        elif not last and read.index > len(script.steps):
             unsaved.append(read)
         else:
             verdict.violations.append(f"{describe(read)} claims {read.index} commands; the log says {expected}")

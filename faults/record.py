@@ -51,7 +51,6 @@ class Fault(Struct):
 class Attempt(Struct):
     ranks: int
     skipped: list[int] = []  # by it or an earlier one
-    lacks_closing: bool = False  # its checkpoint is from just before the last attempt's `close()`
     began: float = field(default_factory=time.time)
     log: str = ""  # an export, made after its ranks had gone and before the next began
     stopped: float = math.inf  # when it was told to end

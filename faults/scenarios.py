@@ -506,10 +506,9 @@ def closings(stage: Stage, rounds: int = 4) -> None:
             stage.end_run()
         stage.wait(lambda: _not_ended(stage))
         stage.end_attempt()
-        if lacks_closing := turn % 2 == 0 and stage.setting.names_last:
+        if turn % 2 == 0 and stage.setting.names_last:
             shutil.copy(stage.folder / "before-closing", stage.folder / "checkpoint")
         stage.resume(stage.random.choice((2, 3, 5)), [])
-        stage.trial.attempts[-1].lacks_closing = lacks_closing
         stage.wait(stage.ailment)
 
 
