@@ -75,6 +75,18 @@ def test_replies_and_commands_find_patches_that_move(start_cluster, monkeypatch,
         assert water.window("bed", shape=(1, 2)).value.tolist() == [[1, 2]]
 
 
+def test_no_write_to_a_binders_copy_is_called_applied(start_cluster, tmp_path):
+    run("cc", *STRICT, HERE / "packing.c", *config(), "-o", "packing", cwd=tmp_path)
+    with start_cluster(nodes=1, budget=0.5, command=[str(tmp_path / "packing")]).connect(timeout=60) as client:
+        plate = client["plate"]
+        for field, status in [("refilled", "failed"), ("alternating", "rejected")] * 2:
+            outcome = plate.add(field, 5).wait()
+            assert outcome.status == status and "returns a copy" in outcome.error
+            assert plate.max(field).value == 0
+        assert [plate.add("own", 5).wait().status for _ in range(2)] == ["applied"] * 2
+        assert [plate.min(field).value for field in ("own", "refilled", "alternating")] == [10] * 3
+
+
 @pytest.mark.parametrize("mistake", MISTAKES)
 def test_an_unchecked_mistake_in_c_ends_the_program_with_its_cause(unchecked, mistake):
     done = subprocess.run([unchecked, mistake], capture_output=True, text=True)

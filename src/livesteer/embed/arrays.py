@@ -16,7 +16,7 @@ import numpy as np
 
 from livesteer.embed.memory import Allocations, array_at, dtype_of
 from livesteer.model.errors import UsageError
-from livesteer.rank.binding import Binding, Unusable
+from livesteer.rank.binding import Asked, Binding, Finish, Unusable
 from livesteer.rank.objects import Mesh, Points
 
 AXES_MAX = 4
@@ -36,7 +36,7 @@ _BARE = (
 Binder = Callable[[str, int], bytes | str]
 
 
-class _Asked(Binding):
+class _Asked(Asked):
     """A field that the binder is asked for."""
 
     def __init__(self, arrays: Arrays, field: str, binder: Binder) -> None:
@@ -54,6 +54,10 @@ class _Asked(Binding):
                 self._views.clear()
             values = self._views[rows] = self._arrays.values_of(np.frombuffer(rows, ROW))
         return values
+
+    def begin_write(self, values: Any, rows: Any) -> Finish | None:
+        """Only stock writes name rows. A handler writes the solver's own variables, and may free what was bound."""
+        return None if rows is None else super().begin_write(values, rows)
 
     def forget(self) -> None:
         self._views.clear()
@@ -75,7 +79,7 @@ class Arrays:
     def __init__(self, owner: Mesh | Points, allocations: Allocations) -> None:
         self._owner = owner
         self._allocations = allocations
-        self._binder: Binder | None = None
+        self._asked: dict[str, _Asked] = {}  # These outlast layouts, so that a binder's writes are proved only once.
         self._given: dict[str, Any] = {}  # The static fields' arrays that were bound outside the binder.
         self.reset()
 
@@ -90,7 +94,7 @@ class Arrays:
 
     def set_binder(self, binder: Binder) -> None:
         """It is tried at once, so that a mistake shows here and not in some later query."""
-        self._binder = binder
+        self._asked = {field: _Asked(self, field, binder) for field in self._owner.stored}
         for field in [it for it in self._owner.stored if it not in self._given]:
             self._leave_to_binder(field)
             if self.count and field not in self._owner.static:
@@ -146,8 +150,9 @@ class Arrays:
         if not self.count:
             shape = (0, *[0] * owner.spec.dim * isinstance(owner, Mesh))
             owner.bind_array(field, np.empty(shape, owner.dtypes[field]))
-        elif self._binder:
-            owner.bind(field, _Asked(self, field, self._binder))
+        elif asked := self._asked.get(field):
+            asked.forget()
+            owner.bind(field, asked)
         else:
             owner.unbind(field)
 

@@ -58,22 +58,14 @@ class Fixed(Binding):
         return self.values
 
 
-class Function(Binding):
-    """A function of the solver's that returns the present array.
+class Asked(Binding):
+    """One whose `read` asks a function of the solver's, in any language.
 
     One that returns a new copy is found before a write, by asking twice. One that fills the same buffer afresh shows
     only by undoing a write, so writes are checked until one has lasted.
     """
 
-    def __init__(self, function: Callable[[], Any]) -> None:
-        self.function = function
-        self.writes_may_fail = True
-
-    def read(self) -> Any:
-        try:
-            return self.function()
-        except Exception as error:
-            raise Unusable(f"is bound to a function that failed: {error!r}") from error
+    writes_may_fail = True
 
     def check_writable(self, values: Any) -> None:
         if not is_same(values, self.read()):
@@ -91,6 +83,19 @@ class Function(Binding):
         if _digest(values, rows) == before:
             raise Unusable(_COPY)
         self.writes_may_fail = False
+
+
+class Function(Asked):
+    """A Python function that returns the present array."""
+
+    def __init__(self, function: Callable[[], Any]) -> None:
+        self.function = function
+
+    def read(self) -> Any:
+        try:
+            return self.function()
+        except Exception as error:
+            raise Unusable(f"is bound to a function that failed: {error!r}") from error
 
 
 _COPY = (
