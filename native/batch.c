@@ -68,17 +68,6 @@ typedef struct Object {
     char key[];
 } Object;
 
-typedef struct {
-    PyObject *pieces_of, *in_python, *failed;
-    Breath breath;
-    Py_ssize_t partial_bytes_max, bytes_max;
-    Object *objects;
-    Scratch *scratch;
-    Output out;
-    bool in_rank;
-    double cpu_s; /* a rank's clock after its last answer, or 0 if it has found an object since */
-} Batch;
-
 static Mesh *find_object(Batch *batch, const char *key, size_t size) {
     for (Object *it = batch->objects; it; it = it->next)
         if (it->key_size == size && !memcmp(it->key, key, size)) return &it->mesh;
@@ -201,7 +190,8 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
     return 0;
 }
 
-static int answer_all(Batch *batch, const char *data, size_t size) {
+/* Adds the questions' records to `batch->out`. */
+int batch_answer(Batch *batch, const char *data, size_t size) {
     for (size_t at = 0; at < size;) {
         QuestionHead head = size - at < sizeof head ? (QuestionHead){0} : LOAD(QuestionHead, data + at);
         if (head.size < sizeof head + head.key_size || head.size > size - at) return malformed();
@@ -209,6 +199,11 @@ static int answer_all(Batch *batch, const char *data, size_t size) {
         at += head.size;
     }
     return 0;
+}
+
+void batch_close(Batch *batch) {
+    for (Object *it = batch->objects; it; it = it->next) mesh_close(&it->mesh);
+    scratch_free(&batch->scratch);
 }
 
 /* Returns the answers, or only their size if they fitted in `into`. */
@@ -222,11 +217,10 @@ PyObject *py_answer(PyObject *module, PyObject *args) {
     if (batch.breath.pause != Py_None) batch.breath.due_at = clock_s(CLOCK_MONOTONIC) + BREATH_S;
     if (into == Py_None || !PyObject_GetBuffer(into, &room, PyBUF_WRITABLE)) {
         batch.out = (Output){room.buf, 0, room.len}, batch.in_rank = into != Py_None;
-        bool fitted = !answer_all(&batch, questions.buf, questions.len) && room.obj && !batch.out.owner;
+        bool fitted = !batch_answer(&batch, questions.buf, questions.len) && room.obj && !batch.out.owner;
         result = fitted ? PyLong_FromSize_t(batch.out.size) : output_finish(&batch.out);
     }
-    for (Object *it = batch.objects; it; it = it->next) mesh_close(&it->mesh);
-    scratch_free(&batch.scratch);
+    batch_close(&batch);
     PyBuffer_Release(&questions), PyBuffer_Release(&room);
     return result;
 }

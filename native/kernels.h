@@ -286,6 +286,26 @@ Py_ssize_t part_size(const char *data, size_t size, uint32_t *type);
 /* Adds a question's parts to `out`, and to `area` what they account for. */
 typedef int Kernel(Mesh *mesh, Question *question, Output *out, uint64_t *area);
 
+/* Questions that are answered together. An object's arrays stay open until `batch_close`. */
+typedef struct {
+    PyObject *pieces_of, *in_python, *failed;
+    Breath breath;
+    Py_ssize_t partial_bytes_max, bytes_max;
+    struct Object *objects;
+    Scratch *scratch;
+    Output out;
+    bool in_rank;
+    double cpu_s; /* a rank's clock after its last answer, or 0 if it has done other work since */
+} Batch;
+
+int batch_answer(Batch *batch, const char *questions, size_t size);
+void batch_close(Batch *batch);
+
+/* ---- lane.c ---- */
+
+PyObject *py_staged(PyObject *module, PyObject *args);
+PyObject *py_answer_staged(PyObject *module, PyObject *args);
+
 /* ---- samples.c ---- */
 
 Kernel answer_probe, answer_line, answer_window;

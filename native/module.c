@@ -16,6 +16,7 @@
     }
 
 SHIELDED(answer)
+SHIELDED(answer_staged)
 SHIELDED(condense)
 SHIELDED(cover_points)
 SHIELDED(cut)
@@ -39,6 +40,7 @@ static PyObject *py_without_traps(PyObject *module, PyObject *args) {
 
 static PyMethodDef functions[] = {
     {"answer", shielded_answer, METH_VARARGS},
+    {"answer_staged", shielded_answer_staged, METH_VARARGS},
     {"arrive", (PyCFunction)(void (*)(void))py_arrive, METH_FASTCALL},
     {"check", py_check, METH_VARARGS},
     {"checksum", (PyCFunction)(void (*)(void))py_checksum, METH_FASTCALL},
@@ -62,6 +64,7 @@ static PyMethodDef functions[] = {
     {"select", shielded_select, METH_VARARGS},
     {"spans", py_spans, METH_O},
     {"split", py_split, METH_VARARGS},
+    {"staged", py_staged, METH_VARARGS},
     {"stream", py_stream, METH_VARARGS},
     {"table", py_table, METH_VARARGS},
     {"tally_points", shielded_tally_points, METH_VARARGS},

@@ -40,6 +40,22 @@ def answer(
 ) -> bytes | int:
     """The records, or their size if they fitted in `into`. Two of the callbacks give a record's kind, area and body."""
 
+def answer_staged(
+    rings: memoryview,
+    outbox: Any,
+    memory: memoryview,
+    asked: list[tuple[int, int, int]],
+    mark: tuple[int, float, int, int],
+    pieces_of: Callable[[str], Any],
+    in_python: Callable[[Any, bytes], tuple[int, int, Any]],
+    failed: Callable[[BaseException], tuple[int, int, Any]],
+    partial_bytes_max: int,
+    bytes_max: int,
+    /,
+) -> None:
+    """As `answer`, from a board's rings into an outbox's memory. It calls `outbox.grow` if that is too small."""
+
+def staged(rings: memoryview, gateway: int, first: int, last: int, /) -> tuple[int, int, bytes]: ...
 def arrive(marks: memoryview, places: int, place: int, count: int, /) -> bool:
     """Set one int64 to `count`, and say whether the first so many have all reached it. Two callers may both hear so."""
 

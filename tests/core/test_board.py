@@ -3,17 +3,19 @@
 from __future__ import annotations
 
 import errno
+import itertools
 import os
 import signal
 from random import Random
 
 import pytest
 
-from livesteer._native import arrive
+from livesteer._native import answer_staged, arrive
 from livesteer.budget.allowance import KINDS, Allowance
 from livesteer.frames import board, outbox
 from livesteer.frames.board import QUESTIONS_BYTES, Board
 from livesteer.frames.outbox import Outbox
+from livesteer.views.formats import IN_PYTHON, QUESTION, RECORD, VALUE
 
 NONE = (1, 0, b"")
 
@@ -53,22 +55,35 @@ def test_a_batch_that_is_too_large_or_was_never_staged_is_not_claimed(sides):
     assert rank.staged() == [0, 9]
 
 
-@pytest.mark.parametrize("moment", range(3))
 @pytest.mark.parametrize("numbers", [(3, 4), (9,), range(3, 1100)], ids=["overwritten", "new run", "lapped"])
-def test_a_rank_notices_if_the_agent_writes_over_what_it_is_reading(sides, monkeypatch, moment, numbers):
+def test_a_rank_notices_if_the_agent_has_written_over_what_it_wants(sides, numbers):
     agent, rank = sides
     size = QUESTIONS_BYTES // 3 if len(numbers) < 3 else 8
-    for number in (1, 2):
-        agent.stage(0, number, bytes([number]) * size)
-    fences = iter(range(100_000))
-
-    def overtake():
-        if next(fences) == moment:
-            for number in numbers:
-                agent.stage(0, number, b"x" * size)
-
-    monkeypatch.setattr(board, "fence", overtake)
+    for number in (1, 2, *numbers):
+        agent.stage(0, number, bytes([number % 256]) * size)
     assert rank.questions(0, 1, 2) == NONE
+
+
+@pytest.mark.parametrize(("size", "gap"), [(QUESTIONS_BYTES // 3, 1), (QUESTIONS_BYTES // 3, 2), (200, 1)])
+def test_a_rank_never_takes_what_the_agent_writes_over_while_it_reads(sides, size, gap):
+    def batch(number):
+        return bytes([number % 251]) * (size - number % 7)
+
+    agent, rank = sides
+    oldest = min(QUESTIONS_BYTES // size - 1, board.BATCHES - 4) * (gap == 1)
+    if not (pid := os.fork()):
+        for number in itertools.count(1, gap):
+            agent.stage(0, number, batch(number))
+    try:
+        found = set()
+        while len(found) < 100:
+            number = max(rank.staged()[0] - oldest, 1)
+            if (read := rank.questions(0, number, number)) != NONE:
+                assert read == (number, number, batch(number))
+                found.add(number)
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
 
 
 @pytest.mark.parametrize("moment", range(2))
@@ -97,26 +112,43 @@ def test_only_the_last_rank_to_reach_a_boundary_is_told_so(sides):
             arrive(rank.finished, places, place, 3)
 
 
-def label(number):
-    return 0, number, number, number, number, 10 * number, number / 2, 0, number + 1
+class Rank:
+    """A rank's side, with one question in each batch. The test gives its answer."""
+
+    def __init__(self, folder):
+        self.board = Board(folder, 1, 1)
+        self.outbox = Outbox(folder, 1, 0, create=True)
+
+    def answer(self, number, body):
+        self.board.stage(0, number, QUESTION.pack(QUESTION.size, number, 0, IN_PYTHON))
+        asked, mark = [(0, number, number)], (10 * number, number / 2, 0, number + 1)
+        callbacks = str, lambda *_: (VALUE, 0, body), None
+        answer_staged(self.board.staging, self.outbox, self.outbox.memory, asked, mark, *callbacks, 1 << 30, 1 << 30)
+
+
+def left_in(box):
+    return [(it, bytes(data[RECORD.size :])) for it, data in box.read()]
+
+
+def answered(number, body):
+    return (0, number, number, number, number, 10 * number, number / 2, 0, number + 1), body
+
+
+def left_out(number):
+    return (0, number, number, 1, 0, 10 * number, number / 2, 0, number + 1), b""
 
 
 def test_answers_come_out_whole_and_once_as_the_outbox_grows_wraps_and_its_agent_restarts(tmp_path):
-    random, rank = Random(2), Outbox(tmp_path, 1, 0, create=True)
+    random, rank = Random(2), Rank(tmp_path)
     agent, left = Outbox(tmp_path, 1, 0, create=False), []
-    for number in range(1000):
-        answers = random.randbytes(random.choice((0, 10, 5000, 100_000)))
-        if len(answers) <= len(space := rank.space()) and number % 2:
-            space[: len(answers)] = answers
-            assert rank.put(label(number), len(answers))
-        else:
-            assert rank.put(label(number), answers)
-        left.append((label(number), answers))
+    for number in range(1, 1000):
+        rank.answer(number, body := random.randbytes(random.choice((0, 10, 5000, 100_000))))
+        left.append(answered(number, body))
         if random.random() < 0.02:
             agent.close()
             agent = Outbox(tmp_path, 1, 0, create=False)
         if random.random() < 0.5:
-            assert [(it, bytes(data)) for it, data in agent.read()] == left
+            assert left_in(agent) == left
             agent.take(count := random.choice((len(left), len(left), 1)))
             del left[:count]
     assert (tmp_path / "outbox-1-0").stat().st_size < 4 << 20
@@ -124,24 +156,36 @@ def test_answers_come_out_whole_and_once_as_the_outbox_grows_wraps_and_its_agent
 
 def test_an_outbox_that_nobody_empties_says_that_it_is_full_and_keeps_what_it_has(tmp_path, monkeypatch):
     monkeypatch.setattr(outbox, "BYTES_MAX", 1 << 20)
-    rank, agent = Outbox(tmp_path, 1, 0, create=True), Outbox(tmp_path, 1, 0, create=False)
-    fitted = []
-    while rank.space() is not None:
-        fitted.append(rank.put(label(len(fitted)), bytes([len(fitted)]) * 100_000) or not rank.put(label(-1), b""))
-    assert fitted == [True] * 10 + [False] * 54
-    assert [bytes(data) for _, data in agent.read()] == [bytes([it]) * 100_000 for it in range(10)] + [b""] * 54
+    rank, agent = Rank(tmp_path), Outbox(tmp_path, 1, 0, create=False)
+    for number in range(1, 70):
+        rank.answer(number, bytes([number]) * 100_000)
+    fitted = [answered(it, bytes([it]) * 100_000) for it in range(1, 11)]
+    assert left_in(agent) == fitted + list(map(left_out, range(11, 65)))
     agent.take(64)
-    assert rank.space() and rank.put(label(0), bytes(900_000))
+    rank.answer(70, bytes(900_000))
+    assert left_in(agent) == [answered(70, bytes(900_000))]
 
 
 def test_answers_are_left_out_when_shared_memory_is_full(tmp_path, monkeypatch):
     def full(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    rank = Outbox(tmp_path, 1, 0, create=True)
+    rank = Rank(tmp_path)
     monkeypatch.setattr(os, "posix_fallocate", full)
-    assert not rank.put(label(1), bytes(1 << 20)) and rank.put(label(1), b"small")
-    assert [bytes(data) for _, data in rank.read()] == [b"small"]
+    rank.answer(1, bytes(1 << 20))
+    rank.answer(2, b"small")
+    assert left_in(rank.outbox) == [left_out(1), answered(2, b"small")]
+
+
+def test_all_gateways_questions_at_a_boundary_find_each_object_once(sides, tmp_path):
+    (agent, rank), box, found = sides, Outbox(tmp_path, 1, 0, create=True), []
+    for gateway in (0, 1):
+        agent.stage(gateway, 5, QUESTION.pack(QUESTION.size + 3, 1, 3, IN_PYTHON) + b"sea")
+    asked, callbacks = [(0, 5, 5), (1, 4, 6)], (found.append, None, None)
+    answer_staged(rank.staging, box, box.memory, asked, (9, 0.5, 0, 1), *callbacks, 1 << 30, 1 << 30)
+    assert found == ["sea"] and [label[:5] for label, _ in box.read()] == [(0, 5, 5, 5, 5), (1, 4, 6, 5, 5)]
+    with pytest.raises(ValueError, match="malformed"):
+        rank.questions(2, 1, 1)
 
 
 def test_the_ranks_state_is_never_read_half_written(sides):

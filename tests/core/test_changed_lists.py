@@ -24,9 +24,7 @@ def test_a_patch_that_could_not_have_been_bound_is_refused_until_it_is_replaced(
     live = LiveMesh(scene.water, 0)
 
     def read():
-        live.begin(0, 0.0)
-        live.memo.clear()
-        return live.storages("level") if lane == "live" else field(scene.publish(), "level")
+        return live.at(0, 0.0).storages("level") if lane == "live" else field(scene.publish(), "level")
 
     read()
     patches[3] = UNFIT[problem]

@@ -6,11 +6,9 @@ import numpy as np
 import pytest
 
 from livesteer import BadRequest, Field, Param
-from livesteer.model.catalogue import query_key
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
-from livesteer.rank.answering import PiecesAtBoundary
-from livesteer.rank.catalogue import Objects
+from livesteer.rank.live import LiveMesh
 from livesteer.rank.parameters import Parameters
 from livesteer.views import batch
 from tests.core.scene import KEY, Scene
@@ -20,39 +18,17 @@ from tests.core.scene import KEY, Scene
 def scene(tmp_path):
     made = Scene(tmp_path)
     made.water["level"] = lambda array=made.filled(1.0): array
-    objects = Objects(0)
-    objects.add(made.water)
-    made.live = PiecesAtBoundary(objects)
+    made.live = LiveMesh(made.water, 0)
     return made
 
 
-def answer(scene, view, **args):
-    """As for one gateway's batch at a boundary."""
+def ask(scene, view, **args):
     spec = scene.water.spec
     path = spec.views[view].path
     plan = load_view(path).plan(spec, {"field": "level"} | args, 1)
-    answers = batch.answer(batch.pack(1, query_key(spec), path, plan), scene.live.__getitem__)
+    answers = batch.answer(batch.pack(1, KEY, path, plan), lambda _: scene.live.at(scene.step, 0.0))
+    scene.publisher.bindings.end_bounds()
     return batch.finish(spec, path, plan, batch.split([answers])[1], whole=True)["value"]
-
-
-def ask(scene, view, **args):
-    try:
-        return answer(scene, view, **args)
-    finally:
-        scene.live.let_go()
-        scene.publisher.bindings.end_bounds()
-
-
-def test_a_boundary_fetches_bounds_once_for_all_its_batches_and_then_lets_them_go(scene):
-    given = []
-
-    def bounds():
-        given.append(weakref.ref(array := np.ones(6)))
-        return array
-
-    scene.water.set_bounds("level", high=bounds)
-    assert [answer(scene, "max"), answer(scene, "max"), ask(scene, "max")] == [1, 1, 1]
-    assert [it() for it in given] == [None]
 
 
 def test_answers_follow_new_arrays_values_and_layouts_and_keep_no_array_alive(scene):

@@ -11,12 +11,13 @@ import numpy as np
 import pytest
 
 import livesteer
+from livesteer.frames import outbox
 from livesteer.frames.board import Board
 from livesteer.frames.outbox import Outbox
 from livesteer.model import outlines
 from livesteer.views import batch as batches
 from tests.races.support import answered, outcome
-from tests.simulator.seams import watch
+from tests.simulator.seams import watch_questions
 from tests.simulator.toy import PATCHES, InPlace, Lazy, Toy
 
 
@@ -67,7 +68,7 @@ def test_a_batch_that_reaches_a_node_late_is_never_answered_there_and_its_query_
         for number in batches.numbers(found[2]):
             steps[number].add(next(it.step for it in world.job.ranks if it.process is world.scheduler.running))
 
-    with watch(Board, "questions", after=note):
+    with watch_questions(note):
         thaw, asked = world.freeze("agent1"), user.ask("sum")
         world.run(0.4)
         assert not asked.finished and len(steps) == 1
@@ -80,10 +81,9 @@ def test_a_batch_that_reaches_a_node_late_is_never_answered_there_and_its_query_
 @pytest.mark.parametrize("lasting", [False, True])
 def test_a_rank_with_no_room_for_its_answers_says_so(start, monkeypatch, lasting):
     world, user = start(move_every=10**6)
-    box, put = world.job.ranks[1].steering._boundary._node.outbox, Outbox.put
-    monkeypatch.setattr(
-        Outbox, "put", lambda it, label, answers: (it is not box or not answers) and put(it, label, answers)
-    )
+    box = world.job.ranks[1].steering._boundary._node.outbox
+    monkeypatch.setattr(box, "memory", box.memory[: outbox._HEAD_BYTES])
+    monkeypatch.setattr(box, "grow", lambda size: None)
     asked = user.ask("sum", timeout_s=2)
     world.run(0.12)
     if not lasting:
@@ -290,7 +290,7 @@ def test_a_query_dearer_than_a_steps_grant_is_answered_at_one_boundary_and_paid_
 
     world, user = start(unevenness=0)
     world.answer_s, began = 0.03, world.now
-    with watch(Board, "questions", after=toil):
+    with watch_questions(toil):
         waits = [steps_waited(world, user.ask("sum", turn % 5, timeout_s=20)) for turn in range(10)]
     assert waits[0] < 1.2 and not counted(world, "queries_retried")
     assert 8 * 0.03 / (world.now - began) < 0.05

@@ -43,12 +43,13 @@ def dear(boot):
             slow.update([number] * ("particles" in key))
             return pack(number, key, *args)
 
-        def answer(questions, *args):
-            if numbers := slow.intersection(batch.numbers(questions)):
-                world.ran.append(len(numbers))
-                world.scheduler.running.cpu_s += cost_s * len(numbers)
-                world.scheduler.running.sleep(cost_s * len(numbers))
-            return batch.answer(questions, *args)
+        def answer(board, outbox, asked, *args):
+            for batches in asked:
+                if numbers := slow.intersection(batch.numbers(board.questions(*batches)[2])):
+                    world.ran.append(len(numbers))
+                    world.scheduler.running.cpu_s += cost_s * len(numbers)
+                    world.scheduler.running.sleep(cost_s * len(numbers))
+                batch.answer_staged(board, outbox, [batches], *args)
 
         def priced(answers):
             found = split(answers)
@@ -56,7 +57,7 @@ def dear(boot):
                 found[number].cost_s = cost_s
             return found
 
-        world.enter_context(patch.object(lane, "answer", answer))
+        world.enter_context(patch.object(lane, "answer_staged", answer))
         world.enter_context(patch.multiple(batch, split=priced, pack=noted))
         counts = {"gauges": 10, "particles": 10**7}
         world.enter_context(patch.object(RunState, "counts", lambda _: (counts, 0)))

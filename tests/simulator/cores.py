@@ -218,16 +218,17 @@ class CoreWorld(World):
 
     def _work(self) -> list[Any]:
         costs, known = self.costs, self._answer_costs_s
-        in_ranks, in_agents, split = lane.answer, Answerer.read, batch.split
+        in_ranks, in_agents, split = lane.answer_staged, Answerer.read, batch.split
 
         def work_on(questions: Any, each_s: float) -> None:
             numbers = batch.numbers(questions)
             known.update(dict.fromkeys(numbers, each_s))
             self._running().compute(each_s * len(numbers))
 
-        def answer(questions: Any, *args: Any) -> Any:
-            work_on(questions, costs.query_s)
-            return in_ranks(questions, *args)
+        def answer(board: Any, outbox: Any, asked: list[Any], *args: Any) -> None:
+            for batches in asked:
+                work_on(board.questions(*batches)[2], costs.query_s)
+                in_ranks(board, outbox, [batches], *args)
 
         def read(asked: Any, *args: Any) -> Any:
             work_on(asked.questions, costs.view_s if asked.ask else RANKS_PER_CORE * costs.query_s)
@@ -244,7 +245,7 @@ class CoreWorld(World):
             self.new_process(f"{agent.name}'s thread", agent.host).start_thread(job)
 
         return [
-            patch.object(lane, "answer", answer),
+            patch.object(lane, "answer_staged", answer),
             patch.object(Answerer, "read", staticmethod(read)),
             patch.object(batch, "split", priced),
             patch.object(Worker, "run", in_thread),

@@ -35,6 +35,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.log.rules import Draft
 from livesteer.model.cluster import split_address
+from livesteer.rank import lane
 from livesteer.rank.ballot import Ballot
 from livesteer.tree.uplink import Uplink
 from livesteer.views import batch
@@ -189,7 +190,7 @@ async def _connect(keys: Any, address: str, factory: Any) -> Any:
     return (await asyncio.get_running_loop().create_connection(factory, *split_address(address)))[1]
 
 
-def watch(owner: type, name: str, before: Callable[..., Any] | None = None, after: Any = None) -> Any:
+def watch(owner: Any, name: str, before: Callable[..., Any] | None = None, after: Any = None) -> Any:
     """A patch that calls `before(self, *args)`, or `after(self, result)`, around a method."""
     method = getattr(owner, name)
 
@@ -202,6 +203,16 @@ def watch(owner: type, name: str, before: Callable[..., Any] | None = None, afte
         return result
 
     return patch.object(owner, name, watched)
+
+
+def watch_questions(note: Callable[[Board, tuple[int, int, bytes]], Any]) -> Any:
+    """A patch that calls `note(board, found)` with what a rank finds of each gateway's batches, as it answers them."""
+
+    def before(board: Board, _: Any, asked: list[tuple[int, int, int]], *rest: Any) -> None:
+        for batches in asked:
+            note(board, board.questions(*batches))
+
+    return watch(lane, "answer_staged", before=before)
 
 
 def _descriptors(world: World) -> list[Any]:
@@ -266,7 +277,7 @@ def _marks(world: World) -> list[Any]:
     return [
         watch(RunState, "take_reports", after=reported),
         watch(Flights, "_reply", before=replying),
-        watch(Board, "questions", after=lambda _, found: mark("batch missed", found[0] > found[1])),
+        watch_questions(lambda _, found: mark("batch missed", found[0] > found[1])),
         watch(portions, "_cut", after=lambda _, parts: mark("answers in portions", len(parts) > 1)),
         watch(Ballot, "relay", before=lambda ballot: mark("relay")),
         watch(Ballot, "count", after=lambda ballot, _: mark("fork", ballot.forked)),

@@ -16,9 +16,9 @@ import pytest
 
 from livesteer import aio
 from livesteer.client.pipeline import Pipeline
-from livesteer.frames.board import Board
 from livesteer.frames.control import SLOTS
 from livesteer.frames.mailbox import STAGED
+from livesteer.frames.outbox import Outbox
 from livesteer.frames.reader import RankReader
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.flights import Flights
@@ -128,8 +128,8 @@ def _wait_for_agent(voter, *args):
         log_client.sleep(0.001)
 
 
-def _claim_all(board, gateway, first, last, questions=Board.questions):
-    return first, last, questions(board, gateway, first, last)[2]
+def _claim_all(outbox, read=Outbox.read):
+    return [((*label[:3], *label[1:3], *label[5:]), answers) for label, answers in read(outbox)]
 
 
 def _look_but_for_questions(boundary, look=Boundary._look):
@@ -161,7 +161,7 @@ PLANTED = {
     "a client does not resend": ((Pipeline, "rewind", lambda it: None), {"stuck"}),
 }
 PLANTED_IN_LANES = {
-    "a rank claims batches that it lacks": ((Board, "questions", _claim_all), {"wrong answer"}),
+    "a rank claims batches that it lacks": ((Outbox, "read", _claim_all), {"wrong answer"}),
     "questions don't make the library look": ((Boundary, "_look", _look_but_for_questions), {"wrong answer"}),
     "an old frame is shown after a change of lane": ((Flight, "accepts", lambda *_: True), {"backwards", "stale"}),
     "several views are asked one by one": ((aio.Run, "query_all", _one_by_one), {"two steps"}),

@@ -3,7 +3,7 @@
 It holds a few words, a mark for each rank that shows how far it has come, the budget's table of cores, and a ring of
 staged questions for each gateway. Batches of questions are numbered, and a ring holds an unbroken run of them end to
 end, so a rank takes all that a boundary answers in one slice. It checks afterwards that the agent has not written over
-that slice meanwhile.
+that slice meanwhile. native/lane.c does that, and repeats the sizes of a ring.
 """
 
 from __future__ import annotations
@@ -17,6 +17,7 @@ from zlib import crc32
 
 from msgspec.structs import astuple
 
+from livesteer._native import staged
 from livesteer.budget import cores
 from livesteer.budget.allowance import KINDS, Allowance
 from livesteer.frames.fence import fence
@@ -84,6 +85,7 @@ class Board:
         self.voted, self.finished = parts[1].cast("q"), parts[2].cast("q")  # by place
         self.cores = parts[3].cast("d")
         self.rings, self._starts = [it.cast("q") for it in parts[4::2]], starts[5::2]
+        self.staging = memoryview(self._memory)[sum(sizes[: len(sizes) - 2 * gateways]) :]  # All of the rings.
 
     def write_state(self, step: int, time: float, step_s: float, regular_from: int, allowance: Allowance) -> None:
         period, budget, rate, shares, *rates = astuple(allowance)
@@ -134,21 +136,5 @@ class Board:
         ring[LAST] = number
 
     def questions(self, gateway: int, first: int, last: int) -> tuple[int, int, bytes]:
-        """For a rank: the first and last of these batches that are here, and their questions. (1, 0) if none is."""
-        ring, base = self.rings[gateway], self._starts[gateway]
-        run = ring[_FIRST]
-        fence()
-        newest = ring[LAST]
-        fence()
-        first, last = first if first > run else run, last if last < newest else newest
-        start = ring[_ENDS + (first - 1) % BATCHES]
-        at, size = base + start % QUESTIONS_BYTES, ring[_ENDS + last % BATCHES] - start
-        if first > last or not 0 <= size <= QUESTIONS_BYTES:
-            return 1, 0, b""
-        if at + size <= (end := base + QUESTIONS_BYTES):
-            questions = self._memory[at : at + size]
-        else:
-            questions = self._memory[at:end] + self._memory[base : at + size - QUESTIONS_BYTES]
-        fence()
-        overwritten = ring[_RESERVED] - start > QUESTIONS_BYTES or ring[LAST] - first >= BATCHES - 2
-        return (1, 0, b"") if overwritten or ring[_FIRST] != run else (first, last, questions)
+        """The first and last of these batches that are here, and their questions. (1, 0) if none is."""
+        return staged(self.staging, gateway, first, last)

@@ -2,6 +2,7 @@
 
 The rank never writes over what has not been taken, and never waits. When there is no room it leaves the answers out,
 and says so. The file grows with the largest boundary, and its pages are reserved before they are written.
+native/lane.c writes the answers and their labels.
 """
 
 from __future__ import annotations
@@ -37,37 +38,20 @@ class Outbox:
         except (OSError, ValueError):
             self._file.close()
             raise
-        self.ints, floats = self._memory[:64].cast("q"), self._memory[64:_HEAD_BYTES].cast("d")
-        words = self._memory[64:_HEAD_BYTES].cast("q")
+        self.ints, floats = self.memory[:64].cast("q"), self.memory[64:_HEAD_BYTES].cast("d")
+        words = self.memory[64:_HEAD_BYTES].cast("q")
         self._labels = [words[at : at + _LABEL_WORDS] for at in range(0, len(words), _LABEL_WORDS)]
         self._times = floats[_TIME::_LABEL_WORDS]
-        self._end = _HEAD_BYTES
 
-    def space(self) -> memoryview | None:
-        """For the rank: where the next answers go. It may write them there itself, and give `put` their size.
-
-        None if the agent has stopped taking answers.
-        """
-        untaken = self.ints[WRITTEN] - self.ints[TAKEN]
-        fence()
-        if not untaken:
-            self._end = _HEAD_BYTES
-            return self._body
-        return self._memory[self._end :] if untaken < _LABELS else None
-
-    def put(self, label: Label, answers: bytes | int) -> bool:
-        """For the rank, after it has found `space`. False if these answers don't fit."""
-        size = answers if type(answers) is int else self._copy_in(answers)  # type: ignore[arg-type]
-        if size is None:
-            return False
-        written = self.ints[WRITTEN]
-        row = self._labels[at := written % _LABELS]
-        row[0], row[1], row[2], row[3], row[4], row[5], self._times[at], row[7], row[8] = label
-        row[9] = self._end
-        row[10] = self._end = self._end + size
-        fence()
-        self.ints[WRITTEN] = written + 1
-        return True
+    def grow(self, size: int) -> memoryview | None:
+        """For the rank: the new `memory`, of at least this size. None if there can't be so much."""
+        if size > BYTES_MAX:
+            return None
+        try:
+            self._map(min(2 * size, BYTES_MAX), allocate=True)
+        except OSError:
+            return None
+        return self.memory
 
     def read(self) -> list[tuple[Label, memoryview]]:
         """For the agent: what it has not taken yet. That stays as it is until `take` is given its length."""
@@ -77,9 +61,9 @@ class Outbox:
         for number in numbers:
             words: Any = self._labels[number % _LABELS].tolist()
             words[_TIME] = self._times[number % _LABELS]
-            if words[-1] > len(self._memory):
+            if words[-1] > len(self.memory):
                 self._map(os.fstat(self._file.fileno()).st_size, allocate=False)
-            found.append((tuple(words[:-2]), self._memory[words[-2] : words[-1]]))
+            found.append((tuple(words[:-2]), self.memory[words[-2] : words[-1]]))
         return found
 
     def take(self, count: int) -> None:
@@ -89,20 +73,8 @@ class Outbox:
     def close(self) -> None:
         self._file.close()
 
-    def _copy_in(self, answers: bytes) -> int | None:
-        end = self._end + len(answers)
-        if end > BYTES_MAX:
-            return None
-        if end > len(self._memory):
-            try:
-                self._map(min(2 * end, BYTES_MAX), allocate=True)
-            except OSError:
-                return None
-        self._memory[self._end : end] = answers
-        return len(answers)
-
     def _map(self, size: int, allocate: bool) -> None:
         if allocate:
             os.posix_fallocate(self._file.fileno(), 0, size)
-        self._memory = memoryview(mmap.mmap(self._file.fileno(), size))
-        self._body = self._memory[_HEAD_BYTES:]
+        flags = mmap.MAP_SHARED | mmap.MAP_POPULATE * allocate  # One call maps the pages, and not a fault for each.
+        self.memory = memoryview(mmap.mmap(self._file.fileno(), size, flags))

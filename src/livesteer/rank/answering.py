@@ -8,35 +8,30 @@ from livesteer.model.pieces import make_pieces
 from livesteer.rank.catalogue import Objects
 
 
-class PiecesAtBoundary(dict[str, Any]):
-    """Each object's pieces by its query key, or None if it isn't here. They are made when a question first needs them.
+class PiecesAtBoundary:
+    """Set `step` and `time` first. Afterwards, call `let_go` if it is `holding` any of the solver's arrays."""
 
-    All gateways' questions share them, and so share the solver's bounds and the summaries of tiles.
-    """
-
-    __slots__ = ("_objects", "_previous", "step", "time")
+    __slots__ = ("_objects", "_previous", "holding", "step", "time")
 
     def __init__(self, objects: Objects) -> None:
         self.step = 0
         self.time = 0.0
+        self.holding = False
         self._objects = objects
         self._previous: dict[str, Any] = {}  # The last pieces of objects other than meshes, whose tables may last.
 
-    def __missing__(self, key: str) -> Any:
-        pieces: Any = self._objects.live_meshes.get(key)
-        if pieces:
-            pieces.begin(self.step, self.time)
-        elif it := (known := self._objects.by_query_key).get(key):
-            pieces = make_pieces(it.spec, [it.live_part()], self.step, self.time, self._previous.get(key))
-            self._previous = {name: old for name, old in self._previous.items() if name in known} | {key: pieces}
-        self[key] = pieces
-        return pieces
+    def of(self, key: str) -> Any:
+        """The pieces of the object with this query key, or None if it isn't here."""
+        if mesh := self._objects.live_meshes.get(key):
+            return mesh.at(self.step, self.time)
+        if not (it := self._objects.by_query_key.get(key)):
+            return None
+        self.holding = True
+        self._previous[key] = make_pieces(it.spec, [it.live_part()], self.step, self.time, self._previous.get(key))
+        return self._previous[key]
 
     def let_go(self) -> None:
-        """The solver's arrays must be free to go after the boundary."""
-        while self:
-            key, pieces = self.popitem()
-            if key in self._previous and pieces:
-                pieces.parts = []
-            elif pieces:
-                pieces.memo.clear()
+        self.holding = False
+        self._previous = {key: it for key, it in self._previous.items() if key in self._objects.by_query_key}
+        for it in self._previous.values():
+            it.parts = []

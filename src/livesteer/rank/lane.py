@@ -19,7 +19,7 @@ from livesteer.frames.board import LAST
 from livesteer.rank.answering import PiecesAtBoundary
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.node import Node
-from livesteer.views.batch import answer
+from livesteer.views.batch import answer_staged
 
 _PATIENCE_S, _LAG_S_MAX = 0.1, 2.0
 
@@ -85,19 +85,17 @@ class Lane:
             it.now = it.chosen
 
     def answer(self, node: Node | None, step: int, time: float, index: int, ordinal: int) -> None:
-        pieces = self._pieces
-        pieces.step, pieces.time = step, time
+        asked = []
         self.due = False
-        try:
-            for it in self._gateways:
-                if it.now > it.answered and node and (space := (outbox := node.outbox).space()) is not None:
-                    after, last = int(it.answered + 1.0), int(it.now)
-                    first, through, questions = node.board.questions(it.number, after, last)
-                    answers = answer(questions, pieces.__getitem__, space)
-                    if not outbox.put((it.number, after, last, first, through, step, time, index, ordinal), answers):
-                        outbox.put((it.number, after, last, 1, 0, step, time, index, ordinal), b"")
-                it.answered = it.now
-                if it.chosen > it.now:
-                    self.due = True
-        finally:
-            pieces.let_go()
+        for it in self._gateways:
+            if it.now > it.answered:
+                asked.append((it.number, int(it.answered + 1.0), int(it.now)))
+            it.answered = it.now
+            if it.chosen > it.now:
+                self.due = True
+        if node:
+            pieces = self._pieces
+            pieces.step, pieces.time = step, time
+            answer_staged(node.board, node.outbox, asked, (step, time, index, ordinal), pieces.of)
+            if pieces.holding:
+                pieces.let_go()

@@ -1,7 +1,7 @@
 """A mesh as the boundary lane reads it, straight from the solver's arrays.
 
 Most questions touch few ranks. So the pieces last from step to step, and look at the solver's arrays only when a kernel
-has found a patch that it must read. They keep what they fetch in `memo`, which is cleared after the boundary.
+has found a patch that it must read. Between boundaries they refer to none of those arrays.
 """
 
 from __future__ import annotations
@@ -26,13 +26,15 @@ class LiveMesh(MeshPieces):
         self._lay_out(mesh.spec, [], [], 0, 0.0, None)
         self.derived = {name: it.derive and (deriving_alone(it), it.inputs) for name, it in self.spec.fields.items()}
 
-    def begin(self, step: int, time: float) -> None:
-        """Call it before a boundary's first question."""
+    def at(self, step: int, time: float) -> LiveMesh:
+        """Call it before each boundary's questions."""
         self.step, self.time = step, time
+        self.memo = {}
         if (layout := self._mesh.layout) is not self._layout:
             count = len(layout.level)
             self.layouts, self.owners = ([layout], [self._rank]) if count else ([], [])
             self.table, self._layout = self._make_table(count), layout
+        return self
 
     @property
     def parts(self) -> list[Any]:  # type: ignore[override]
@@ -40,11 +42,7 @@ class LiveMesh(MeshPieces):
         return [part] * len(self.layouts)
 
     def storages(self, field: str) -> list[Storage]:
-        if not (found := self.memo.get(field)):
-            found = self.memo[field] = [self._mesh.array(field)]
-        return found
+        return [self._mesh.array(field)]
 
     def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
-        if not (found := self.memo.get(key := ("bounds", field, side))):
-            found = self.memo[key] = [self._mesh.audited_bounds(field, side)]
-        return found
+        return [self._mesh.audited_bounds(field, side)]

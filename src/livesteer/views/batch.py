@@ -1,7 +1,7 @@
 """Batches of questions, and their answers, as bytes that pass through the tree without being opened.
 
     gateway   questions = pack(...) + pack(...) + ...
-    rank      answer(questions, pieces_of)           or an agent, from its node's frames
+    rank      answer_staged(...)                     or an agent, by answer(questions, pieces_of) from its frames
     agent     join([each rank's answers])
     station   merge([each node's answers], questions)
     gateway   finish(spec, path, plan, split([each station's answers]).get(number), whole)
@@ -44,6 +44,7 @@ __all__ = [
     "Abort",
     "Answer",
     "answer",
+    "answer_staged",
     "condense",
     "finish",
     "fit",
@@ -126,6 +127,27 @@ def answer(
     About every millisecond the kernels let other threads run, and call `pause`, which may raise `Abort`.
     """
     return _native.answer(questions, pieces_of, _in_python, _failed, pause, PARTIAL_BYTES_MAX, bytes_max, into)
+
+
+def answer_staged(
+    board: Any, outbox: Any, asked: list[tuple[int, int, int]], mark: tuple[int, float, int, int], pieces_of: PiecesOf
+) -> None:
+    """As `answer`, for a rank at a boundary. For each gateway's first and last batch, it leaves a label in the outbox.
+
+    `mark` is the labels' step, time, index and ordinal. `pieces_of` is called once for each key in all the batches.
+    """
+    _native.answer_staged(
+        board.staging,
+        outbox,
+        outbox.memory,
+        asked,
+        mark,
+        pieces_of,
+        _in_python,
+        _failed,
+        PARTIAL_BYTES_MAX,
+        BATCH_BYTES_MAX,
+    )
 
 
 def record(number: int, partial: Any, area: int = 0, error: str = "", cost_s: float = 0.0) -> bytes:

@@ -1,0 +1,133 @@
+/* A rank's side of the boundary lane: it takes the questions that are staged on the board, answers them into its
+ * outbox, and labels the answers. With cold caches, those steps took Python 50 microseconds a boundary.
+ *
+ * frames/board.py and frames/outbox.py describe both files, and hold the agent's side.
+ */
+#include "kernels.h"
+
+#define BATCHES 1024
+#define QUESTIONS_BYTES (512 << 10)
+#define LABELS 64
+#define OBSERVE(word) __atomic_load_n(&(word), __ATOMIC_ACQUIRE)
+
+/* One gateway's part of the board. */
+typedef struct {
+    int64_t first, last, reserved, ends[BATCHES];
+    char questions[QUESTIONS_BYTES];
+} Ring;
+
+/* Batches by number. `last` is included. */
+typedef struct {
+    long long first, last;
+} Batches;
+
+typedef struct {
+    long long gateway;
+    Batches asked, answered;
+    long long step;
+    double time;
+    long long index, ordinal;
+    int64_t start, end; /* of the answers, in the outbox */
+} Label;
+
+typedef struct {
+    int64_t taken, agents_words[3], written, ranks_words[3];
+    Label labels[LABELS];
+} Outbox;
+
+static const Batches NO_BATCHES = {1, 0};
+
+/* Copies the questions of those batches that are here, and narrows `batches` to them. */
+static int read_staged(const Py_buffer *rings, uint64_t gateway, Batches *batches, Scratch **scratch, Span *questions) {
+    *questions = (Span){"", 0};
+    if (gateway >= rings->len / sizeof(Ring) || (uintptr_t)rings->buf % 8) return malformed();
+    const Ring *ring = (const Ring *)rings->buf + gateway;
+    int64_t run = OBSERVE(ring->first);
+    int64_t newest = OBSERVE(ring->last);
+    Batches here = {most(batches->first, run), least(batches->last, newest)};
+    uint64_t start = OBSERVE(ring->ends[(uint64_t)(here.first - 1) % BATCHES]);
+    uint64_t size = OBSERVE(ring->ends[(uint64_t)here.last % BATCHES]) - start;
+    *batches = NO_BATCHES;
+    if (here.first > here.last || size > QUESTIONS_BYTES) return 0;
+    char *copy = scratch_take(scratch, size, 1);
+    if (!copy) return -1;
+    size_t at = start % QUESTIONS_BYTES, fits = least(size, QUESTIONS_BYTES - at);
+    memcpy(mempcpy(copy, ring->questions + at, fits), ring->questions, size - fits);
+    __atomic_thread_fence(__ATOMIC_ACQUIRE);
+    bool overwritten = OBSERVE(ring->reserved) - start > QUESTIONS_BYTES;
+    bool lapped = OBSERVE(ring->last) - here.first >= BATCHES - 2;
+    if (!overwritten && !lapped && OBSERVE(ring->first) == run) *batches = here, *questions = (Span){copy, size};
+    return 0;
+}
+
+PyObject *py_staged(PyObject *module, PyObject *args) {
+    Py_buffer rings;
+    long long gateway;
+    Batches batches;
+    if (!PyArg_ParseTuple(args, "y*LLL", &rings, &gateway, &batches.first, &batches.last)) return NULL;
+    Scratch *scratch = NULL;
+    Span questions;
+    PyObject *result = NULL;
+    if (!read_staged(&rings, gateway, &batches, &scratch, &questions))
+        result = Py_BuildValue("LLy#", batches.first, batches.last, questions.data, (Py_ssize_t)questions.size);
+    scratch_free(&scratch);
+    PyBuffer_Release(&rings);
+    return result;
+}
+
+/* Moves answers that have spilt into the outbox, once that has grown. If it can't, the label claims no batch. */
+static int move_in(const Output *spilt, PyObject *outbox, Py_buffer *memory, Label *label) {
+    PyObject *larger = PyObject_CallMethod(outbox, "grow", "L", (long long)label->end);
+    Py_buffer view;
+    int status = !larger ? -1 : larger == Py_None ? 0 : PyObject_GetBuffer(larger, &view, PyBUF_WRITABLE);
+    if (!status && larger != Py_None) PyBuffer_Release(memory), *memory = view;
+    Py_XDECREF(larger);
+    if (label->end <= memory->len)
+        memcpy((char *)memory->buf + label->start, spilt->data, spilt->size);
+    else
+        label->answered = NO_BATCHES, label->end = label->start;
+    return status;
+}
+
+/* Does nothing if the agent has stopped taking answers. */
+static int answer_gateway(Batch *batch, const Py_buffer *rings, PyObject *outbox, Py_buffer *memory, Label label) {
+    if (memory->len < (Py_ssize_t)sizeof(Outbox) || (uintptr_t)memory->buf % 8) return malformed();
+    Outbox *head = memory->buf;
+    uint64_t written = head->written, untaken = written - OBSERVE(head->taken);
+    if (untaken >= LABELS) return 0;
+    label.start = untaken ? head->labels[(written - 1) % LABELS].end : (int64_t)sizeof *head;
+    if (label.start < (int64_t)sizeof *head || label.start > memory->len) return malformed();
+    Span questions;
+    label.answered = label.asked;
+    if (read_staged(rings, label.gateway, &label.answered, &batch->scratch, &questions)) return -1;
+    batch->out = (Output){(char *)memory->buf + label.start, 0, memory->len - label.start};
+    int status = batch_answer(batch, questions.data, questions.size);
+    label.end = label.start + batch->out.size;
+    if (!status && batch->out.owner) status = move_in(&batch->out, outbox, memory, &label), batch->cpu_s = 0;
+    Py_CLEAR(batch->out.owner);
+    if (status) return -1;
+    head = memory->buf;
+    head->labels[written % LABELS] = label;
+    __atomic_store_n(&head->written, written + 1, __ATOMIC_RELEASE);
+    return 0;
+}
+
+PyObject *py_answer_staged(PyObject *module, PyObject *args) {
+    Batch batch = {.breath = {Py_None}, .in_rank = true};
+    Py_buffer rings, memory;
+    PyObject *outbox, *asked;
+    Label label;
+    if (!PyArg_ParseTuple(args, "y*Ow*O!(LdLL)OOOnn", &rings, &outbox, &memory, &PyList_Type, &asked, &label.step,
+                          &label.time, &label.index, &label.ordinal, &batch.pieces_of, &batch.in_python, &batch.failed,
+                          &batch.partial_bytes_max, &batch.bytes_max))
+        return NULL;
+    int status = 0;
+    for (Py_ssize_t at = 0; !status && at < PyList_GET_SIZE(asked); at++) {
+        PyObject *item = PyList_GET_ITEM(asked, at);
+        bool parsed = PyArg_Parse(item, "(LLL)", &label.gateway, &label.asked.first, &label.asked.last);
+        status = parsed ? answer_gateway(&batch, &rings, outbox, &memory, label) : -1;
+    }
+    batch_close(&batch);
+    PyBuffer_Release(&rings), PyBuffer_Release(&memory);
+    return status ? NULL : Py_NewRef(Py_None);
+}
