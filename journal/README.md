@@ -133,7 +133,7 @@ These run at commit 61162b4, or at the earlier commit that the entry names.
 
 | Design | Entries | Replaced by |
 |---|---|---|
-| Accounts with learned prices, and their results | [budget](budget.md), [budget-audit](budget-audit.md), [budget-price](budget-price.md), [budget-aim](budget-aim.md), [budget-results](budget-results.md), [budget-results-credit](budget-results-credit.md), [overload](overload.md), [quiet-steps](quiet-steps.md) | [grant](grant.md) |
+| Accounts with learned prices, and their results | [budget](budget.md), [budget-audit](budget-audit.md), [budget-price](budget-price.md), [budget-aim](budget-aim.md), [budget-results](budget-results.md), [budget-results-credit](budget-results-credit.md), [budget-before-and-after](budget-before-and-after.md), [overload](overload.md), [quiet-steps](quiet-steps.md) | [grant](grant.md) |
 | Savings, loans and a reserve, at commit 8e48277 | [queue](queue.md), [overload-reserve](overload-reserve.md), [budget-prices](budget-prices.md) | [fair-scheduler](fair-scheduler.md) |
 | Admitting queries by measured capacity | [admission](admission.md), [admission-credit](admission-credit.md), [runaway](runaway.md), [crowds](crowds.md), [slow-links](slow-links.md), [recovery](recovery.md), [rounds](rounds.md) | [grant](grant.md) |
 | Agents as the only ones to answer | [speed-shared-cores](speed-shared-cores.md), [speed-tree](speed-tree.md), [freshness](freshness.md), [agent-upkeep](agent-upkeep.md) | [boundary-lane](boundary-lane.md) |

@@ -22,11 +22,15 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 ## Solvers
 
+[Earlier leads](leads-settled-solvers.md) are settled.
+
 - After a cyclic solver's resume, an old handle may reach the next cycle's object.
 - In C, `livesteer_set` refuses a fraction for an `int`, where Python widens it.
 - With 3,000 meshes on two ranks, the first reply took 12 s.
 
 ## Launchers and clients
+
+[Earlier leads](leads-settled-launch.md) are settled.
 
 - Variables of `netCDF4.MFDataset`, h5netcdf and SciPy are probably scattered as plain arrays.
 - The gather route refuses a bare `?last_kept`, which views accept. `last_kept=1` works.
@@ -36,6 +40,8 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 - Results can be copied home before the save: by a trap on EXIT under an outer `timeout`, or a trap around `bash inner.sh &`.
 
 ## The budget
+
+Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-settled-upkeep.md) were followed up.
 
 - At the default budget on four cores, `python -m faults --clusters 1 --rate 100 --seed 822773 singly-log` delayed acks by up to 44 s.
 - With spare cores a looping slow view is never held back, and stock queries waited up to 4 s beside it.
