@@ -31,9 +31,12 @@ class Sender:
         monkeypatch.setattr(clock, "now_s", lambda: self.now)
         monkeypatch.setattr(clock, "cpu_s", lambda: self.cpu_s)
         self.board = Board(folder, 1, 1)
-        state = LastBoundary(1, 0.0, 60.0, 1, Allowance(1, 0.05, pace=0.04))
-        self.meter = Meter(SimpleNamespace(state=lambda: state, board=self.board, outboxes={}), shared)
+        self.pace = 0.04
+        self.meter = Meter(SimpleNamespace(state=self.state, board=self.board, outboxes={}), shared)
         self.meter.charge()
+
+    def state(self):
+        return LastBoundary(1, 0.0, 60.0, 1, Allowance(1, 0.05, pace=self.pace))
 
     def send(self, seconds, upload=False):
         """As eagerly as it may. Returns its CPU time."""
@@ -65,3 +68,13 @@ def test_a_commands_array_does_not_wait_for_a_gather(tmp_path, monkeypatch):
     sender.meter.charge_bulk(upload=False)
     assert sender.meter.bulk_pause_s(upload=False) > 20
     assert 0.04 * 10 < sender.send(10, upload=True) < 0.04 * 11
+
+
+def test_what_was_owed_at_a_low_pace_is_paid_off_at_a_higher_one(tmp_path, monkeypatch):
+    sender = Sender(tmp_path, monkeypatch, shared=True)
+    sender.pace = 1e-4
+    sender.cpu_s += 0.01
+    sender.meter.charge_bulk(upload=False)
+    assert sender.meter.bulk_pause_s(upload=False) > 90
+    sender.pace = 0.04
+    assert sender.meter.bulk_pause_s(upload=False) < 0.25

@@ -42,7 +42,9 @@ class Meter:
         self._heard_at = 0.0
         self._lock = threading.Lock()  # views and bulk streams charge from threads
         self._thread = threading.local()
-        self._paid_at = {False: 0.0, True: 0.0}  # when the pace will have paid for gathers, and for uploads
+        # What gathers and uploads owe, by whether they are uploads, and when the pace last paid some of it off.
+        self._owed_s = {False: 0.0, True: 0.0}
+        self._paid_at = 0.0
 
     def place(self, readers: list[RankReader]) -> None:
         """Work out whether the agent has a core of its own, and how many ranks take turns on each of theirs."""
@@ -101,18 +103,28 @@ class Meter:
     def charge_bulk(self, upload: bool) -> None:
         """From the thread of a transfer. Later commands wait for an upload, so that never waits for a gather."""
         cost_s = self.charge(THREADS)
-        if pace := self._ranks.state().allowance.pace:
+        if self._pay():
             with self._lock:
-                self._paid_at[upload] = max(self._paid_at[upload], clock.now_s() - _AHEAD_S) + cost_s / pace
+                self._owed_s[upload] += cost_s
 
     def bulk_pause_s(self, upload: bool) -> float:
-        """How long until transfers may go on."""
-        now = clock.now_s()
-        if self.free or self._paid_at[upload] <= now:
+        """How long until transfers may go on, if the pace stays as it is."""
+        pace = self._pay()
+        if self.free or not pace or self._owed_s[upload] <= 0:
             return 0.0
+        pause_s = self._owed_s[upload] / pace
         if shared := self._ranks.board:
-            shared.floats[board.PRESSED_UNTIL] = self._paid_at[upload] + PERIOD_S + self._ranks.state().step_s
-        return self._paid_at[upload] - now
+            shared.floats[board.PRESSED_UNTIL] = clock.now_s() + pause_s + PERIOD_S + self._ranks.state().step_s
+        return pause_s
+
+    def _pay(self) -> float:
+        """Returns the pace, which is 0 until the ranks have set one."""
+        pace = self._ranks.state().allowance.pace
+        with self._lock:
+            before, self._paid_at = self._paid_at, clock.now_s()
+            for upload, owed_s in self._owed_s.items():
+                self._owed_s[upload] = max(owed_s - pace * (self._paid_at - before), -pace * _AHEAD_S)
+        return pace
 
     def _hear_ranks(self) -> None:
         self._heard_at = clock.now_s()

@@ -21,7 +21,7 @@ from livesteer.budget.reading import Reading, Spent
 TARGET = 0.9  # of the budget
 UNSEEN_S = 1.5e-4  # comes off the target for each ballot, down to the next share of the budget
 TARGET_MIN = 0.7
-COMMANDS_SEEN = 0.85  # of what a storm of commands adds; their reductions leave ranks out of step
+COMMANDS_TARGET = 0.8  # at most, for a storm of commands, since their reductions also leave ranks out of step
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
 COMMANDS_FLOOR = 1 / 3  # of what is left
 BACKGROUND_FLOOR = 1 / 6
@@ -79,7 +79,8 @@ class Controller:
         left = max(target - fixed, LEFT_MIN * target)
         for_background = min(recent.background + recent.copies, BACKGROUND_FLOOR * left)
         quick_aim = left - min(recent.commands, COMMANDS_FLOOR * left) - for_background
-        command_rate = max(COMMANDS_SEEN * (left - recent.quick - for_background), COMMANDS_FLOOR * left)
+        for_commands = left - max(target - COMMANDS_TARGET * budget, 0.0) - recent.quick - for_background
+        command_rate = max(for_commands, COMMANDS_FLOOR * left)
         background_rate = max(left - recent.quick - recent.commands, BACKGROUND_FLOOR * left)
 
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.

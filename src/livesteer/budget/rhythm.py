@@ -12,7 +12,7 @@ from livesteer.budget.allowance import Allowance
 from livesteer.budget.controller import Controller
 from livesteer.budget.reading import Reading
 
-PERIOD_S = 0.5  # the ranks compare their readings this often, and at most once a ballot
+PERIOD_S = 0.5  # the ranks compare their readings this often, or half as often where ballots are few
 FRESH_S = 0.05  # frames are never further apart than this, or than two steps
 # Shares of the budget.
 BALLOTS_SHARE = 0.1
@@ -83,7 +83,8 @@ class Rhythm:
         self._choose_lane(reading, controller)
         self._plan_sending(reading, controller)
         self._plan_frames(reading, allowance.budget, step_s)
-        self._plan_copies(reading, allowance.budget, allowance.background_rate)
+        for_copies = max(allowance.background_rate - controller.recent.background, allowance.background_rate / 2)
+        self._plan_copies(reading, allowance.budget, for_copies)
         self._plan_commands(reading, allowance, step_s)
 
     def _follow_steps(self, reading: Reading) -> None:

@@ -29,9 +29,10 @@ from livesteer.budget.reading import Reading, Signals, Spent
 # The kinds of a rank's own work, as they are placed in `Spent`.
 UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS = _OWN_KINDS = range(5)
 NEIGHBOURS = 8  # that a late rank holds up; the slowest rank is among them by chance
-# A call with nothing to do is timed by the wall clock alone. If it seems to take longer, the rank has lost its core,
-# and only a little of that time counts.
+# Short calls are timed by the wall clock alone. One that seems to take longer than this has lost its core.
 QUICK_S_MAX = 3e-4
+_BALLOT_S_MAX = 1e-3  # the same for a boundary's, which may settle the accounts
+_BALLOT_S_USUAL = 5e-5
 
 
 class Sensor:
@@ -100,7 +101,7 @@ class Sensor:
 
     def add_quick(self, began: float) -> None:
         spent_s = clock.now_s() - (began if began > self._aside_until else self._aside_until)
-        self._quick_s += spent_s if spent_s < QUICK_S_MAX else QUICK_S_MAX / 8
+        self._quick_s += spent_s if spent_s < _BALLOT_S_MAX else _BALLOT_S_USUAL
 
     def begin(self) -> None:
         self._began = clock.held_s(), clock.cpu_s()

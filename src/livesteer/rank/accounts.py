@@ -16,6 +16,7 @@ from livesteer.frames import board, outbox
 from livesteer.rank.node import Node
 
 _HASTE = 4.0  # time that steering takes shortens a period by so many times as much, so that overload is met sooner
+_BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
 _LANE_TURN_S = 3.0
 
 
@@ -80,7 +81,10 @@ class Accounts:
         controller.allowance = replace(controller.allowance, commands_step=self._voted_step)
         rhythm.settle(reading, controller)
         ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1))
-        self._due_s = 0.0 if starting else PERIOD_S - 1.5 * ballots_apart_s
+        # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
+        period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
+        period_s = period_s if reading.signals.watched else PERIOD_S
+        self._due_s = 0.0 if starting else period_s - 1.5 * ballots_apart_s
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

@@ -275,9 +275,8 @@ class Voter:
             if self._writer:
                 self._writer.ints[HAVE] = ledger.have
         if self._called:
-            with self._sensor.aside(UPKEEP):
-                _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self.node))
-                _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
+            _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self.node))
+            _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
         _TOPICS.pack_into(self._news, 0, -commanded, -self._objects.changed)
         self._words[_NEWS] = -1.0
 
@@ -287,9 +286,9 @@ class Voter:
         if declared:
             self.compare_due = True
         if self.settled:
-            with self._sensor.aside(UPKEEP):
-                self._accounts.count(_ACCOUNTS.unpack_from(self._news, _ACCOUNTS_AT), in_step)
-                if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
+            self._accounts.count(_ACCOUNTS.unpack_from(self._news, _ACCOUNTS_AT), in_step)
+            if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
+                with self._sensor.aside(UPKEEP):
                     self._likeness.compare(self._parameters())
         ballot = _BALLOT.unpack_from(self._news, _BALLOT_AT) if commanded else ()
         self._news[:] = self._copy

@@ -34,7 +34,7 @@ from livesteer.wire import bulk, tree
 HOLDS_MAX = 64
 ARRAYS_MAX, STEPS_MAX = control.RESERVES, 2  # pinned in each rank: in all, and of one field
 AGE_S_MAX = 3600.0
-SHARED_CHUNK_BYTES = 1 << 20
+SHARED_CHUNK_BYTES = 4 << 20
 _TICK_S = 0.5
 _PIN_SLACK_S = _TICK_S + control.LASTING_PIN_S
 _BRIEF = 1 / 16  # of the pinned bytes: so few are read in less than the step that wrote them all

@@ -9,7 +9,7 @@ from livesteer.agent.meter import Meter
 from livesteer.wire.splice import send_some
 
 # Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
-SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 256 << 10
+SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 2 << 20
 _BUFFERS_MAX = 512
 _NAP_S, _SHARED_NAP_S = 0.004, 0.02  # each waking is charged, and frequent ones could take all of a small income
 _PAUSE_S_MAX = 1.0
