@@ -55,6 +55,7 @@ class RunState:
         self.safe: tree.Mark | None = None  # the newest of those that no rank will drop if the run hangs
         self.step, self.time, self.applied = -1, 0.0, 0
         self.allowance = Allowance()
+        self.period_s = 0.0  # between the last two allowances
         self.shortest_s, self._answered_step = 0.0, -1  # of the steps between recent answers from the ranks
         self.overlapping: set[str] = set()  # the keys of meshes whose patches had more area than the domain
         self._weighed_step = -1  # The last at which every node reported its meshes' areas.
@@ -353,6 +354,7 @@ class RunState:
 
     def _take_step(self, step: int, time: float, allowance: Allowance, now: float) -> None:
         if allowance.period > self.allowance.period:
+            self.period_s = (allowance.clock_s - self.allowance.clock_s) / (allowance.period - self.allowance.period)
             self.allowance = allowance
             self.allowance_at = now
         if self.mark and self.mark.step > step:
