@@ -68,6 +68,14 @@ We guessed that fewer batches would make four ranks a core fit. They don't. On t
 
 We kept four, and dropped the 50 ms gap between batches.
 
+What does help at the real budget is to leave whole boundaries empty, since refusing queries saves none of a boundary's fixed cost. A user who is short now has
+queries sent once in one or two of the ranks' periods, at moments that all gateways share. These are single runs of the same test on a busy machine, while the work was still too dear to fit:
+
+| Longest gap | 0.1 s | One period, 0.27 s | Two periods |
+|---|---|---|---|
+| Ordinary: served, % | 38 | 61 | 77 |
+| Tuned, which had fallen into the boundary lane | 24 | 26 | 49 |
+
 ## What no rule closes
 
 A scheduled action must run at its moment, and nothing tells a quick handler from a slow one before its first call. So a series of a slow, untimed handler

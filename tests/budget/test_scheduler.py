@@ -159,3 +159,13 @@ def test_a_busy_users_window_shrinks_only_while_others_ask(company):
         window.take("ann", "ann", 1e-3, 0, 1.0)
         in_flight += 1
     assert in_flight == pytest.approx(2 if company else 30, abs=1) and window.shares.room("bo") > 0.9
+
+
+def test_a_kind_whose_first_call_was_dear_gets_one_more_whatever_the_debt():
+    scheduler, let_in = Scheduler(3.0, 5.0), []
+    for cost_s in (2.0, None, None):  # The second is given up, and so teaches nothing.
+        scheduler.weigh(job := Job("ann", 0, "fit", 1e-4, warm_up_s=5.0), RATE, RATE)
+        let_in.append(scheduler.has_room(job))
+        scheduler.admit(job)
+        scheduler.done(job, cost_s)
+    assert let_in == [True, True, False]

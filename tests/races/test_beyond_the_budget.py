@@ -91,6 +91,7 @@ def test_a_series_of_a_dear_handler_that_has_never_run_runs_whole_and_is_charged
     assert list(world.job.ranks[0].spent) == list(steps)
     assert user.call(lambda run: run.status()).held_back["user"] > 0.2 * len(steps) / 0.05 / 2
     assert applied(user, "set", timeout_s=1, gain=2)
+    assert [it.status for it in schedule(user, "set", [10**6], gain=3)] == ["applied"]
 
 
 def test_a_burst_is_spread_after_its_handler_has_grown_dear(boot):

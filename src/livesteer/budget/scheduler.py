@@ -47,6 +47,8 @@ class Job(Struct, eq=False, gc=False):
     guess_s: float
     # The guess may be wrong by any factor, so only one of the kind goes at a time until it has been measured.
     opaque: bool = False
+    # A first call may import or compile. If it was dear but took less than this, one more goes whatever the debt.
+    warm_up_s: float = 0.0
     # The ledger for it, unless it proves to be dear.
     least_tier: Tier = Tier.PROMPT
     # `Scheduler.weigh` sets the rest.
@@ -105,7 +107,8 @@ class Scheduler:
     def wait_s(self, job: Job) -> float:
         """The least time until there is room for it."""
         if job.tier is Tier.DEAR:
-            return self.dear_wait_s(job.user)
+            excused = job.cost_s < job.warm_up_s and self.weights.deserves_retry(job.kind, job.guess_s)
+            return 0.0 if excused else self.dear_wait_s(job.user)
         return 0.0 if job.tier is Tier.UNTIMED else max(-self._ledgers[job.tier].room(job.user, job.connection), 0.0)
 
     def dear_wait_s(self, user: Hashable) -> float:
@@ -134,6 +137,8 @@ class Scheduler:
     def admit(self, job: Job) -> None:
         """Charge its weight. Call it only if it `has_room`, or if there is reason to let it in all the same."""
         self._charge(job, job.cost_s)
+        if job.tier is Tier.DEAR:
+            self.weights.note_retry(job.kind, job.guess_s)
         if job.opaque and not job.timed:
             self._on_trial[job.kind] = job
 

@@ -17,6 +17,7 @@ class _Weight(NamedTuple):
     usual: float
     peak: float  # of recent readings
     first: bool  # there has been only one reading
+    retried: bool = False  # and another request has been let in since
 
 
 class Weights:
@@ -30,16 +31,20 @@ class Weights:
         weight = self._weights.get((kind, _size(guess)))
         return weight.usual * guess if weight else None
 
-    def is_first(self, kind: Hashable, guess: float) -> bool:
-        """Whether there has been just one reading."""
+    def deserves_retry(self, kind: Hashable, guess: float) -> bool:
+        """Whether its only reading is of a first call, which may have imported or compiled something."""
         weight = self._weights.get((kind, _size(guess)))
-        return bool(weight and weight.first)
+        return bool(weight and weight.first and not weight.retried)
+
+    def note_retry(self, kind: Hashable, guess: float) -> None:
+        if weight := self._weights.get(key := (kind, _size(guess))):
+            self._weights[key] = weight._replace(retried=True)
 
     def lower(self, kind: Hashable, guess: float, cost: float) -> None:
         """A reading has proved far too high, and this is the true one."""
         key, ratio = (kind, _size(guess)), cost / max(guess, 1e-9)
         if (known := self._weights.get(key)) and ratio < known.usual:
-            self._weights[key] = _Weight(ratio, ratio, known.first)
+            self._weights[key] = _Weight(ratio, ratio, known.first, known.retried)
 
     def learn(self, kind: Hashable, guess: float, cost: float, at_once: bool = False) -> None:
         """A cost is the largest of any rank's, and so is often some hiccup.

@@ -91,7 +91,7 @@ class Follower:
             try:
                 reply = self._last_step() or await self._poll()
             except Overloaded as error:
-                await asyncio.sleep(error.retry_after)
+                await asyncio.sleep(min(error.retry_after, POLL_S))
                 continue
             except Ended:
                 if self._repeat_last or not self._last:

@@ -21,8 +21,10 @@ DEPTH_S, DEAR_DEPTH_S = 3.0, 5.0
 _QUERY_S, _BYTE_S = 5e-5, 5e-10  # Carrying a query and its answer counts as work too.
 _SLOW_S = 0.05  # A query that takes longer gets a thread of an agent's.
 _SPARE = 8.0  # An agent with a core to itself takes only caches from the ranks, so it may do so many times more.
+_IMPORT_S = 0.1  # The first call of a simulation's own view may take this long for that alone.
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
 _EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
+_RETRY_S_MAX = 30.0  # The budget may be raised meanwhile.
 _TOO_MUCH = "more is being asked than can be served"
 
 
@@ -61,7 +63,9 @@ class Admission:
         for item in flight.items:
             guess_s += item.plan.cost_s
             size += item.plan.reply_bytes
-        job = Job(caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque)
+        job = Job(
+            caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque, warm_up_s=0.0 if flight.stock else _IMPORT_S
+        )
         flight.held_up |= flight.tries > 0 and now > flight.let_in_at + _OLD_S
         if flight.held_up or flight.path or flight.request.step_min >= 0:
             job.least_tier = Tier.PATIENT
@@ -179,7 +183,7 @@ class Admission:
         job, allowance = flight.bill.job, self._run_state.allowance
         wait_s = max(self.scheduler.wait_s(job), _RETRY_S_MIN)
         if job.tier is Tier.DEAR and wait_s > _RETRY_S_MIN:
-            return Overloaded(explain_debt(job, wait_s), wait_s)
+            return refusal_for_debt(job, wait_s)
         if not self.is_short:
             return Overloaded(f"{_TOO_MUCH}: replies are being asked for faster than they are read", wait_s)
         if self._explained[0] is not allowance:
@@ -194,8 +198,9 @@ class Admission:
         self.scheduler.done(bill.job, cost_s, bill.is_whole)
 
 
-def explain_debt(job: Job, wait_s: float) -> str:
-    return (
+def refusal_for_debt(job: Job, wait_s: float) -> Overloaded:
+    return Overloaded(
         f"this request is dear, at about {1e3 * job.cost_s:.0f} ms, and {job.user}'s earlier dear requests have not "
-        f"been paid for; try again in {wait_s:.1f} s, make it smaller, or raise the budget"
+        f"been paid for; try again in {wait_s:.1f} s, make it smaller, or raise the budget",
+        min(wait_s, _RETRY_S_MAX),
     )

@@ -19,8 +19,7 @@ _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN = 2e-5, 0.01, 0.001
 _SHARED_GAP_S, _GAP_S_MAX = 0.004, 0.125
 _FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 4  # in a step
 # By lane, for each quarter of shortage. Queries for the agents hold their share of the window meanwhile.
-_SHORT_GAPS_S = ((0.0, 0.0125, 0.025, 0.025, 0.025), (0.0, 0.05, math.inf, math.inf, math.inf))
-_HELD_S_MAX = 0.4
+_SHORT_GAPS_S = ((0.0, 0.0125, 0.025, 0.025, 0.025), (0.0, 0.05, 0.35, 0.6, 0.6))
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
 _BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
 _EARLY = 0.55  # of the shortest recent step: no boundary is expected so soon after the last, so nothing is sent
@@ -61,11 +60,14 @@ class Boarding:
     def _company_due_at(self, lane: int, shortage: float) -> float:
         """Gaps are counted from the ranks' last report, so that all gateways wake the nodes at the same steps.
 
-        Much of a boundary's cost is the same however many queries it answers. So the longest gap is a whole period.
+        Much of a boundary's cost is the same however many queries it answers. So long gaps are whole periods.
         """
         run_state, now = self._run_state, self._loop.time()
-        if not (gap_s := min(_SHORT_GAPS_S[lane][int(4 * shortage)], run_state.period_s, _HELD_S_MAX)):
+        gap_s, period_s = _SHORT_GAPS_S[lane][int(4 * shortage)], run_state.period_s
+        if not (gap_s and period_s):
             return -math.inf
+        if periods := int(gap_s / period_s):
+            return run_state.allowance_at + period_s * (periods - run_state.allowance.period % periods)
         return run_state.allowance_at + gap_s * math.ceil((now - run_state.allowance_at) / gap_s)
 
     def _frame_gap_s(self) -> float:

@@ -26,8 +26,8 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.entries import BACKLOG_MAX, RAN, SCHEDULE, SCHEDULES_MAX
 from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 
-# Seconds of the whole budget. At the default, one user may be 100 ms of commands ahead of it, and 500 ms of dear ones.
-DEPTH_S, DEAR_DEPTH_S = 4.0, 10.0
+# Seconds of the whole budget. At the default, one user may be 125 ms of commands ahead of it, and 500 ms of dear ones.
+DEPTH_S, DEAR_DEPTH_S = 5.0, 10.0
 _RECENT_S = 2.0
 # Until a period has been measured, receipts of under this long are scaled as if ranks shared cores.
 _SMALL_S, _FIRST_SCALE = 0.001, 3.0
@@ -68,10 +68,14 @@ class CommandBills:
         self.scheduler.earn(earned_s / (1 + allowance.share) * self._part(now), allowance.budget)
 
     def job(self, caller: Caller, guess: Guess) -> Job:
-        """Schedules come a thousand at a time, so they are paid for as dear work is, and hold up no other command."""
-        job = Job(caller.user, caller, guess.kind, guess.cost_s)
-        job.least_tier = Tier.DEAR if guess.kind == SCHEDULE else Tier.PROMPT
-        rate = self._budget() * (4 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
+        """Schedules come a thousand at a time. So they hold up no other command, and may run as far ahead as dear ones.
+
+        A user who owes for dear work can still make them, at the pace of the budget.
+        """
+        job = Job(caller.user, caller, guess.kind, guess.cost_s, warm_up_s=math.inf)
+        if guess.kind == SCHEDULE:
+            job.least_tier = Tier.PATIENT if self.scheduler.dear_wait_s(caller.user) else Tier.DEAR
+        rate = self._budget() * (3 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
         self.scheduler.weigh(job, rate, self._budget())
         return job
 

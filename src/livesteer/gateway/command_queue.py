@@ -26,7 +26,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from livesteer.budget.lines import Lines, Turn
 from livesteer.budget.scheduler import Job, Tier
 from livesteer.frames.receipts import KEPT
-from livesteer.gateway.admission import explain_debt
+from livesteer.gateway.admission import refusal_for_debt
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.command_kinds import Guess
@@ -159,10 +159,7 @@ class CommandQueue:
         if request.cancels in self._log.scheduled and request.cancels not in self._cancelling:
             job.tier = Tier.DEAR
             return True
-        scheduler = self._bills.scheduler
-        if job.tier is Tier.DEAR and scheduler.weights.is_first(job.kind, job.guess_s):  # That call may have compiled.
-            return scheduler.has_room(job) or (job.user, job.kind) not in self._open_by
-        return scheduler.has_room(job)
+        return self._bills.scheduler.has_room(job)
 
     def _is_within_bounds(self, caller: Caller, request: Request, job: Job | None) -> bool:
         log, guess = self._log, request.guess
@@ -243,7 +240,7 @@ class CommandQueue:
             return
         error = Overloaded(_TOO_FAST, _RETRY_AFTER_S)
         if (guess := refused[0].request.guess) and (wait_s := self._dear_wait_s(*refused[0])) > _RETRY_AFTER_S:
-            error = Overloaded(explain_debt(self._bills.job(caller, guess), wait_s), wait_s)
+            error = refusal_for_debt(self._bills.job(caller, guess), wait_s)
         for _, request in refused:
             self._waiting_bytes -= request.size
             request.refuse(error)
