@@ -71,6 +71,7 @@ PyObject *py_spans(PyObject *module, PyObject *arrays);
 PyObject *py_guard_forks(PyObject *module, PyObject *ranges);
 PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_digest(PyObject *module, PyObject *args);
+PyObject *py_same_cells(PyObject *module, PyObject *args);
 
 /* An attribute's name, made once. Python finds an interned one in its caches, with no hashing. NULL on failure. */
 #define NAME(text)                                                                                                     \

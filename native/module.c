@@ -61,6 +61,7 @@ static PyMethodDef functions[] = {
     {"paint", shielded_paint, METH_VARARGS},
     {"queued_s", py_queued_s, METH_NOARGS},
     {"rows", py_rows, METH_O},
+    {"same_cells", py_same_cells, METH_VARARGS},
     {"select", shielded_select, METH_VARARGS},
     {"spans", py_spans, METH_O},
     {"split", py_split, METH_VARARGS},

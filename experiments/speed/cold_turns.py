@@ -5,6 +5,7 @@
 A figure moves by a third from run to run on a busy machine, and turns cancel that. Each rank is a real Saltmarsh that
 holds a sixteenth of its mesh, and a hook plays its agent. The cases are `ballot`, `untouched` and `busiest` (eight of
 the standard load's questions a step), `lent`, and the commands `parameter`, `add`, `elsewhere` and `reset`.
+GAUGES gives each rank so many gauges.
 """
 
 from __future__ import annotations
@@ -126,7 +127,9 @@ def be_rank(case, work, shm_dir):
             os._exit(0)
 
     steered.Steered, frames = Timed, "lent" if case == "lent" else "copied"
-    saltmarsh.run(saltmarsh.Options(ranks=1, patches=488, work=float(work), frames=frames, gauges=0, steps=0), hook)
+    gauges = int(os.environ.get("GAUGES", 0))
+    options = saltmarsh.Options(ranks=1, patches=488, work=float(work), frames=frames, gauges=gauges, steps=0)
+    saltmarsh.run(options, hook)
 
 
 def describe(case, rows):

@@ -118,5 +118,8 @@ def checksum(array: np.ndarray, rows: bytes, ghosts: int, seed: int, cells: byte
     `cells`, of 512 bytes, is given their bits.
     """
 
+def same_cells(one: np.ndarray, other: np.ndarray, rows: bytes, /) -> bool:
+    """Whether both have one shape and item size, and the same bits in the cells that `digest` would read."""
+
 def digest(array: np.ndarray, rows: bytes, /) -> int:
     """Of every cell in the rows whose flags are set, or with no flags in all. It doesn't depend on the strides."""

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from livesteer import Field
-from livesteer._native import digest
+from livesteer._native import digest, same_cells
 from livesteer.rank import publisher, showing, sweep, tripwire
 from tests.core.scene import Scene, field
 
@@ -62,10 +62,10 @@ def test_one_write_to_one_static_cell_is_shown_within_the_stated_time(tmp_path, 
 def test_ranks_that_share_a_core_divide_its_sweeps_between_them(tmp_path, clock, monkeypatch, sharers):
     scene, bed = settled(tmp_path, clock, "stack", 2 * CELLS)
     scene.writer.sharers, read = sharers, []
-    monkeypatch.setattr(showing, "digest", lambda cells, rows: read.append(cells.nbytes) or digest(cells, rows))
+    monkeypatch.setattr(showing, "same_cells", lambda *given: read.append(given[0].nbytes) or same_cells(*given))
     for _ in frames(clock, 10 * sharers):
         scene.publish()
-    assert sum(read) / 2 / 10 == pytest.approx(4e6, rel=0.1)
+    assert sum(read) / 10 == pytest.approx(4e6, rel=0.1)
     bed[3, 77, 5] = 7
     for _ in frames(clock, (4 * BYTES / 4e6 + 0.5) * sharers):
         frame = scene.publish()
@@ -163,6 +163,7 @@ def test_the_sweeps_read_no_more_than_their_rates_and_their_time_is_set_apart(tm
     scene, _ = settled(tmp_path, clock, "stack")
     read, spent_s = [], scene.writer.pool.allocating_s
     monkeypatch.setattr(showing, "digest", lambda cells, rows: read.append(cells.nbytes) or 0)
+    monkeypatch.setattr(showing, "same_cells", lambda cells, *_: read.append(2 * cells.nbytes) or True)
     for _ in frames(clock, 5.0, 0.01):
         scene.advance()
     assert 2 * 4e6 * 5 < sum(read) <= 2 * (4e6 + 1e6) * 5 and scene.writer.pool.allocating_s > spent_s
@@ -189,3 +190,17 @@ def test_a_digest_shows_any_change_or_move_in_its_rows_whatever_the_strides(dtyp
         for changed in (array.copy("C"), array.copy("F")):
             changed[cell] += 1
             assert (digest(changed, rows) == expected) == (cell[0] == 2)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "u1"])
+@pytest.mark.parametrize("shape", [(6,), (6, 3), (6, 8, 9)])
+@pytest.mark.parametrize("orders", ["CC", "CF", "FF"])
+def test_two_arrays_have_the_same_cells_unless_one_differs_in_a_chosen_row(dtype, shape, orders):
+    array, rows = np.ones(shape, dtype, orders[0]), bytes([1, 1, 0, 1, 1, 1])
+    assert same_cells(array, array.copy(orders[1]), b"") and not same_cells(array, array[:5], b"")
+    for cell in np.ndindex(shape):
+        changed = array.copy(orders[1])
+        changed[cell] += 1
+        assert same_cells(array, changed, rows) == (cell[0] == 2) and not same_cells(array, changed, b"")
+    with pytest.raises(ValueError, match="a flag for each row"):
+        same_cells(array, array, rows[1:])

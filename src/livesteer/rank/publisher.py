@@ -243,7 +243,7 @@ class Publisher:
             objects = list(objects)
             self._store_catalogue(serial, objects)
         fleeting, showings, now = False, self._showings, monotonic()
-        if self._copies.due_at <= now and self._copies.suits(now, serial, lasting, self.sharers):
+        if self._copies.due_at <= now and self._copies.suits(now, serial, self.sharers):
             self._aside(self._copies.advance, now, self.sharers)
         for it in objects:
             if showing := showings.get(it.key):
@@ -255,7 +255,7 @@ class Publisher:
                 fleeting |= showing.fleeting
             else:
                 self._head.shares[it.key].values = it.encoded or self._values(it)  # type: ignore[arg-type, attr-defined]
-        if self._named.due_at <= now and self._named.suits(now, serial, lasting, self.sharers):
+        if self._named.due_at <= now and self._named.suits(now, serial, self.sharers):
             self._aside(self._named.advance, now, self.sharers)
         if self._changed:
             self._head.contents, self._changed = Raw(_encode(self._contents)), False

@@ -23,7 +23,7 @@ from typing import Any
 import numpy as np
 from msgspec import Raw, Struct, msgpack
 
-from livesteer._native import checksum, digest
+from livesteer._native import checksum, digest, same_cells
 from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
@@ -37,6 +37,7 @@ INLINE_BYTES = 1 << 14
 _SAMPLED_PATCHES = 16
 _SMALL_BYTES = 1 << 18  # From this size on, a static field can have a tripwire.
 _SMALL_PATCHES = 64
+_COMPARED_BYTES = 1 << 20  # Comparing so many bytes with their copy takes about as long as finding them does.
 _PROBATION_FRAMES = 3  # A call of `writing` that is missing or late is usually so at every step.
 _PATCH_BYTES = 256  # the least that a patch of a list counts for in a sweep
 NOTHING = Raw(msgpack.encode(None))
@@ -111,9 +112,8 @@ class Showing:
             self._store_table(serial)
         if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
             owner.unchanged -= self._copies.keys()
-        for field, mirror in list(self._mirrors.items()) if self._mirrors else ():
-            if self._frames > self._edited_at[field] + _EDITING_FRAMES or not mirror.is_current():
-                self._end_mirror(field)
+        if self._mirrors and (self._thorough or not self._mirrors.keys() <= owner.unchanged):
+            self._end_stale_mirrors()
         self.fleeting = False
         for field, array in arrays.items():
             if field in owner.unchanged:
@@ -289,6 +289,11 @@ class Showing:
         self._end_mirror(field)
         return None
 
+    def _end_stale_mirrors(self) -> None:
+        for field, mirror in list(self._mirrors.items()):
+            if self._frames > self._edited_at[field] + _EDITING_FRAMES or not mirror.is_current():
+                self._end_mirror(field)
+
     def _end_mirror(self, field: str) -> None:
         if mirror := self._mirrors.pop(field, None):
             mirror.close()
@@ -382,12 +387,12 @@ class Showing:
                 patches = [interior(array[row], self._ghosts, False) for row in owner.owned_rows()[first:end].tolist()]
                 array = patches[0] if len(patches) == 1 else np.concatenate(patches, axis=None)
                 copy = copy[memoryview(starts).cast("q")[first] :][: array.size].reshape(array.shape)
-            if not (index := stretch(array, number) if end == first + 1 else (slice(None),)):
+            if not (index := stretch(array, number, _COMPARED_BYTES) if end == first + 1 else (slice(None),)):
                 return 0
             cells, owned = array[index], b""
             if starts is None:
                 owned = mirror.vouched_for(index[0]) if mirror else self._owned_among(len(array), index[0])
-            if digest(cells, owned) == digest(copy[index], owned):
+            if same_cells(cells, copy[index], owned):
                 return max(cells.nbytes, CALL_BYTES, _PATCH_BYTES * (end - first))
         self._distrust(field, None)
         return 0

@@ -25,10 +25,10 @@ class Sweep:
         self._lap: Iterator[int] = iter(())
         self._long = False  # the last lap took more than one frame
 
-    def suits(self, now: float, serial: int, lasting: bool, sharers: float) -> bool:
+    def suits(self, now: float, serial: int, sharers: float) -> bool:
         """A step waits for its slowest rank, so all ranks go on with long laps at the same frames."""
         together = not serial % (_TOGETHER_FRAMES * int(sharers))
-        return not self._long or lasting or together or now > self.due_at + _LATE_S * sharers
+        return not self._long or together or now > self.due_at + _LATE_S * sharers
 
     def advance(self, now: float, sharers: float) -> None:
         """Spend what has been earned, but on no more than the rest of this lap and one whole one."""
@@ -51,11 +51,11 @@ def interior(array: np.ndarray, ghosts: int, stacked: bool = True) -> np.ndarray
     return array[(slice(None),) * stacked + (slice(ghosts, -ghosts),) * (array.ndim - stacked)] if ghosts else array
 
 
-def stretch(array: np.ndarray, number: int) -> Index | None:
+def stretch(array: np.ndarray, number: int, bytes_max: int = STRETCH_BYTES) -> Index | None:
     """One of the pieces that tile an array, each as close together in memory as can be. None after the last."""
     if not array.size:
         return None
-    index, room = [slice(None)] * array.ndim, STRETCH_BYTES // array.itemsize
+    index, room = [slice(None)] * array.ndim, bytes_max // array.itemsize
     for _, axis in sorted(zip(map(abs, array.strides), range(array.ndim), strict=True)):
         length = min(array.shape[axis], room)
         number, at = divmod(number, -(-array.shape[axis] // length))
