@@ -168,6 +168,8 @@ def test_no_reading_gives_a_rate_or_a_spacing_that_stops_service(periods):
     [
         (0.1, 0.0015, Signals(watched=True), 1),
         (0.1, 0.003, Signals(watched=True), 1),
+        (0.1, 0.003, Signals(watched=True, sharing=True), None),
+        (0.1, 0.0015, Signals(watched=True, sharing=True), 1),
         (0.1, 0.0038, Signals(watched=True), 2),
         (0.1, 0.006, Signals(watched=True), None),
         (0.1, 0.0015, Signals(), None),

@@ -63,6 +63,7 @@ class Meter:
             if box := self._ranks.outboxes.get(reader.rank):
                 box.ints[outbox.CORES] = len(affinity)
                 box.ints[outbox.SHARERS] = sharers[affinity]
+                box.ints[outbox.SPARE] = not self.shared
 
     def charge(self, kind: int = QUERIES) -> float:
         """Add the calling thread's CPU time since its last charge. Returns the most that it can have cost the step."""

@@ -142,7 +142,10 @@ class Rhythm:
             self._handed_over = recent.quick > BALLOTS_SHARE * budget
         else:
             self._handed_over = self.frugal and recent.agents + recent.reports > FRAMES_SHARE * budget
-        if reading.signals.watched:
+        if reading.signals.watched and reading.signals.sharing:
+            # The agents' answers take the ranks' cores too, so frames save only waiting.
+            affordable_s = FRAMES_SHARE * budget * max(self.step_s, FRESH_S)
+        elif reading.signals.watched:
             # Frames may exceed their share where the ranks' own answers have proved dearer still.
             self._answers_share = self._answers_share if self.regular else recent.answers
             share = min(max(self._answers_share, FRAMES_SHARE * budget), FOLLOWED_SHARE * budget)

@@ -21,6 +21,7 @@ _LABELS, _FIRST_BYTES = 64, 64 << 10
 # plus 1. It adds how many cores the rank may run on, and how many of the node's ranks have just those.
 # The rank says how many labels it has written, how long it has lately waited in each reduction, and where it runs.
 TAKEN, PLACE, CORES, SHARERS, WRITTEN, SLACK_US, CORE = range(7)
+SPARE = 7  # The agent sets it to 1 if it has a core of its own.
 # The gateway; the batches that the boundary was to answer; those that this rank did; the step, time, index and ordinal.
 Label = tuple[int, int, int, int, int, int, float, int, int]
 _LABEL_WORDS, _TIME = 11, 6  # the last two say where the answers are

@@ -65,6 +65,7 @@ class Accounts:
             frameless=self.cramped or floats[board.FRAMELESS_UNTIL] > now or self._keeps_no_frames(now),
             short=floats[board.SHORT_UNTIL] > now,
             pressed=floats[board.PRESSED_UNTIL] > now,
+            sharing=not words[outbox.SPARE],
         )
         words[outbox.SLACK_US] += (int(1e6 * self.sensor.slack_s) - words[outbox.SLACK_US]) // 2
         words[outbox.CORE] = clock.core()
