@@ -27,7 +27,7 @@ whoever owes little. So a modest user needs no reserve and no priority: its acco
 controller may cut the rate twentyfold, and old debts would then have shut everybody out.
 
 **There are three ledgers.** Prompt work is paid first. Subscriptions, gathers' pins and queries that a fault held up are *patient*. Work over 20 ms is *dear*.
-Each of the last two has a floor of an eighth. With equal shares in place of that order, one dear query would have held a standard load to half the rate.
+Each of the last two has a floor of a sixth. With equal shares in place of that order, one dear query would have held a standard load to half the rate.
 
 **Queries and commands have a scheduler each.** A reported second of a query costs the step between 0.02 and 4 s, and one of a receipt between 1 and 4.
 With one rate, a storm of commands would have cut a tuned run's queries to nothing.
@@ -54,6 +54,7 @@ Figures are from [the model of cores](simulated-cores.md) unless they say otherw
 | Any number of a user's dear queries in flight | 13 of 30 ms came at one boundary. One at a time was **kept** |
 | The three-term rule for the agents' window too | A user with 100 connections was served 633 times, and one with a single connection 369. The window now counts users alone |
 | Shed whenever the user goes on queueing | A burst of 39 modest connections beside their user's runaway lost 30. Only a connection's own arrivals count now, or a crowd's |
+| A user's connections in plain rotation | Beside 100 of its own user's, one that asked for half an equal part was refused now and then. The one that has lately had fewest now goes first |
 | Judge growth by a fading count | A burst was shed 0.2 s after its end. A plain difference over 0.1 s was **kept** |
 | Stop shedding once the backlog stops growing | Refused clients hold off, and what was queued then waited 0.8 s on a slow link |
 | The ranks answer at every other step under pressure | A modest user's p99 went from 0.13 to 0.27 s. Now the gateway spaces out only the batches of users who are short |

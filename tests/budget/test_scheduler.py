@@ -74,8 +74,8 @@ def test_many_users_dear_requests_are_bounded_together():
 
 
 @pytest.mark.parametrize(("tier", "cost_s"), [(Tier.PATIENT, 1e-3), (Tier.PROMPT, 0.03)], ids=["patient", "dear"])
-def test_other_work_gets_what_prompt_work_leaves_and_at_least_an_eighth(tier, cost_s):
-    for prompt_share, expected in [(0.0, 1.0), (0.5, 0.5), (2.0, 1 / 8)]:
+def test_other_work_gets_what_prompt_work_leaves_and_at_least_a_sixth(tier, cost_s):
+    for prompt_share, expected in [(0.0, 1.0), (0.5, 0.5), (2.0, 1 / 6)]:
         scheduler, work_s = Scheduler(3.0, 5.0), 0.0
         for tick in range(round(220 / TICK_S)):
             scheduler.earn(TICK_S, 0.05)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from collections import defaultdict
 from functools import partial
 from random import Random
@@ -94,7 +93,7 @@ class Model:
         def respond(response: api.Response) -> None:
             if isinstance(response, api.Failure):
                 error = response.error()
-                assert isinstance(error, Overloaded) and 0 < error.retry_after < math.inf, error
+                assert isinstance(error, Overloaded) and 0 < error.retry_after <= 30, error
             (self.refusals if isinstance(response, api.Failure) else self.waits)[caller].append(self.now - began)
 
         began, args = self.now, {"cost_s": cost_s, "nonce": self._random.random()}

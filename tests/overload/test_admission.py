@@ -7,6 +7,7 @@ from random import Random
 
 import pytest
 
+from livesteer.budget.scheduler import Job
 from tests.overload.model import PATH, SHARE, STEP_S, TICK_S, Model, callers, of
 
 COST_S = 2e-3
@@ -26,7 +27,7 @@ def test_a_lasting_overload_is_served_at_capacity_quickly_and_evenly(number, tim
     assert max(waits) < 0.25
     assert max(of(model.refusals, crowd)) < 0.25
     if times == 10:
-        assert max(len(model.waits[caller]) for caller in crowd) < 2.5 * len(waits) / number
+        assert max(len(model.waits[caller]) for caller in crowd) < 2 * len(waits) / number
 
 
 def test_a_burst_is_delayed_and_not_refused():
@@ -473,18 +474,31 @@ def test_gathers_leave_a_crowd_that_presses_most_of_the_income(lane):
         model.run(0.05, (crowd, 3 * CHEAP_RATE, CHEAP_S))
         served += len(of(model.waits, crowd)) * (tick >= 200)
         gathered += len(of(model.waits, gatherers)) * (tick >= 200)
-    assert served > 0.5 * 10 * CHEAP_RATE and gathered >= 9  # an eighth of the rate
+    assert served > 0.5 * 10 * CHEAP_RATE and gathered > 10
 
 
 def test_a_query_that_loses_its_frame_after_a_wait_in_the_queue_is_not_put_off():
-    model, crowd, (modest,) = Model("shared"), [callers(1, f"user{it}")[0] for it in range(40)], callers(1, "bo")
+    model, crowd, (modest,) = Model("shared"), callers(40), callers(1, "bo")
     load = (crowd, 3 * CHEAP_RATE, CHEAP_S)
-    model.run(1, load)
     model.run(3, load)
+    model.queries.admission.scheduler.admit(Job("bo", modest, "a burst", 0.0, cost_s=0.75))
     model.unlucky = {modest}
     model.ask(modest, CHEAP_S)
     model.run(3, load)
-    assert model.counters["queries_retried"] and model.waits[modest][0] < 1.2
+    assert model.counters["queries_retried"] and 0.25 < model.waits[modest][0] < 1.2
+
+
+@pytest.mark.parametrize("lane", PAID)
+@pytest.mark.parametrize("number", [12, 40, 100])
+def test_a_connection_that_asks_for_half_an_equal_part_is_not_refused_for_its_own_users_crowd(lane, number):
+    model, (modest, *crowd) = Model(lane), callers(1 + number)
+    load = (crowd, 5 * CHEAP_RATE, CHEAP_S)
+    model.run(5, load)
+    for _ in range(20):
+        model.ask(modest, CHEAP_S)
+        assert not model.refusals[modest]
+        model.run(2 * number / CHEAP_RATE, load)
+        assert not model.refusals[modest]
 
 
 @pytest.mark.parametrize("lane", ["spare", *PAID])

@@ -107,7 +107,7 @@ def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot, 
     flood = [pressing.send(timeout_s=2.5) for _ in range(200 + 3000 * timed)]
     world.run(3)
     count = sum(bool(it.index) for it in flood)
-    assert 107 <= count < len(flood) and all(it.index for it in flood[:count])
+    assert 107 <= count < (len(flood) if timed else 180) and all(it.index for it in flood[:count])
     assert all(isinstance(it.error, Overloaded) for it in flood[count:])
     sent = acked(world, modest.send())
     assert sent.acked_at - sent.began < WAIT_FOR_TURN_S / 10

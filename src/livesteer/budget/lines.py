@@ -1,4 +1,5 @@
-"""Where requests wait until there is room for them. Users take turns, and so do each user's connections.
+"""Where requests wait until there is room for them. Users take turns, and so do each user's connections,
+beginning with the one that has lately had fewest.
 
 A burst is only delayed. But waiting doesn't help a backlog that goes on growing, so that loses its oldest requests.
 While it does, a connection may queue only as many as it has lately been served in time, and the rest are refused on
@@ -23,6 +24,8 @@ BACKLOG = 16
 PATIENCE_S, PATIENCE_S_MAX = 0.15, 2.0
 _CROWD = 4  # connections of one user, or users
 _TREND_S = 0.1  # Growth is judged over this long, and it is the wait in an overload that lasts.
+_LIMITED_S = 0.5  # An overload is taken to last for this long after it has cost a request.
+_RECENT_S = 5.0  # A connection's turns are forgotten by a factor of e in this long.
 _Item = TypeVar("_Item")
 Line = deque[tuple[float, _Item]]  # with when each was queued
 
@@ -46,10 +49,30 @@ class _Latest(dict[Hashable, float]):
         self[key] = now
 
 
+class _Turns(dict[Hashable, float]):
+    """How many turns each connection has lately had. A count is kept as the time at which it will have faded to 1.
+
+    So counts can be compared without being brought up to date.
+    """
+
+    def __init__(self) -> None:
+        self._swept_at = -math.inf
+
+    def __missing__(self, connection: Hashable) -> float:
+        return -math.inf
+
+    def note(self, connection: Hashable, now: float) -> None:
+        self[connection] = now + _RECENT_S * math.log1p(math.exp((self[connection] - now) / _RECENT_S))
+        if now > self._swept_at + 1.0:
+            self._swept_at = now
+            for key in [key for key, faded_at in self.items() if faded_at < now - _RECENT_S]:
+                del self[key]
+
+
 class _User(Generic[_Item]):
     def __init__(self, patient: bool) -> None:
         self.patient = patient  # Only their deadlines end the waits.
-        self.lines: dict[Hashable, Line[_Item]] = {}  # by connection, the next in turn first
+        self.lines: dict[Hashable, Line[_Item]] = {}  # by connection
         self.served = Fading(2 * _TREND_S)
         self.latest = _Latest()  # connections
         self.limited_until: dict[Hashable, float] = {}  # by connection, or None for all
@@ -63,6 +86,7 @@ class Lines(Generic[_Item]):
         self.size = 0
         self.count = 0  # of lines
         self._users: dict[Hashable, _User[_Item]] = {}  # the next in turn first
+        self._turns = _Turns()
         self._latest = _Latest()  # users
         self._excess = 0  # of those that have come over those that have been served
         self._excesses: deque[tuple[float, int]] = deque()  # lately
@@ -86,7 +110,7 @@ class Lines(Generic[_Item]):
         if len(line) * len(own.lines) < own.served.per_s(now) * (_TREND_S + self._slack_s):
             return False
         self._note_arrival(user, own, connection, now)
-        own.limited_until[connection if connection in own.limited_until else None] = now + PATIENCE_S
+        own.limited_until[connection if connection in own.limited_until else None] = now + _LIMITED_S
         return True
 
     def put(self, user: Hashable, connection: Hashable, item: _Item, now: float, patient: bool = False) -> _Item | None:
@@ -105,7 +129,8 @@ class Lines(Generic[_Item]):
 
     def serve(self, offer: Callable[[Hashable, _Item], Turn], now: float) -> None:
         """Offer the first of each line, with its user, in turns, until all that are left have to wait."""
-        turns = deque([(user, own, deque(own.lines)) for user, own in self._users.items()])
+        had = self._turns.__getitem__
+        turns = deque([(user, own, deque(sorted(own.lines, key=had))) for user, own in self._users.items()])
         while turns:
             user, own, connections = turn = turns.popleft()
             while connections:
@@ -116,7 +141,7 @@ class Lines(Generic[_Item]):
                     own.served.add(1, now)
                     self._excess -= not own.patient
                     self._users[user] = self._users.pop(user)
-                    own.lines[connection] = own.lines.pop(connection)
+                    self._turns.note(connection, now)
                     self._take(user, connection)
                     if connection in own.lines:
                         connections.append(connection)
@@ -143,7 +168,7 @@ class Lines(Generic[_Item]):
                 own_at = own.latest.get(connection, line[-1][0])
                 before = max(max(own_at, crowd_at) - PATIENCE_S, now - PATIENCE_S_MAX) - slack_s
                 if line[0][0] < before and ((is_growing and since < before) or own.is_limited(connection, now)):
-                    own.limited_until[None if crowd_at > now - PATIENCE_S else connection] = now + PATIENCE_S
+                    own.limited_until[None if crowd_at > now - PATIENCE_S else connection] = now + _LIMITED_S
                     while line and line[0][0] < before:
                         shed.append(self._take(user, connection))
         return shed

@@ -8,7 +8,7 @@ go on the asker's own account, in one of three ledgers, and time pays the accoun
 - Patient work, such as a subscription's, has a ledger of its own with the same rule. It is paid from what is left.
 - Dear work is also paid from what is left. It holds back only the same user's next dear request.
 
-The last two each get an eighth of the income even while prompt work could use it all.
+The last two each get a sixth of the income even while prompt work could use it all.
 """
 
 from __future__ import annotations
@@ -27,7 +27,7 @@ DEAR_S = 0.02
 # Those who owe for dear work may ask for more while each owes less than an equal part of that ledger's depth. Others
 # may until more than this many users owe the whole depth, or many owe as much between them.
 _DEEP_DEBTORS_MAX = 3
-_FLOOR = 1 / 8
+_FLOOR = 1 / 6
 
 
 class Tier(Enum):
