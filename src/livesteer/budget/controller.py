@@ -79,8 +79,9 @@ class Controller:
         left = max(target - fixed, LEFT_MIN * target)
         for_background = min(recent.background + recent.copies, BACKGROUND_FLOOR * left)
         quick_aim = left - min(recent.commands, COMMANDS_FLOOR * left) - for_background
-        for_commands = left - max(target - COMMANDS_TARGET * budget, 0.0) - recent.quick - for_background
-        command_rate = max(for_commands, COMMANDS_FLOOR * left)
+        for_commands = left - recent.quick - for_background
+        for_a_storm = for_commands - max(target - COMMANDS_TARGET * budget, 0.0)
+        command_rate = max(for_a_storm, min(for_commands, COMMANDS_FLOOR * target), COMMANDS_FLOOR * left)
         background_rate = max(left - recent.quick - recent.commands, BACKGROUND_FLOOR * left)
 
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.

@@ -219,7 +219,7 @@ class Sensor:
         """Votes, to be combined by minimum. `sharers` is how many ranks take turns on a core."""
         self._spent_s[UPKEEP] += self._upkeep_s
         ballot_s = self._spent_s[UPKEEP] / (self._ballots + 1)
-        spent_s = self._take_kinds()
+        spent_s = self._take_kinds(sharers)
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [self._commanded_s, self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
@@ -249,10 +249,11 @@ class Sensor:
         table = self.table
         return table[self._row + RANKS], table[self._row + AGENT], table[ELSEWHERE]
 
-    def _take_kinds(self) -> list[float]:
+    def _take_kinds(self, sharers: float) -> list[float]:
         """What has been taken from this rank in the period. Other ranks' calls are taken to be like its own."""
         own_s, felt = self._spent_s, self._felt
-        crowding = 1 + felt * self._mates_s / (sum(own_s) or math.inf)
+        # A rank with little to do would otherwise pass off the others' frames or answers as its own upkeep.
+        crowding = min(1 + felt * self._mates_s / (sum(own_s) or math.inf), sharers)
         agent_s = felt * self._agent_s + self._elsewhere_s
         before, self._period_seen = self._period_seen, self.table[QUERIES : REPORTS + 1].tolist()
         parts_s = [now - then if now > then else 0.0 for now, then in zip(self._period_seen, before, strict=True)]
