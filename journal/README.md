@@ -33,6 +33,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 ## Frames and the boundary
 
 - [What a boundary costs](speed-boundary.md)
+- [What answering costs a rank](boundary-answers.md)
 - [Compiled solvers: where a field is, what an error does, and what a variable holds](compiled-contracts.md)
 - [Very short steps, and compiled solvers](short-steps.md)
 - [What a kept frame costs](frames-cost.md)
