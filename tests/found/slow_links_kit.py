@@ -12,14 +12,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import pytest
-
 import livesteer
 from livesteer.model.cluster import split_address
-
-
-def bug(value: Any, reason: str, strict: bool = True) -> Any:
-    return pytest.param(value, marks=pytest.mark.xfail(strict=strict, reason=reason))
 
 
 def model(cells: int, step_s: float, *more: str) -> list[str]:

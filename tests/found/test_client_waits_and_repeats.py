@@ -14,10 +14,6 @@ import pytest
 from tests.found.still_solver_support import start_solver
 
 
-def bug(reason, strict=True):
-    return pytest.mark.xfail(strict=strict, reason=reason)
-
-
 def http(cluster, route, method="GET"):
     headers = {"Authorization": f"Bearer {cluster.token}"}
     request = urllib.request.Request(f"{cluster.urls[0]}/api/{route}", headers=headers, method=method)

@@ -15,7 +15,6 @@ _ARRAY, _VIEW = 1, 2
 BINARY, _EXTENSION = struct.Struct(">BI"), struct.Struct(">BIb")
 _DTYPES = [np.dtype(code) for code in ("?", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f2", "f4", "f8")]
 _CODES = {dtype: code for code, dtype in enumerate(_DTYPES)}
-FLOAT64 = _CODES[np.dtype("f8")]
 _HEADS = [struct.Struct(f"<BB{ndim}I") for ndim in range(7)]
 
 # What decoding can raise on bad bytes.
