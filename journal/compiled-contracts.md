@@ -21,7 +21,7 @@ Nothing is remembered about the solver, so nothing can be stale. Microseconds fo
 | 1,000 patches, one by one | 6,967 to 8,641 | 178 to 221 |
 
 **The cost.** A solver whose patches never moved used to bind them once. It now pays the right column whenever a field is read, and its binder walks the other fields' patches too.
-A binder can still lie, by naming a spare array.
+A binder can still lie, by naming a spare array. One that binds a copy [is found](contracts-testing.md) at the first stock write.
 
 ## What an error does
 

@@ -29,6 +29,7 @@ def sea(domain=(0, 0, 20, 80), **declared):
     [
         ({"crs": "EPSG:4326"}, WGS_84),
         ({"unit": "degrees"}, WGS_84),
+        ({"unit": "degrees_east"}, WGS_84),
         ({"crs": "+proj=longlat +R=6371000"}, pyproj.Geod(a=6371000, f=0)),
     ],
 )

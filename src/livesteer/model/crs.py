@@ -18,7 +18,7 @@ from livesteer.model.spec import ObjectSpec
 
 DEGREES = "OGC:CRS84"  # longitude and latitude on WGS 84
 _TURNS_MAX = 8
-_DEGREE_WORDS = ("deg", "degree", "degrees", "°")
+_DEGREE_WORDS = ("deg", "degree", "degrees", "°", "degree_east", "degrees_east", "degree_north", "degrees_north")
 
 
 class Globe(NamedTuple):
