@@ -216,3 +216,15 @@ def test_views_that_turn_slow_stop_no_small_query_and_are_held_to_the_budget(boo
         assert prober.call(lambda run: run["row"].sum("level", timeout=1)).complete
         world.run(0.5)
     assert 5 < len(ran) < 0.05 * 200 / 0.3 + 4 and sum([it < began + 30 for it in ran]) < 12
+
+
+def test_a_view_that_has_turned_slow_is_still_answered_by_its_first_run(boot):
+    world = boot(nodes=1, ranks=1, stations=1, shared_cores=True, step_s=0.025)
+    user, gateway = world.user("ann").ready(), world.roles["gateway0"]
+    for _ in range(2):
+        answered(world, user.ask())
+    world.answer_s, thaw = 0.5, world.cut("node0", one_way=True)
+    asked = user.ask()
+    world.run(0.5)
+    thaw()
+    assert answered(world, asked).reply.complete and not gateway.counters["queries_retried"]

@@ -49,6 +49,8 @@ class Job(Struct, eq=False, gc=False):
     opaque: bool = False
     # A first call may import or compile. If it was dear but took less than this, one more goes whatever the debt.
     warm_up_s: float = 0.0
+    # It is the second try of a request whose first has been charged as dear, and so is not held back for that.
+    is_retry: bool = False
     # The ledger for it, unless it proves to be dear.
     least_tier: Tier = Tier.PROMPT
     # `Scheduler.weigh` sets the rest.
@@ -57,6 +59,7 @@ class Job(Struct, eq=False, gc=False):
     cost_s: float = 0.0  # its weight, and later what it has been charged
     rate: float = 1.0
     dear_rate: float = 1.0
+    dear_pace: float = 0.0  # when that was the rate
 
 
 class Scheduler:
@@ -65,7 +68,7 @@ class Scheduler:
         self._dear = Ledger(dear_depth_s)
         self._ledgers = {Tier.PROMPT: Ledger(depth_s), Tier.PATIENT: Ledger(depth_s), Tier.DEAR: self._dear}
         self._on_trial: dict[Hashable, Job] = {}  # by kind
-        self._budget = 0.0
+        self._dear_pace = 0.0
 
     @property
     def is_short(self) -> bool:
@@ -73,13 +76,13 @@ class Scheduler:
         prompt, patient, _ = self._ledgers.values()
         return 6 * (prompt.total + patient.total) > prompt.depth
 
-    def earn(self, income_s: float, budget: float) -> None:
-        """A raised budget shortens what is owed for dear work."""
+    def earn(self, income_s: float, dear_pace: float) -> None:
+        """Dear debts last long, so they follow `dear_pace`, to which the rate for them is proportional."""
         prompt, patient, dear = self._ledgers.values()
-        if budget and budget != self._budget:
-            for user, owed_s in list(dear.users.items()) if self._budget else ():
-                dear.add(user, None, owed_s * (self._budget / budget - 1))
-            self._budget = budget
+        if dear_pace and dear_pace != self._dear_pace:
+            for user, owed_s in list(dear.users.items()) if self._dear_pace else ():
+                dear.add(user, None, owed_s * (self._dear_pace / dear_pace - 1))
+            self._dear_pace = dear_pace
         floor_s = _FLOOR * income_s
         left_s = income_s - 2 * floor_s + patient.pay(floor_s) + dear.pay(floor_s)
         dear.pay(patient.pay(prompt.pay(left_s)))
@@ -91,6 +94,7 @@ class Scheduler:
         job.cost_s = job.guess_s if weight_s is None else weight_s
         job.rate = rate
         job.dear_rate = dear_rate
+        job.dear_pace = self._dear_pace
         if job.opaque and not job.timed and job.kind in self._on_trial:
             job.tier = Tier.UNTIMED
         else:
@@ -108,7 +112,7 @@ class Scheduler:
         """The least time until there is room for it."""
         if job.tier is Tier.DEAR:
             excused = job.cost_s < job.warm_up_s and self.weights.deserves_retry(job.kind, job.guess_s)
-            return 0.0 if excused else self.dear_wait_s(job.user)
+            return 0.0 if excused or job.is_retry else self.dear_wait_s(job.user)
         return 0.0 if job.tier is Tier.UNTIMED else max(-self._ledgers[job.tier].room(job.user, job.connection), 0.0)
 
     def dear_wait_s(self, user: Hashable) -> float:
@@ -169,7 +173,8 @@ class Scheduler:
 
     def _charge(self, job: Job, cost_s: float) -> None:
         if job.tier is Tier.DEAR:
-            self._dear.add(job.user, None, cost_s / job.dear_rate)
+            change = self._dear_pace / job.dear_pace if job.dear_pace else 1.0
+            self._dear.add(job.user, None, cost_s / (change * job.dear_rate))
         else:
             self._ledgers[job.tier].add(job.user, job.connection, cost_s / job.rate)
 

@@ -51,7 +51,8 @@ class Admission:
         if now >= self._earned_at + _EARN_EVERY_S:
             self._earned_at = now
             allowance = self._run_state.allowance
-            self.scheduler.earn(self._income.take_s(allowance, now, self._run_state.stuck), allowance.budget)
+            dear_pace = allowance.background_rate if self._run_state.vitals.shared else allowance.budget
+            self.scheduler.earn(self._income.take_s(allowance, now, self._run_state.stuck), dear_pace)
             if self.scheduler.is_short:
                 self._short_at = now
 
@@ -66,6 +67,7 @@ class Admission:
         job = Job(
             caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque, warm_up_s=0.0 if flight.stock else _IMPORT_S
         )
+        job.is_retry = flight.tries == 1 and (flight.bill.job.tier is Tier.DEAR or flight.bill.job.is_retry)
         flight.held_up |= flight.tries > 0 and now > flight.let_in_at + _OLD_S
         if flight.held_up or flight.path or flight.request.step_min >= 0:
             job.least_tier = Tier.PATIENT

@@ -115,7 +115,8 @@ class CommandBills:
         cost_s = receipt.cost_s
         if cost_s < (DEAR_S if self._scale else _SMALL_S):
             cost_s *= self._scale or _FIRST_SCALE
-        job.dear_rate = self._budget()
+        if receipt.series == ACTIONS:
+            job.dear_rate = self._budget()
         step, count, before = self._batches.pop(job.kind, (None, 0, 0))
         # One pause of a rank can show in all of a step's receipts, so only the first of a kind teaches its weight.
         self.scheduler.done(job, cost_s, whole=receipt.fate in RAN, learn=step != receipt.step)

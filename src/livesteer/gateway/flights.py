@@ -239,7 +239,8 @@ class Flights:
     def _is_stale(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether something has held it up until its step is old, and there is time and room for another trip."""
         run_state, took_s = self._run_state, now - tally.sent_at
-        if flight.tries or took_s < max(_STALE_S, run_state.vitals.step_s) + 3 * flight.work_s:
+        work_s = sum([it.cost_s for item in flight.items if (it := tally.answers[item.number])])
+        if flight.tries or took_s < max(_STALE_S, run_state.vitals.step_s) + 3 * max(work_s, flight.work_s):
             return False
         moving = tally.serial > 0 and not (run_state.vitals.ended or run_state.stuck or flight.path)
         can_spare = not (self._admission.is_short or self._admission.lines.size)
