@@ -205,7 +205,7 @@ def test_binding_for_the_sake_of_queries_is_held_to_the_budget(boot):
 
     user.process.create_task(ask())
     world.run(5)
-    assert 0.015 < share_of_binding(world, 20) < 0.05 and len(replies) > 90
+    assert 0.015 < share_of_binding(world, 20) < 0.05 and len(replies) > 100
 
 
 def test_binding_that_no_request_causes_shows_as_upkeep(boot):

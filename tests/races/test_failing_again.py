@@ -101,6 +101,7 @@ def test_a_revised_handler_that_builds_on_the_writes_keeps_them(boot, monkeypatc
     again(world, monkeypatch, revise=[1], first=first)
     now = newest(user)
     assert masses(world.job) == KEPT and not now.undone and {"dust.mass", "mud.depth"} <= set(now.changed)
+    assert masses(world.replay(world.job.step, ranks=4)) == KEPT
 
 
 @pytest.mark.parametrize("how", ["group", "scheduled"])
@@ -112,6 +113,8 @@ def test_a_checkpoint_from_before_a_revision_must_itself_be_revised_into_the_log
     assert "contradicts" in world.job.refusal and not newest(user).undone
     again(world, monkeypatch, taken_back, revise=[1])
     assert not world.job.refusal and newest(user).undone
+    monkeypatch.setattr(Repaired, "first", "")
+    assert masses(world.replay(world.job.step, ranks=4)) == TAKEN_BACK
 
 
 def test_no_rank_takes_a_group_back_if_on_edit_raises_on_one_for_that(boot):
