@@ -1,7 +1,7 @@
 # Sixth review: changed fault tests, the tree's records, and the new budget
 
 The verdicts are model-labelled. The model that gave them wrote none of the code or of the changes, except those under [its own](#changes-by-this-review).
-It read every change to `faults/` and `tests/{faults,simulator,races,overload,system}` from 8e48277 up to COMMIT. New files were only skimmed.
+It read every change to `faults/` and `tests/{faults,simulator,races,overload,system}` from 8e48277 up to 2c3c1d8. New files were only skimmed.
 Where a limit had moved, it put the old one back and ran the test.
 
 ## Still weaker than before
@@ -59,7 +59,7 @@ No other model has checked these. Besides the last three restorations above, the
 - **`last`.** `close()` must apply nothing after it, and the ended run must show its last step. The allowances for moved commands, and for a last step shown twice, are gone.
 - In the trial without `last`, a `last_kept` query may lack `close()`'s commands from when the run is told to end, and `ended` is an honest error.
 
-The first three have planted violations in `tests/faults/test_abacus.py`, but for hidden writes.
+`partial` and the fences have planted violations in `tests/faults/test_abacus.py`.
 
 ## The tree's records
 
@@ -85,6 +85,16 @@ The product's own ends ran over a relay, on both event loops.
 Two users tried nine ordinary requests after each of 14 disturbances, on four ranks with 25 ms steps and agents on their cores.
 Service came back within seconds after a paused or stuttering rank, a frozen or killed agent, a frozen gateway, a flood of gathers, a slow handler and the run's end.
 
-BUDGETTABLE
+These did not, until their authors had mended them:
+
+| After | What happened | Cause | Now |
+|---|---|---|---|
+| A budget of 0.1%, and then 5% again | A subscription gave nothing for over 5 minutes | It slept for all of a `retry_after` | All nine work within 2 s |
+| The same | A gather of 2 MB took 6.6 s, a minute later | An agent's debt was kept as a time, at the pace of one moment | The same |
+| A rank was paused for 6 s inside a handler | Its user could schedule nothing for 510 s | The pause was billed, and debt held schedules back | Schedules go at once |
+| A view that had been quick took 2 s | No answer, and a wait of 570 to 1,400 s | Its whole answer was dropped as stale, and the retry refused for the first try's debt | It is answered |
+| An agent froze during a view of 0.15 s | The user's quick view waited 80 s | The debt was priced at one moment's rate | 11 s |
+
+A view of 2 s still holds back its user's views of the same class for about four minutes, even calls that would be quick. Three gathers in a row often take 4 to 6 s.
 
 **What this taught.** All of these came from a figure that was right when it was worked out, and was then kept: a time to retry, a price, a weight. The simulator's tests had looked at steady states.
