@@ -77,6 +77,29 @@ queries sent once in one or two of the ranks' periods, at moments that all gatew
 | Ordinary: served, % | 38 | 61 | 77 |
 | Tuned, which had fallen into the boundary lane | 24 | 26 | 49 |
 
+## On real processes
+
+`python -m bench.fairness --seconds 7`, and the same with `--tuned --ranks-per-node 1 --patches 976`, on 8 cores of a busy machine, with steps of 24 and 32 ms. Each is one run.
+Ten modest users were served 100% in every row. The aim was a p99 of at most twice the calm one.
+
+| One other user has | Ordinary: p99, ms | Tuned: p99, ms |
+|---|---|---|
+| Nothing | 62 | 3.8 |
+| 200 connections asking for windows | 91 | **13.7** |
+| 64 windows in flight | 72 | **9.7** |
+| A window of 16 MB, again and again | 62 | **9.8** |
+| A storm of writes | 76 | **11.3** |
+| 1,000 schedules, loaded in about 2 s and cancelled in 2 | **195** | **11.8** |
+
+Those in bold miss the aim. A tuned run's budget lets the other user have over 4,000 windows a second, so modest queries probably wait for the gateway's one core. We did not profile that, nor the ordinary run's schedules.
+Status read 7 to 9% after the schedules, since a user may run 0.5 s ahead with them.
+
+| Change | Before | After |
+|---|---|---|
+| A busy user's window shrinks while others ask. Tuned, 200 connections: p99, ms | 80 | 14 |
+| A client has 128 commands in flight, not 256. Tuned, schedules: others' ack p99, ms | 112 | 41 and 8 |
+| Schedules are counted at 0.2 ms or more when they are spread over steps. Tuned: p99, ms. Other changes came between these runs | 112 | 12 |
+
 ## What no rule closes
 
 A scheduled action must run at its moment, and nothing tells a quick handler from a slow one before its first call. So a series of a slow, untimed handler
