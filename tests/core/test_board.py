@@ -6,6 +6,7 @@ import errno
 import itertools
 import os
 import signal
+import time
 from random import Random
 
 import pytest
@@ -84,6 +85,26 @@ def test_a_rank_never_takes_what_the_agent_writes_over_while_it_reads(sides, siz
     finally:
         os.kill(pid, signal.SIGKILL)
         os.waitpid(pid, 0)
+
+
+def test_a_rank_never_joins_two_runs_of_batches_if_the_second_begins_while_it_reads(sides):
+    """The two share a core, so each time that the agent wakes it interrupts the rank, at times in mid-read."""
+    agent, rank = sides
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {min(cores)})
+    if not (pid := os.fork()):
+        for number in itertools.count(1, 2):
+            agent.stage(0, number, b"%d" % number)
+            time.sleep(1e-5)
+    try:
+        found, until = {NONE}, time.monotonic() + 3
+        while len(found) < 10 or (len(found) < 20_000 and time.monotonic() < until):
+            found.update(map(rank.questions, [0] * 1000, [1] * 1000, [1 << 60] * 1000))
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)
+        os.sched_setaffinity(0, cores)
+    assert not [it for it in found - {NONE} if it != (it[0], it[0], b"%d" % it[0])]
 
 
 @pytest.mark.parametrize("moment", range(2))
