@@ -80,6 +80,13 @@ def test_an_array_that_is_spread_over_a_larger_cell_is_reported():
     assert short == Shortfall(straddling=1, asked=pytest.approx(400), changed=pytest.approx(10_000))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 527: it fills the cells of its region, as set does")
+def test_an_array_that_is_no_finer_than_the_mesh_keeps_its_integral_or_is_reported():
+    cells = np.zeros((10, 10))
+    _, short = write(*one_patch(cells), "scatter", field="f", values=np.ones((2, 2)), region=(60, 100, 340, 500))
+    assert short or cells.sum() == pytest.approx(2.8 * 4)
+
+
 def test_a_constant_stays_exact_and_an_array_on_the_meshs_grid_is_copied():
     cells, values = np.zeros((30, 70)), np.random.default_rng(0).random((30, 70))
     mesh = one_patch(cells, (500000.1, 0.3, 500007.1, 3.3))

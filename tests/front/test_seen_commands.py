@@ -44,3 +44,8 @@ def test_a_command_is_refused_if_the_run_has_gone_back_behind_its_sender(start_c
         assert post(fresh, SET + seen, logged)[1]["index"] == 1
         post(kept, VALUES)
         assert post(kept, SET)[1]["index"] == 2
+
+        # A step from another run would hold up everybody's commands until this run came to it.
+        status, refusal = post(fresh, f"{SET}&seen={run.status().attempt},1000000,0", unlogged := new_key())
+        assert (status, refusal.get("code"), refusal.get("final")) == (503, "unavailable", False)
+        assert post(fresh, SET, unlogged)[1]["index"] == 3

@@ -13,6 +13,7 @@ from livesteer.wire.codec import decoder
 from tests.races.support import answered
 from tests.races.test_resumes import Lingering, Shed, close_with, last_seen, resume_to, saved
 from tests.races.test_schedules import Timed, done, run_to, widen_at
+from tests.simulator.loop import Violation
 from tests.simulator.toy import Lazy
 
 
@@ -51,6 +52,19 @@ class Halving(Timed):
             self.dam["height"] //= 2 if "halve" in self.effects[step] else 1
 
         self.steering.apply = applying
+
+
+class OneEndsAlone(Stoppable, Timed):
+    def _is_last(self):
+        return self.rank == 0 and super()._is_last()
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="bug 529: only ranks that pass last enter its reductions")
+def test_last_on_only_some_ranks_is_refused(boot):
+    world = boot(toy=OneEndsAlone)
+    world.job.end()
+    world.until(lambda: world.job.refusal, "no rank has been refused", 3)
+    assert "last" in world.job.refusal
 
 
 def test_what_the_last_apply_takes_in_keeps_its_step_and_its_place_in_every_later_attempt(boot):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import pytest
 
 from livesteer import Resumed
+from livesteer.wire import api
 from tests.races.support import acked, answered, outcome
 from tests.races.test_schedules import run_to
 
@@ -87,3 +88,16 @@ def test_a_client_that_has_not_looked_can_steer_once_the_run_is_past_what_it_saw
     resume(world)
     run_to(world, seen + 20)
     assert outcome(world, user.send()).status == "applied"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 530: a gateway takes a connected client's word")
+def test_a_step_that_the_run_never_reached_holds_nobody_up(boot, monkeypatch):
+    world = running(boot)
+    world.job.kill()
+    resume(world)
+    mistaken, other = world.user("ann").ready(), world.user("bob").ready()
+    claimed = api.Seen(2, world.job.step + 200)
+    monkeypatch.setattr(mistaken.run.session, "seen", claimed)
+    sent = mistaken.send()
+    world.until(lambda: sent.refused or sent.index, "the command has had no answer")
+    assert outcome(world, other.send()).step < claimed.step

@@ -96,6 +96,18 @@ def test_a_replay_refuses_the_checkpoints_that_a_resume_would(boot):
     assert "has applied command 1, which is to be skipped" in world.replay(with_it.step + 1, with_it).refusal
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 531: a skip is saved as its attempt begins")
+def test_a_skip_is_dropped_if_its_attempt_stops_before_it_comes_to_the_command(boot):
+    world = boot(toy=Timed)
+    user = world.user("ann").ready()
+    run_to(world, 150)
+    told = steer(user, "gate", "widen", by=1)
+    world.job.kill()
+    resume_to(world, None, told.step // 2, skip=(told.index,))
+    resume_to(world, None, told.step + 3)
+    assert [it.status for it in saved(user)] == ["applied"]
+
+
 def test_after_a_skip_a_refusal_stands_and_a_change_that_was_allowed_is_in_the_history(boot):
     world = boot(toy=Shed)
     user = world.user("ann").ready()

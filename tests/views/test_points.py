@@ -91,6 +91,14 @@ def test_a_field_never_takes_the_place_of_a_points_id_position_or_rank(name):
         ask(nodes, "rows", fields=f"level,{name}")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 528: an unknown id just matches nothing")
+@pytest.mark.parametrize("view", ["values", "sum"])
+def test_a_query_for_an_id_that_names_no_point_is_refused(view):
+    cloud = Cloud(30)
+    with pytest.raises(BadRequest):
+        ask(on_nodes(cloud.spec, cloud.deal(2), 1), view, field="level", ids=[int(cloud.ids[0]), 1 << 40])
+
+
 def test_values_by_id(world):
     cloud, nodes = world
     result = ask(nodes, "values", field="history", ids=[*cloud.ids[[9, 2]].tolist(), 1 << 40])
