@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. `asyncio.gather` of three gathers to `.nc` ended in a
+Found by a model, testing clients and files. `asyncio.gather` of three gathers to `.nc` ended in a
 segmentation fault.
 
 Each gather saves in its own thread, and NetCDF's C library can't be used from two. One lock now covers each write and

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. GeoJSON in degrees reached the solver as plain numbers, and
+Found by a model, testing clients and files. GeoJSON in degrees reached the solver as plain numbers, and
 held none of its 100 cells.
 
 A parameters object has no system to convert to, so the label was dropped. Refusing every labelled region would refuse

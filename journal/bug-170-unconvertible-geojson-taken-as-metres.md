@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. On a projection with no datum, as WRF has, a polygon in
+Found by a model, testing clients and files. On a projection with no datum, as WRF has, a polygon in
 degrees selected nothing. On a site grid of 100 m, `set` wrote the four cells at 4 to 6 m by 51 to 53 m.
 
 The failure to convert was swallowed. The fix of bug 106 raised it unless the numbers met the domain as they stood,

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. `before.step` was 68 and its values were those of step 74.
+Found by a model, testing clients and files. `before.step` was 68 and its values were those of step 74.
 
 Values are read by path when they are asked for. Each read now checks afterwards that the store is the one that was
 opened, and is refused otherwise. That also covers a store that was removed, which Zarr would read as zeros.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. The bed became 9.97e36 in the gaps.
+Found by a model, testing clients and files. The bed became 9.97e36 in the gaps.
 
 The mask was looked for on the object as given, and converting it to an array then dropped the mask. It is now looked
 for after converting, and within lists.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. `to_xarray` left 0 in missing whole numbers, and marked them
+Found by a model, testing clients and files. `to_xarray` left 0 in missing whole numbers, and marked them
 only in a coordinate.
 
 They are now NaN, as in other types. If a float would round the values they stay whole, and a scatter refuses them by

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. They were applied to the object that had replaced the one
+Found by a model, testing clients and files. They were applied to the object that had replaced the one
 meant.
 
 The gateway looked at the option only for a single command. It now holds for each command within that gives none of its

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. A GIS showed the earlier step when zoomed out.
+Found by a model, testing clients and files. A GIS showed the earlier step when zoomed out.
 
 Renaming a draft over the file skipped the removal of sidecars that GDAL does itself. The fix of bug 108 removes them.
 

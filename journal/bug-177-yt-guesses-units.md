@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. A unit that yt couldn't parse was passed as empty, and yt
+Found by a model, testing clients and files. A unit that yt couldn't parse was passed as empty, and yt
 then supplied its own for a name that it knows.
 
 Powers and products in the usual spellings, such as `kg/m3` and `cm s-1`, are now written as yt wants them. Anything

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. The shell took a word for NAME=VALUE only if the name was a
+Found by a model, testing clients and files. The shell took a word for NAME=VALUE only if the name was a
 Python identifier.
 
 Any declared name now counts, and a dotted name that isn't declared is refused.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. With cells of 49, the columns at 0, 49, 98... were 0, 0, 1...
+Found by a model, testing clients and files. With cells of 49, the columns at 0, 49, 98... were 0, 0, 1...
 
 A position was multiplied by a rounded density, and 49 * (1 / 49) is below 1. It is now multiplied by the count and
 divided by the extent, in Python and in C, which is exact for whole numbers. The views' test oracle had copied the same

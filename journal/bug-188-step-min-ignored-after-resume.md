@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. `step_min=1000000` got step 4.
+Found by a model, testing clients and files. `step_min=1000000` got step 4.
 
 A newer attempt excused a query from `step_min`, so that subscriptions would see a resume at once. That exception is
 gone. A subscription's poll now runs out, after two seconds at most, and its plain query then finds the new attempt.

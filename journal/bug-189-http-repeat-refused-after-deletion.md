@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. `label=2027` was text while the command was declared, and a
+Found by a model, testing clients and files. `label=2027` was text while the command was declared, and a
 number afterwards. So the repeat had another digest, and was told that its number had been used for another command.
 
 The digest now covers a URL's arguments as they read with no declaration, which never changes. The command itself still

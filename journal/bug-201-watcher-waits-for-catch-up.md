@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, testing clients and files in this round. Every query raised `Unavailable` until the resumed run had
+Found by a model, testing clients and files. Every query raised `Unavailable` until the resumed run had
 caught up. A new connection was served. A second tester found it too, as bug 202.
 
 A client carried the highest index that any reply had shown, across attempts. It now carries only those of outcomes that

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, trying to break this round's fixes of regions. On a mesh in OSGB36 longitudes and latitudes, `region="bay"` raised `BadRequest`.
+Found by a model, trying to break the fixes of regions. On a mesh in OSGB36 longitudes and latitudes, `region="bay"` raised `BadRequest`.
 
 **Cause.** GeoJSON that names no system is refused if it fits the domain both as WGS 84 and in the model's system. On such a mesh it always does.
 That is right for a client's file, but the same path took the polygons that the simulation declared, and those that the console drew.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by a model, trying to break this round's move of slow queries to threads. A derived field's function that kept a work array gave wrong values in whole replies.
+Found by a model, trying to break the move of slow queries to threads. A derived field's function that kept a work array gave wrong values in whole replies.
 
 **Cause.** An agent called such functions from four threads and its event loop at once. The manual asks only that they be elementwise.
 
