@@ -46,6 +46,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Where the step time goes with lent frames and a spare core](speed-overhead.md)
 - [Where a rank's extra memory is](memory-spares.md)
 - [Spreading an agent over its ranks' cores](budget-roving.md)
+- [Sending answers when a core falls idle](sending-in-the-slack.md)
 
 ## Views and regions
 
@@ -85,6 +86,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Every HTTP command has a name](command-names.md)
 - [Proving both ends of a link](links-security.md)
 - [Several connections for a station's uplink](links-stripes.md)
+- [What sending costs an agent](large-records.md)
 - [One bound on what clients can make a gateway hold](fronts-memory.md)
 - [The clients and the front, against bare sockets](fronts-speed.md)
 - [Failing over without reconnecting](client-failover.md)
@@ -111,6 +113,8 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Measuring a few percent of step time](bench-overhead.md)
 - [Added step time by turns, on one machine or many](bench-turns.md)
 - [A sharper figure for added step time](bench-short-turns.md)
+- [Measuring service and added time in one phase](instrument.md)
+- [The measured budget on real links](budget-on-real-links.md)
 - [The limit as part of the benchmark](bench-roofline.md)
 - [Many runs and faults from one command on each machine](bench-stage.md)
 - [A load slows a run that it never touches](bench-neighbour.md)
