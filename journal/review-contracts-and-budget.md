@@ -1,7 +1,7 @@
 # Sixth review: changed fault tests, the tree's records, and the new budget
 
 The verdicts are model-labelled. The model that gave them wrote none of the code or of the changes, except those under [its own](#changes-by-this-review).
-It read every change to `faults/` and `tests/{faults,simulator,races,overload,system}` from 8e48277 up to 2c3c1d8. New files were only skimmed.
+It read every change to `faults/` and `tests/{faults,simulator,races,overload,system}` from 8e48277 up to 592872c. New files were only skimmed.
 Where a limit had moved, it put the old one back and ran the test.
 
 ## Still weaker than before
