@@ -187,11 +187,14 @@ def test_frames_are_kept_as_often_as_their_share_pays_for(step_s, frame_s, signa
     assert (run.rhythm.frame_steps if run.rhythm.regular else None) == frame_steps
 
 
-@pytest.mark.parametrize(("frame_s", "frame_steps"), [(0.001, 1), (0.003, 2)])
-def test_under_pressure_only_dear_frames_leave_out_a_long_step(frame_s, frame_steps):
-    run = Run(upkeep=0.05)
-    run.run(10, 0.0, signals=Signals(watched=True), frame_s=frame_s)
-    assert run.rhythm.frugal and run.rhythm.regular and run.rhythm.frame_steps == frame_steps
+@pytest.mark.parametrize(
+    ("upkeep", "demand", "frame_s", "frame_steps"),
+    [(0.05, 0.0, 0.0008, 1), (0.025, 0.0, 0.0018, 2), (0.01, 0.0, 0.0025, 1), (0.01, 10.0, 0.0025, 1)],
+)
+def test_a_long_step_is_left_out_only_for_dear_frames_that_upkeep_has_no_room_for(upkeep, demand, frame_s, frame_steps):
+    run = Run(upkeep=upkeep)
+    run.run(10, demand, signals=Signals(watched=True), frame_s=frame_s)
+    assert run.rhythm.regular and run.rhythm.frame_steps == frame_steps
 
 
 @pytest.mark.parametrize(("demand", "regular"), [(0.01, False), (0.032, True)])

@@ -10,7 +10,7 @@ import math
 
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.controller import Controller
-from livesteer.budget.reading import Reading
+from livesteer.budget.reading import Reading, Spent
 
 PERIOD_S = 0.5  # the ranks compare their readings this often, or half as often where ballots are few
 FRESH_S = 0.05  # frames are never further apart than this, or than two steps
@@ -22,6 +22,8 @@ FOLLOWED_SHARE = 0.7  # in place of that, to show each short step while somebody
 UNWATCHED_SHARE = 0.04  # for frames that nobody has asked for, so that a hung or dead run can be inspected
 STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile code and fault pages in
 
+# Upkeep, reports and a frame at every step may take the first share. Once frames are thinned, they must fit the second.
+_FIXED_SHARE, _FIXED_SHARE_THINNED = 0.75, 0.7
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
 _BALLOT_GAP_S_MAX = 0.02
 _SPARE_COPY_GAP_S = 0.5
@@ -56,6 +58,7 @@ class Rhythm:
         self.sends_in_slack = False  # answers wait in their nodes until a core is idle, at the end of the next step
         self.overdrawn = False  # commands have taken far more than their rate
         self._handed_over = False  # the agents take too much of the ranks' cores
+        self._thinned = False  # frames are at least two steps apart, however long those are
         self._answers_share = 0.0  # that the ranks' answers took when they last gave them, while the run is watched
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
         self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
@@ -82,7 +85,7 @@ class Rhythm:
             self._plan_ballots(reading, allowance.budget, step_s)
         self._choose_lane(reading, controller)
         self._plan_sending(reading, controller)
-        self._plan_frames(reading, allowance.budget, step_s)
+        self._plan_frames(reading, controller.recent, allowance.budget, step_s)
         for_copies = max(allowance.background_rate - controller.recent.background, allowance.background_rate / 2)
         self._plan_copies(reading, allowance.budget, for_copies)
         self._plan_commands(reading, allowance, step_s)
@@ -156,15 +159,17 @@ class Rhythm:
         affordable = reading.frame_s <= affordable_s * (_HYSTERESIS if self.regular else 1)
         self.regular = affordable and not reading.signals.frameless and not self._handed_over
 
-    def _plan_frames(self, reading: Reading, budget: float, step_s: float) -> None:
+    def _plan_frames(self, reading: Reading, recent: Spent, budget: float, step_s: float) -> None:
         """After a request has had to wait for a frame they are far apart, so that each outlasts a slow network."""
         self._unwanted_s = 0.0 if reading.signals.wanted else self._unwanted_s + reading.elapsed_s
         affordable_s = _frames_share(reading) * budget * step_s
         every = reading.frame_s <= affordable_s and step_s >= _FRAME_GAP_S and self._unwanted_s >= 1.0
         self.frame_steps = 1 if every and not self.frugal else math.ceil(FRESH_S / step_s)
-        # Leaving out a long step makes replies older, so it is done only where it saves much.
-        if reading.frame_s > (FRAMES_SHARE if self.frugal else FOLLOWED_SHARE) * budget * step_s:
-            self.frame_steps = max(self.frame_steps, 2)
+        # Leaving out a long step makes replies older, so it is done only where requests would lack their least share.
+        share = reading.frame_s / step_s
+        room = (_FIXED_SHARE_THINNED if self._thinned else _FIXED_SHARE) * budget - recent.upkeep - recent.reports
+        self._thinned = share > max(room, FRAMES_SHARE * budget / 2)
+        self.frame_steps = max(self.frame_steps, 1 + self._thinned)
 
     def _plan_copies(self, reading: Reading, budget: float, rate: float) -> None:
         """A copy that is asked for is made as soon as the earlier ones have been paid for."""
