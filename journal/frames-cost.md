@@ -88,3 +88,43 @@ In `bench table` the share charged to frames was 1.7 to 1.9% before and 1.7 to 2
 | The header, its buffer, tables, bounds and the rest | about 200 | Some thirty functions at 3 to 10 µs each, cold. No single one is large, so only moving the whole path to native code would help |
 
 Fresh frames already stop a minute after the last request. A run that was asked anything as it started keeps them for that minute, which is why an idle benchmark shows their cost.
+
+## A fourth pass: ranks that share cores
+
+With lent arrays, nine ranks on two cores and the agent on a third, 48% of the standard load was served. A frame took 3.2% of a core, which was over its fixed share of 2%, so the ranks
+answered between steps, and that cost more still. All of the load is now served there, but **the cost is at the edge of 5%, and over it on a busy host**. The host was busy throughout, with a load of about 50 on 32 cores.
+
+| Change | Its own gain |
+|---|---|
+| Where agents have cores of their own, frames may take 4% of a step, or 7% once the ranks' answers have proved dearer | With the next row, 48% served became 100%. They were not run apart |
+| Sweeps and the audit of bounds get their rates for each core, not each rank | At 4.5 ranks a core they fell from about 2.7 to 0.6 ms a second for each rank, which is 0.9 points. The first trace timed more functions, so that flatters it somewhat |
+| A static field is compared with its copy by `memcmp`, 1 MB at a time, and not by two digests of 256 kB | 15 µs for 256 kB against 52. A boundary's mean fell from 752 to 692 µs, with the next row |
+| Mirrors are checked only when they change or at every eighth frame, and a lasting frame no longer breaks up the sweeps' batches | 701 to 692 µs, which is within the noise |
+| Every second step is left out if frames and upkeep would take over 3.75% | In the simulator, 1.8% added, where frames a tenth cheaper at every step added 3.0% |
+
+Boundaries are from `GAUGES=3 python -m experiments.speed.cold_turns lent`, at 21 ms steps.
+
+| Run | Served | Charged, % | Added, % |
+|---|---|---|---|
+| Shared cores at 101 to 111 ms steps, three runs, before the last row's present rule | 100%, with a p99 of 35 to 42 ms. Staleness was not checked | 4.7, 5.1 and 5.4 | Not measured |
+| The same by `bench apart`, in 24 s of turns at 120 ms steps | 93.7%; the rest were stale | 6.0 | 8.1 ± 6.0 |
+| A core for each of four ranks, at 30 ms steps, before `memcmp` | 100% | 3.3 | 3.1 ± 2.5 |
+
+**Wrong guess: that a frame at every second step is always fresh.** A reply is stale if it is two steps behind and was superseded over 100 ms ago. Until a new frame has reached the gateway, replies come from one that is two steps old.
+So with steps of about 100 ms or more, leaving steps out makes some 6% of replies stale, each by a few milliseconds. The first rule left steps out whenever steering was at its target. That let one user's overload make everybody's replies older, so the rule now looks only at
+fixed costs. A gateway could close the gap by holding queries while the next frame is due; that was not built.
+
+**On shared cores the higher limits don't apply.** There an agent's answer costs what a rank's would, so frames save only waiting.
+
+Leaving parts out of that boundary, whose mean was 701 µs, showed what more could be won.
+
+| Left out | Saves, µs a step |
+|---|---|
+| The whole frame | 397 |
+| The sweeps, before `memcmp` | 94 |
+| Reading and naming the fields, gauges' columns included, except after a regrid | 58 |
+| Bounds, with their audit | 46 |
+
+A regrid adds about 490 µs to its frame. Some 280 of that is copying about 160 rows into each of two mirrors, at 9 GB/s; copying them with NumPy was slower, at 227 µs a mirror against 140.
+A native loop over the fields would still call the solver's functions and touch the same objects, so we put its gain at about 40 µs, and did not build it. `empty`, `release` and the wake are unchanged.
+Keeping lent frames 50 ms apart unless somebody subscribes would halve their cost at 25 ms steps. It would take one more buffer for each field, and was not tried.
