@@ -106,7 +106,7 @@ Boundaries are from `GAUGES=3 python -m experiments.speed.cold_turns lent`, at 2
 
 | Run | Served | Charged, % | Added, % |
 |---|---|---|---|
-| Shared cores at 101 to 111 ms steps, three runs, before the last row's present rule | 100%, with a p99 of 35 to 42 ms. Staleness was not checked | 4.7, 5.1 and 5.4 | Not measured |
+| Shared cores at 94 to 111 ms steps, four runs, only the last with all of these changes | 100%, with a p99 of 20 to 42 ms. Staleness was not checked | 4.7, 5.1, 5.4 and 5.1 | Not measured |
 | The same by `bench apart`, in 24 s of turns at 120 ms steps | 93.7%; the rest were stale | 6.0 | 8.1 ± 6.0 |
 | A core for each of four ranks, at 30 ms steps, before `memcmp` | 100% | 3.3 | 3.1 ± 2.5 |
 
