@@ -112,7 +112,7 @@ Boundaries are from `GAUGES=3 python -m experiments.speed.cold_turns lent`, at 2
 
 **Wrong guess: that a frame at every second step is always fresh.** A reply is stale if it is two steps behind and was superseded over 100 ms ago. Until a new frame has reached the gateway, replies come from one that is two steps old.
 So with steps of about 100 ms or more, leaving steps out makes some 6% of replies stale, each by a few milliseconds. The first rule left steps out whenever steering was at its target. That let one user's overload make everybody's replies older, so the rule now looks only at
-fixed costs. A gateway could close the gap by holding queries while the next frame is due; that was not built.
+fixed costs. Gateways now hold queries against such replies; the runs above were made before that.
 
 **On shared cores the higher limits don't apply.** There an agent's answer costs what a rank's would, so frames save only waiting.
 
