@@ -72,7 +72,6 @@ class Flights:
         self._leaders: dict[bytes, Flight] = {}
         self._slow_until = self._stuck_at = 0.0
         self._finished_sent_at = 0.0  # of the latest batch that has given a whole answer
-        self.trip_s = 0.0  # of the latest quick query to the agents that no silent node held up
 
     def leader(self, flight: Flight, mark: tree.Mark) -> Flight | None:
         """An equal query that is under way to the same frame or boundary."""
@@ -272,7 +271,7 @@ class Flights:
         if not flight.bill.is_open and not flight.rounds:  # it seemed stranded, but was only behind on a node's link
             self._slow_until = tally.heard_at + _SLOW_S
         elif flight.bill.is_open and tally.serial > 0 and not flight.slow:
-            self.trip_s = min(max(tally.heard_at - tally.sent_at, 0.0), _STALE_S)  # any more was a hold-up
+            self._lanes.trip_s = min(max(tally.heard_at - tally.sent_at, 0.0), _STALE_S)  # any more was a hold-up
         self._bill(flight, tally, whole=True)
         if again:
             return self._next_round(flight, tally, results)

@@ -11,13 +11,15 @@ from livesteer.wire import tree
 NEXT_BOUNDARY = tree.Mark(tree.BOUNDARY, -1, 0.0, 0)
 _LOSSES_MAX = 2  # of frames, after which the ranks answer, or keep one for the query
 _QUICK_STEP = 0.85  # of the mean, which regrids raise
-_TRIP_S = 0.04  # for news of a frame to come up, and for a query to go down and back
+# The time for news of a frame to come up, and for a query to go down and back, is two trips within these bounds.
+_CROSSING_S_MIN, _CROSSING_S_MAX = 0.02, 0.04
 _WANT_AGAIN_S, _RECENT_S = 0.25, 0.1
 
 
 class Lanes:
     def __init__(self, run_state: RunState) -> None:
         self.gone_serial = 0  # a frame that was read in place, until the solver wrote to it
+        self.trip_s = 0.0  # of the latest quick query to the agents that no silent node held up
         self._run_state = run_state
         self._wanted = (0, -math.inf)  # the lasting frame that was not good enough, and when a newer was asked for
         self._followed_at = -math.inf
@@ -64,7 +66,8 @@ class Lanes:
         step_s = run_state.vitals.step_s
         quick_s = _QUICK_STEP * step_s
         stale_at = run_state.mark_at + quick_s + max(quick_s, _RECENT_S)
-        return stale_at - _TRIP_S < now < run_state.mark_at + 3 * step_s < flight.deadline - step_s
+        crossing_s = min(max(2 * self.trip_s, _CROSSING_S_MIN), _CROSSING_S_MAX)
+        return stale_at - crossing_s < now < run_state.mark_at + 3 * step_s < flight.deadline - step_s
 
     def _last_kept(self, flight: Flight) -> tree.Mark | None:
         """The newest frame that the query has not found gone. No other will come."""

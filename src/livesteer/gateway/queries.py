@@ -265,7 +265,7 @@ class Queries:
 
     def _look_after_all(self) -> None:
         now = self._loop.time()
-        self._refuse(self.admission.shed(now, self._flights.trip_s))
+        self._refuse(self.admission.shed(now, self._lanes.trip_s))
         self._run_state.watch(now)
         self.run_state_changed()
         self._flights.sweep(now)
