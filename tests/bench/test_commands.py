@@ -34,7 +34,7 @@ def test_the_table_checks_every_answer_of_the_product_and_the_peer(tmp_path):
         assert row["check"]["checked"] == row["check"]["answers"] > 0 == row["check"]["wrong"]
 
 
-def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_cluster, tmp_path):
+def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_cluster, tmp_path, monkeypatch):
     problem = ["--patches=64", "--patch-size=8", "--witness", "--regrid-every=1"]
     cluster = start_cluster(nodes=2, ranks=2, saltmarsh=[*problem, "--work=20"])
     record = tmp_path / "record"
@@ -45,4 +45,5 @@ def test_a_witness_load_checks_itself_and_only_the_right_replay_agrees(start_clu
     cluster.close()
     replayed, figures = bench("check", record, "--", *replay)
     assert figures["wrong"] == "0" and replayed["check"]["checked"] == answers
+    monkeypatch.setenv("LIVESTEER_REVISE", "1-10000")  # On another mesh a command may end otherwise than the log says.
     assert bench("check", record, "--", *replay, "--patches=256", status=1)[1]["wrong"] != "0"
