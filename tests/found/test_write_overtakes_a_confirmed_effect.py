@@ -78,7 +78,8 @@ def test_a_write_that_is_sent_while_a_resume_catches_up_is_not_drained(tmp_path,
             site.kill(first.process)
             second = Job(site, "second", last=100, resume="step10", pauses=[sent_at])
             second.reach(sent_at)
-            until(lambda: (it := run.status()).attempt == 2 and (it.step or 0) > sent_at - 10, "the gateway to follow")
+            # Quiet steps are reported only now and then, so status may stay at any step after the checkpoint's.
+            until(lambda: (it := run.status()).attempt == 2 and (it.step or 0) > 10, "the gateway to follow")
             fill = run["water"].add("level", 1000.0)
             second.leave(sent_at)
             assert second.state()["level"] > 1000, (applied(drain), applied(fill))
