@@ -12,7 +12,7 @@ from typing import Any
 
 import pytest
 
-from livesteer.launch import LocalCluster
+from livesteer.launch import LocalCluster, claims
 from livesteer.launch.supervisor_process import tail
 from livesteer.launch.system import ONE_THREAD
 from tests import ports
@@ -38,6 +38,14 @@ def pytest_configure(config: pytest.Config) -> None:
     """Linux shares cores out by session. In one, all workers together would get no more than a single simulation."""
     if hasattr(config, "workerinput"):
         os.setsid()
+        keep_ports_apart(int(config.workerinput["workerid"].removeprefix("gw")))
+
+
+def keep_ports_apart(worker: int) -> None:
+    """A run that has ended holds no ports until it is resumed, so no other worker's cluster may pick among them."""
+    first = 16_384 + 1024 * (worker % 16)
+    claims.PORTS = range(first, first + 1024)
+    os.environ["LIVESTEER_TEST_PORTS"] = f"{first}-{first + 1024}"
 
 
 def pytest_collection_finish() -> None:

@@ -16,7 +16,8 @@ from livesteer.launch.folder import LaunchError
 from livesteer.log.disk import try_lock
 from livesteer.model.cluster import split_address
 
-PORTS = range(16_384, 32_768)  # below Linux's ephemeral ports, so no outgoing connection can take one
+# These are below Linux's ephemeral ports, so no outgoing connection can take one. The variable is for the test suite.
+PORTS = range(*map(int, os.environ.get("LIVESTEER_TEST_PORTS", "16384-32768").split("-")))
 LOCK_WAIT_S = 5.0
 SWEEP_AGE_S = 5.0
 
