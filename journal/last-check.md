@@ -36,10 +36,10 @@ Changes after e07c1bb were not checked in this way. They include how long a gate
 | dc5e08b, e07c1bb | `abacus-timers` 943300 and 473036 | 1,164 and 1,973 WebSocket commands were not settled in 90 s | **Open,** as bug 161. See below |
 | e07c1bb | `abacus-timers` 473037, `abacus-storm-lone` 473046 | Wrong values after one group | The model again. A hidden write that follows a handler is judged in its turn, on purpose, so the group is `failed` and not `rejected`. The manual didn't say so. Both records pass with the model corrected |
 | e07c1bb | `abacus-resumes` 473040 | No command was logged for 60 s while the ranks were dead | **Not traced,** since a stuck trial keeps no record. It ran at the default budget, where a dead run acks only so many |
-| e07c1bb | `paused` 473059 | `livesteer status` said `unreachable`, and didn't name the paused node | That gateway had lost both stations just then. **Why is not traced.** Every reply was right |
+| e07c1bb | `paused` 473059 | `livesteer status` said `unreachable`, and didn't name the paused node | The trial restarts that gateway. Its status showed both stations as lost, though its log has no such loss. **Why is not traced.** Every reply was right |
 
 **`abacus-timers`.** Its upkeep alone was 6% of a step, with two ranks on each busy core. So it logged 1.5 to 3 commands a second, of over 30 that were sent.
-Most of its WebSocket clients' commands are never withdrawn, so the trial fails whenever it lasts much over 90 s. Their retries then fill the gateway, which spent 45% of its samples handing each command's check of its token to a thread.
+Most of its WebSocket clients' commands are never withdrawn, so the trial fails whenever it lasts much over 90 s. Their retries then fill the gateway, which in one profile spent 45% of its samples handing each command's check of its token to a thread.
 With the present probe and the default budget it failed three times in four. Two of those are in the table, and seed 538342 failed once and passed once while this was traced.
 
 ## Waits at the default budget
