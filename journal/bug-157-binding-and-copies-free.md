@@ -32,3 +32,5 @@ The case with replacements was not measured again, and its other parts would sti
 While a schedule for a field waits, `looking` stays true, which is [bug 265](bug-265-distant-schedule-keeps-looking.md). The solver's own binding is an expected failure in `tests/races/test_beyond_the_budget.py`, and `tests/core/test_upkeep.py` counts the calls that were taken out.
 
 The testers' figures above are from when binding also counted towards the choice of lane, which it [no longer does](bug-281-tuned-case-loses-its-frames.md).
+
+**Since [the budget is measured](measured-budget.md#stated-limits),** what is left is a stated limit.

@@ -53,3 +53,5 @@ A larger floor would pass it, but would break the 5% wherever upkeep is between 
 `tests/system/test_costly.py` was tried again with the release's limit of 10 steps at the default budget, five at a time. The longest gaps were 3 to 19 steps, and four runs of ten failed, so its limit stays at 30.
 
 **It can still fail to end.** In the last campaign, seed 880811 passed, but with seed 880810 the trial's clients were still running after 11 minutes, four of them after the simulation's last output. That was not traced, and may have another cause.
+
+**Since [the budget is measured](measured-budget.md#stated-limits),** what is left is a stated limit.

@@ -30,3 +30,5 @@ rank that may be W steps ahead must know the decision W steps early, so no rule 
 fail. It takes a communicator with no `start_minimum`, or drift that costs over 3% within 2.5 s. MPI has that call in Python, C and Fortran.
 
 A short second ballot, for the entries that the first found on some ranks only, might take a stream's worst wait from two long ballots to one. It was not tried, since one is still over the timeout.
+
+**Since [the budget is measured](measured-budget.md#stated-limits),** what is left is a stated limit.

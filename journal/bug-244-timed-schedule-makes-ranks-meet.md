@@ -32,3 +32,5 @@ skip the reduction would mismatch their collectives on the day that the clocks p
 In `tests/races/test_drift.py` the ranks lost 10% without it and under 5% with it. Where they must meet, status is within 1.5 points of the loss, and the 5% is expected to fail.
 
 **Cost.** All ranks must give `apply` a time, or none of them, as in the release. A C or Fortran program must be built again to gain.
+
+**Since [the budget is measured](measured-budget.md#stated-limits),** what is left is a stated limit.

@@ -16,3 +16,5 @@ Only a new call, by which a solver names its step beforehand, could tell them ap
 
 **Tests.** `tests/core/test_upkeep.py` counts the calls, and failed before. The tester's case, in `tests/found/test_work_that_escapes_the_budget.py`, passed with the fix. It times CPU on a shared machine with a margin of only two, so it keeps its mark, which isn't strict.
 What is left is in `tests/races/test_accounts.py`, expected to fail.
+
+**Since [the budget is measured](measured-budget.md#stated-limits),** what is left is a stated limit.
