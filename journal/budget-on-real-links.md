@@ -9,3 +9,28 @@ the kernel's work of receiving a packet runs on the sender's core. So one machin
 2. Does [sending in the slack](sending-in-the-slack.md) shorten the step, or only the sensor's reading of it?
 
 The smallest cluster that answers them is Small: four nodes of eight cores, with 128 ranks.
+
+## What it showed
+
+Commit dc5e08b, three gateways with etcd, one station, and steps of 81 to 103 ms. Each row is one run. No answer was wrong.
+
+| Case | Budget | Phase | Served, % | Added, % | Status, % | Ack p99, ms |
+|---|---|---|---|---|---|---|
+| Ordinary | 5% | Steady, 15 s | 91.8 | | 5.9 | 44 |
+| | | Turns, 80 s | 89.8 | **9.1 ± 1.9** | 4.7 | One was refused |
+| The same, never sending in the slack | 5% | Steady | 100 | | 5.0 | 33 |
+| | | Turns | 83.4 | **10.2 ± 3.0** | 5.4 | 3,145 |
+| Tuned | 5% | Steady | 91.1; the rest stale | | 5.8 | 24 |
+| | | Turns, 60 s | 71.3 | 4.2 ± 1.6 | 4.9 | Infinite; median 1,917 |
+| Ordinary, queries alone | 10% | Turns, 60 s | 99.7 | 5.7 ± 1.8 | 3.1 | |
+| The same, each agent paced to 60 MB/s | 10% | Turns, 60 s | 98.3 | 6.1 ± 1.9 | 3.6 | |
+| Ordinary, commands alone | 10% | Turns, 50 s | 100 | 5.2 ± 2.2 | 3.3 | 24 |
+| A planted 2.1% | | Turns, 40 s | | 3.6 ± 1.6 | | |
+
+Release 8e48277 served 17 to 36% at this size. So service is mostly back, and **the 5% is not kept in an ordinary run, whose status says half of the truth.**
+
+- **Commands are the largest part here,** at 1.7 to 2.5% for four a second. A reduction over 128 ranks takes some milliseconds. Letting a command's fate ride the next ballot would remove it.
+- **I guessed that bursts of answers held up halos on the same link.** Pacing changed nothing, and the tuned run, which sent the same bytes, agreed with its status. These machines'
+  tunnels use their cores, and the sensor counts only the agent's own CPU time. That is the next guess. It isn't tested.
+- **The tuned run's stale replies** came from frames at every second step. Gateways now hold a query that would cross the next frame, which only the simulator has checked.
+- **In turns the tuned run left the frame lane,** which it had kept while steady. The first frame after a bare turn finds everything changed, so the instrument may be the cause.

@@ -92,3 +92,8 @@ The aim was fifteen constants. There are about forty, most of them in the rhythm
 
 The fault trial `abacus-timers` asks for 21% of a run whose upkeep is 4.7%. It timed the budget's queue where it meant to time the agents' hearing, and now times the age of replies.
 It then passed at the default budget, in the one seed that was run, with 6% of its queries served.
+
+## Not yet taken
+
+Under a slight overload the rate can fall to a quarter of the demand. `experiments/rate_that_fits.patch` cuts it only to what fits. In single runs on a busy host that
+raised the share served from 88 to 96% with four ranks a core, and from 85-91 to 95% in lockstep. It came too late to be tested with the rest.
