@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Found by a model, timing release 8e7a9b2 and commit 39d23fa by turns on the Desk, three times each. [Performance](../docs/performance.md#beside-the-last-release) has the figures.
+Found by a model, timing release 8e7a9b2 and commit 39d23fa by turns on the Desk, three times each. [Performance](../docs/performance.md) has the figures.
 Five of the six new runs were over 5%, and two of the release's six, while status charged 3.1 to 3.7.
 
 **How it was traced.** Timers went round each of the library's functions in a running Saltmarsh, with three ranks of the Desk's size on six cores of a busy machine.
@@ -63,4 +63,4 @@ So an agent on the ranks' cores probably costs their caches more than its price 
 Added times are good to 2 to 8 points, and direct ones mostly to 1, so a gain of half a point would not have shown. The benchmark called half of the runs unsound. Each change cost service and showed no gain, so none was kept.
 Of a charge of about 4%, upkeep takes 1.3, frames 1.6, commands 0.6 and agents 0.5. So refusing queries saves little, and the direct figure is only about 0.4 above the charge. No cost was found that could be measured and charged.
 
-**Timed a last time** at c588195: [Performance](../docs/performance.md#beside-the-last-release) has the figures. Four of the six new runs were over 5%, and one of the release's six.
+**Timed a last time** at c588195: [Performance](../docs/performance.md) has the figures. Four of the six new runs were over 5%, and one of the release's six.

@@ -11,7 +11,7 @@ All ran on one machine, beside each other and the test suite. The product's code
 | Both releases' logs and checkpoints, and 8e7a9b2's tutorial, client and HTTP pages and compiled examples | Passed |
 | The finders' two scripts for Slurm, on Debian's, and that for etcd 3.4.9 | Passed |
 | 51 earlier testers' cases | 39 passed. Twelve only print, and were read |
-| The standard load, at c588195 | [Over 5% in four runs of six](../docs/performance.md#beside-the-last-release) |
+| The standard load, at c588195 | [Over 5% in four runs of six](../docs/performance.md) |
 
 The finders' other scripts still fail for bugs 30, 31, 71, 140, 157 and 164. [Three can't set themselves up](review-fifth.md#scripts-that-can-no-longer-set-themselves-up).
 At 14b1c72, on shared cores, bug 151's script once read 24% added. It passed when run again on quieter ones, and passed here.

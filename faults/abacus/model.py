@@ -73,19 +73,25 @@ class Model:
 
     def _run(self, command: dict[str, Any]) -> str:
         parts = command["parts"] or [command]
-        for part in parts:
+        first_own = next((place for place, part in enumerate(parts) if part["name"] == "fold"), len(parts))
+        for place, part in enumerate(parts):
             if not self._exists(part):
                 return "deleted"
             if part["name"] == "fold" and part["args"]["value"] % shapes.REJECTED_EVERY == 0:
                 return "rejected"
-            if part["key"].partition("#")[0] == "nest" and _is_hidden(self._step, part["args"]["region"]):
+            if place < first_own and self._hides(part):
                 return "rejected"
         statuses = []
         for part in parts:
+            if self._hides(part):  # A handler may change the patches, so a write after one is judged in its turn.
+                return "failed"
             statuses.append(self._change(part["key"].partition("#")[0], part["name"], part["args"]))
             if statuses[-1] == "failed":  # which ends its group
                 break
         return next(status for status in ("failed", "partial", "missed", "applied") if status in statuses)
+
+    def _hides(self, part: dict[str, Any]) -> bool:
+        return part["key"].partition("#")[0] == "nest" and _is_hidden(self._step, part["args"]["region"])
 
     def _change(self, name: str, command: str, args: dict[str, Any]) -> str:
         load, value = self.loads[name], args["value"]
