@@ -34,3 +34,8 @@ Release 8e48277 served 17 to 36% at this size. So service is mostly back, and **
   tunnels use their cores, and the sensor counts only the agent's own CPU time. That is the next guess. It isn't tested.
 - **The tuned run's stale replies** came from frames at every second step. Gateways now hold a query that would cross the next frame, which only the simulator has checked.
 - **In turns the tuned run left the frame lane,** which it had kept while steady. The first frame after a bare turn finds everything changed, so the instrument may be the cause.
+
+## The second question, written before borrowing machines again
+
+Where do the four points go that the sensor doesn't see? On one machine it agrees with the instrument, so only real links can say. Small again, with each
+process's CPU time on the nodes read in steady phases, with and without the load, and turns with loads that have the same messages but few bytes.

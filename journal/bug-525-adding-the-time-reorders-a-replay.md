@@ -8,6 +8,6 @@ Suspected by a model, testing upgrades, and shown by another on a log of release
 
 The changelog advised that very change, and now says when not to make it.
 
-**Test.** `tests/found/test_timed_action_after_adding_the_time.py` is expected to fail.
+**Test.** `tests/log/test_released.py` has one on a stored run of format 3, which is expected to fail.
 
 **Since format 4,** [the log states each fact](history-states-facts.md). Actions run only in `apply`, so new logs can't have the fault. Earlier logs are a stated limit.

@@ -47,6 +47,14 @@ def test_a_bound_that_stays_untrue_is_found_within_a_lap(tmp_path, monkeypatch, 
     assert f"a cell of {cell}.0 in row 5" in scene.frames.problem()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 338: it is used until the audit comes to its patch")
+def test_a_bound_that_turns_untrue_is_never_used(tmp_path, monkeypatch):
+    scene, level = make(tmp_path, monkeypatch, 256)
+    bounds_shown(scene, high=BOUNDS)
+    level[5, -2, -2] = 2
+    assert not bounds_shown(scene, high=BOUNDS)
+
+
 @pytest.mark.parametrize("listed", [False, True])
 @pytest.mark.parametrize("cells", [4, 256])
 def test_bounds_that_are_not_true_at_first_are_never_used(tmp_path, monkeypatch, cells, listed):

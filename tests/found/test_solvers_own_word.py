@@ -25,6 +25,18 @@ BOUNDED = """
     steps = []
     run(advance, h.max)
 """
+SORTED = """
+    dust = steering.points("dust", domain=(0, 0, 8, 8), fields={{"name": "", "mass": ""}}, ids={lasting})
+    state.names, state.mass = np.arange(3), np.zeros(3)
+    dust["name"] = lambda: state.names * 1.0
+    dust["mass"] = lambda: state.mass
+
+    def advance():
+        state.names, state.mass = np.roll(state.names, 1), np.roll(state.mass, 1)
+        dust.set_rows({ids}, np.random.uniform(0, 8, (3, 2)))
+
+    run(advance, lambda: 0)
+"""
 
 
 @pytest.mark.parametrize(
@@ -48,19 +60,7 @@ def test_bounds_that_are_not_true_spoil_no_maximum(start_cluster, tmp_path, monk
 @pytest.mark.parametrize(("ids", "lasting"), [("state.names", True), ("range(3)", None)])
 def test_a_command_by_id_reaches_its_point_or_is_refused(start_cluster, tmp_path, ids, lasting):
     """The solver sorts its points afresh at every step."""
-    body = f"""
-    dust = steering.points("dust", domain=(0, 0, 8, 8), fields={{"name": "", "mass": ""}}, ids={lasting})
-    state.names, state.mass = np.arange(3), np.zeros(3)
-    dust["name"] = lambda: state.names * 1.0
-    dust["mass"] = lambda: state.mass
-
-    def advance():
-        state.names, state.mass = np.roll(state.names, 1), np.roll(state.mass, 1)
-        dust.set_rows({ids}, np.random.uniform(0, 8, (3, 2)))
-
-    run(advance, lambda: 0)
-    """
-    with start_solver(start_cluster, tmp_path, body).connect(timeout=60) as run:
+    with start_solver(start_cluster, tmp_path, SORTED.format(ids=ids, lasting=lasting)).connect(timeout=60) as run:
         wait_until(lambda: (run.status().step or 0) > 3)
         outcome = run["dust"].set("mass", 5.0, ids=[1]).wait()
         assert outcome.status == ("applied" if lasting else "rejected")
@@ -68,11 +68,35 @@ def test_a_command_by_id_reaches_its_point_or_is_refused(start_cluster, tmp_path
             with pytest.raises(livesteer.BadRequest, match="ids=True"):
                 run["dust"].values("mass", ids=[1])
             assert "ids=True" in outcome.error and run["dust"].sum("mass").value == 0
-            return
-        steps = set()
-        while len(steps) < 3:
-            steps.add((reply := run["dust"].values("mass", ids=[1])).step % 3)
-            assert reply.value.tolist() == [5]
+        else:
+            check_that_the_mass_stays(run)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 339: renumbered points look like ones that moved")
+def test_a_command_by_id_stays_with_its_point_when_the_ids_are_wrongly_said_to_last(start_cluster, tmp_path):
+    with start_solver(start_cluster, tmp_path, SORTED.format(ids="range(3)", lasting=True)).connect(timeout=60) as run:
+        wait_until(lambda: (run.status().step or 0) > 3)
+        run["dust"].set("mass", 5.0, ids=[1]).wait()
+        check_that_the_mass_stays(run)
+
+
+def check_that_the_mass_stays(run):
+    steps = set()
+    while len(steps) < 3:
+        steps.add((reply := run["dust"].values("mass", ids=[1])).step % 3)
+        assert reply.value.tolist() == [5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 338: a copy that is kept looks like the real array")
+def test_a_write_to_a_copy_that_the_solver_keeps_is_not_called_applied(start_cluster, tmp_path):
+    body = """
+    water, device, host = mesh("h"), np.zeros((1, 8, 8)), np.zeros((1, 8, 8))
+    water["h"] = lambda: host
+    run(lambda: np.copyto(host, device), device.max)
+    """
+    with start_solver(start_cluster, tmp_path, body).connect(timeout=60) as run:
+        outcome = run["water"].set("h", 5.0).wait()
+        assert outcome.status != "applied" or look(run, "h", outcome.step)[2] == 5
 
 
 def test_a_handler_may_change_a_device_whose_function_gives_copies(start_cluster, tmp_path):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from livesteer import Steering
 from livesteer.log import export_run
 from tests.log.released import solver, strided, varied
 from tests.ports import free_ports
@@ -139,6 +140,13 @@ def test_a_replay_of_format_3_ends_in_the_state_that_the_run_ended_in(tmp_path, 
         asyncio.run(export_run(saved / "run", log := saved / "commands.sqlite"))
     replayed = replay_format_3(read(saved / "closed3.json"), log, checkpoint and read(saved / checkpoint))
     assert replayed.river["number"] != 1  # The action saw the last entry's index, and not its schedule's.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 525: that log doesn't say where in a step one ran")
+def test_a_timed_action_of_format_3_keeps_its_place_once_apply_is_given_the_time(tmp_path, monkeypatch):
+    saved, apply = unpack("format3.tar.gz", tmp_path) / "whole", Steering.apply
+    monkeypatch.setattr(Steering, "apply", lambda steering, step: apply(steering, step, step / 4))
+    replay_format_3(read(saved / "closed3.json"), next(saved.glob("run/runs/*/gateway0/log-*.sqlite")), None)
 
 
 def test_a_timed_action_that_waits_in_a_checkpoint_of_format_3_still_runs_in_publish(tmp_path):
