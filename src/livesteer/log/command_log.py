@@ -27,6 +27,7 @@ from livesteer.log.records import Damaged, tag_of
 from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Submission, answer_to, clip
 from livesteer.log.state import State
 from livesteer.log.store import RefusedStore, Store, cancel
+from livesteer.model.cluster import Topology
 from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Hold, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
 
@@ -341,6 +342,18 @@ class CommandLog:
     async def set_budget(self, budget: float, after: int | None = None, over: str = "") -> bool:
         """With `after`, only if there have been just so many changes. Returns whether it was set."""
         return await self._enqueue(lambda draft: draft.set_budget(budget, after, over))
+
+    async def set_topology(self, topology: Topology, abandons: bool) -> Topology:
+        """Returns the one that stands, which is the first to be offered for each version."""
+        return await self._enqueue(lambda draft: draft.set_topology(topology, abandons), alone=True, reserved=True)
+
+    @property
+    def topology(self) -> Topology | None:
+        return self._state.control.topology
+
+    @property
+    def is_abandoned(self) -> bool:
+        return self._state.control.abandoned == self.attempt
 
     async def refresh(self, reserved: bool = False) -> None:
         """Returns once the state holds everything that any gateway had committed before the call."""

@@ -14,6 +14,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.model.cluster import Topology
 from livesteer.model.entries import FORMAT, Entry, Hold, Outcome, chain, genesis, unknown_kind
 from livesteer.model.errors import Unavailable
 
@@ -57,6 +58,8 @@ class Control(Struct, frozen=True, omit_defaults=True):
     budget_over: str = ""  # the `Cluster.budget_id` of the start in which `budget` was set
     passed: tuple[tuple[int, int], ...] = ()  # (first index, last index) that a resume had to repeat, up to a closing's
     holds: tuple[Hold, ...] = ()
+    topology: Topology | None = None  # after the newest replacement of a host
+    abandoned: int = 0  # an attempt that has lost a node for good, so the next need not wait for its end
 
     def amend(self, outcome: Outcome) -> Outcome:
         """A saved outcome, as it stands after the moves and skips."""

@@ -35,7 +35,33 @@ class LogPlace(Struct, frozen=True, forbid_unknown_fields=True):
     password: str | None = None
 
 
-class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
+class Layout(Struct, frozen=True, forbid_unknown_fields=True):
+    """What `init` was told about the hosts, and `replace` has changed since."""
+
+    id: str = ""  # new at each `init`, which so overrules any topology in the log
+    version: int = 0  # the number of replacements since then
+    port: int = 7400  # the first on each host
+    hosts: dict[str, list[str]] = {}  # of the gateways and the stations, by the names that a scheduler knows
+    spares: list[str] = []
+    addresses: dict[str, str] = {}  # of the hosts whose names are not their addresses
+    moved: dict[Address, Address] = {}  # gateways' earlier public addresses, each with its present one
+
+
+class Topology(Struct, frozen=True):
+    """Where the roles are. A replacement changes a slot's address, and never its number or the count of slots."""
+
+    gateways: list[GatewayPlace]
+    stations: list[Address]
+    standbys: list[Address]
+    nodes: list[str]
+    endpoints: list[str]
+    peers: list[str]
+    layout: Layout
+
+
+class Cluster(Struct, forbid_unknown_fields=True):
+    """All parts of a process share one, which only `adopt` changes. So read an address when you dial it."""
+
     run_id: str
     secret: str  # admits a process to the links inside the cluster
     gateways: list[GatewayPlace]
@@ -49,6 +75,26 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
     shm_dir: str = "/dev/shm"
     budget_id: str = ""  # new whenever a resume is given a budget, which then replaces one that a client had set
     home: int = 0  # the inode of the folder that the file was written in, by which a copy knows that it is one
+    standbys: list[Address] = []  # stations with no cell, numbered after the others, for agents that lose theirs
+    layout: Layout = Layout()
+
+    @property
+    def topology(self) -> Topology:
+        log = self.log
+        return Topology(self.gateways, self.stations, self.standbys, self.nodes, log.endpoints, log.peers, self.layout)
+
+    def adopt(self, topology: Topology | None) -> bool:
+        """Whether it was news."""
+        if not topology or topology.layout.id != self.layout.id or topology.layout.version <= self.layout.version:
+            return False
+        for name in ("gateways", "stations", "standbys", "nodes", "layout"):
+            setattr(self, name, getattr(topology, name))
+        self.log = msgspec.structs.replace(self.log, endpoints=topology.endpoints, peers=topology.peers)
+        return True
+
+    @property
+    def all_stations(self) -> list[str]:
+        return [*self.stations, *self.standbys]
 
     def find_node(self, host: str) -> str | None:
         """The one node that has this name, with or without its domain."""
@@ -70,7 +116,7 @@ class Cluster(Struct, frozen=True, forbid_unknown_fields=True):
             return [self.gateways[0].tree]
         others = [address for number, address in enumerate(self.stations) if number != home]
         others.sort(key=lambda address: zlib.crc32(f"{address} {node}".encode()) * 2654435761 % 2**32)
-        return [self.stations[home], *others]
+        return [self.stations[home], *others, *self.standbys]
 
     def node_dir(self, node: str) -> Path:
         """Where one node's ranks and agent meet."""
