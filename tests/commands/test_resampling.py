@@ -80,11 +80,35 @@ def test_an_array_that_is_spread_over_a_larger_cell_is_reported():
     assert short == Shortfall(straddling=1, asked=pytest.approx(400), changed=pytest.approx(10_000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 527: it fills the cells of its region, as set does")
-def test_an_array_that_is_no_finer_than_the_mesh_keeps_its_integral_or_is_reported():
-    cells = np.zeros((10, 10))
-    _, short = write(*one_patch(cells), "scatter", field="f", values=np.ones((2, 2)), region=(60, 100, 340, 500))
-    assert short or cells.sum() == pytest.approx(2.8 * 4)
+@pytest.mark.parametrize("more", [{}, {"extent": (60, 100, 340, 500)}])
+def test_an_array_that_is_no_finer_than_the_mesh_is_reported_too(more):
+    cells, box = np.zeros((10, 10)), (60, 100, 340, 500)
+    _, short = write(*one_patch(cells), "scatter", field="f", values=np.ones((2, 2)), region=box, **more)
+    assert short == Shortfall(straddling=8, asked=pytest.approx(0.8 * 4 * 100**2), changed=0.0)
+
+
+def test_a_surface_gets_the_same_values_and_is_not_reported():
+    values, box = np.random.default_rng(2).random((9, 2)), (60, 130, 340, 500)
+    source, surface = np.zeros((2, 10, 10))
+    assert write(*one_patch(source), "scatter", field="f", values=values, region=box)[1]
+    assert write(*one_patch(surface), "scatter", field="f", values=values, region=box, resample="surface") == (1, None)
+    np.testing.assert_array_equal(source, surface)
+
+
+def test_any_array_over_any_box_keeps_its_integral_or_is_reported():
+    """Errors that are small in each cell count together."""
+    random, reported = np.random.default_rng(527), []
+    for _ in range(300):
+        side = int(random.choice([10, 40, 400]))
+        cells, values = np.zeros((side, side)), random.random(random.integers(1, 60, 2)) ** random.choice([1, 30])
+        low, high = np.sort(random.uniform(0, 1000, (2, 2)), axis=0)
+        _, short = write(*one_patch(cells), "scatter", field="f", values=values, region=(*low.tolist(), *high.tolist()))
+        asked, got = values.mean() * (high - low).prod(), cells.mean() * 1000**2
+        assert got - asked == pytest.approx(
+            short.changed - short.asked if short else 0, abs=asked * (1e-5 if short else 0.01)
+        )
+        reported.append(bool(short))
+    assert 30 < sum(reported) < 270
 
 
 def test_a_constant_stays_exact_and_an_array_on_the_meshs_grid_is_copied():

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livesteer.commands import handlers
 from livesteer.commands.handlers import Staged
-from livesteer.commands.resampling import MEAN, METHODS, SAMPLE
+from livesteer.commands.resampling import MEAN, MEANS, METHODS, SAMPLE
 from livesteer.commands.values import limits
 from livesteer.model import crs, params
 from livesteer.model.coordinates import box, brief, coordinates
@@ -196,10 +196,10 @@ def _check_scatter(spec: ObjectSpec, args: dict[str, Any], uploaded: dict[str, t
 def _resampling(spec: ObjectSpec, name: str, asked: str | None) -> dict[str, Any]:
     """The arguments by which an entry states its own rule."""
     is_float = np.dtype(dtype := spec.fields[name].dtype).kind == "f"
-    if asked == MEAN and not is_float:
+    if asked in MEANS and not is_float:
         raise BadRequest(f"{name} is {dtype}, which can't hold a mean; resample by sample, max or min")
     method = asked or (MEAN if is_float else SAMPLE)
-    globe = crs.globe_of(spec) if method == MEAN else None
+    globe = crs.globe_of(spec) if method in MEANS else None
     return {"resample": method} | ({"radians": globe.radians} if globe else {})
 
 

@@ -109,7 +109,7 @@ def scatter_cells(
     found, shortfall = blocks(spec, layout, region, stacked), None
     if resample == SAMPLE:
         return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=not target.old_rules))
-    if resample == MEAN and fills_a_box:
+    if resample == MEAN and region.is_box and (extent is None or array.lies_in(region)):
         for block in overlapping(spec, layout, region, stacked):
             if short := array.straddled(block, region):
                 shortfall += short

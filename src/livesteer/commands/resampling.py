@@ -16,12 +16,13 @@ from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 
-MEAN, MAX, MIN, SAMPLE = METHODS = ("mean", "max", "min", "sample")
+MEAN, SURFACE, MAX, MIN, SAMPLE = METHODS = ("mean", "surface", "max", "min", "sample")
+MEANS = (MEAN, SURFACE)  # They write the same values, and only the first promises to keep the integral.
 EXTREMES = {MAX: np.fmax, MIN: np.fmin}
 _WITHIN = "within"  # This method is the mean, with zeros beyond the array's ends.
 _SLAB_ELEMENTS = 1 << 20  # This bounds the temporary arrays of a patch that lies under a large array.
 _SLIVER = 1e-6  # An overlap of less than this share of a cell and of an element is rounding.
-_NOTABLE = 0.01  # A cell is reported if it gains or loses this share of the array's whole integral.
+_NOTABLE = 0.01  # An edge is reported if it misplaces this share of the array's integral.
 
 
 class _Overlaps(NamedTuple):
@@ -54,6 +55,7 @@ class Stretched:
         self._box = box
         self._radians = radians
         self._known: dict[tuple[int, int, int, int], _Overlaps] = {}
+        self._misplacing: dict[int, bool] = {}  # by level
 
     def sample(self, block: PatchCells, forgives_rounding: bool) -> np.ndarray:
         """The element under each cell's centre. Log formats 1 and 2 did not forgive rounding on an element's edge."""
@@ -75,24 +77,26 @@ class Stretched:
         """The share of each cell that the array covers."""
         return np.stack([math.prod(np.ix_(*[it.coverage for it in axes])) for axes in self._overlaps(block)])
 
+    def lies_in(self, box: Region) -> bool:
+        """Whether the box takes all of the array that is over the domain, and so selects no part of it."""
+        return bool((self._clipped(self._grid.box(box.bounds)) == self._clipped(self._box)).all())
+
     @np.errstate(all="ignore")
     def straddled(self, block: PatchCells, box: Region) -> Shortfall | None:
-        """Reports the cells on the array's edge that get a notably different integral than the array has in them.
+        """Reports the cells on the array's edge that get another integral than the array has in them.
 
-        An array that is no finer than the cells just fills a region, as `set` does, and nothing is reported.
+        No rank sees the whole edge, so they are reported if cells of their size would misplace a notable share along
+        all of it. That depends on no placement, and finer cells elsewhere only follow the edge more closely.
         """
-        spacing = self._grid.by_level[block.level][1]
-        if all(own >= size * (1 - _SLIVER) for own, size in zip(self._element, spacing, strict=True)):
-            return None
-        found, area = None, math.prod(spacing)
+        found, area = None, math.prod(self._grid.by_level[block.level][1])
         for at, axes in enumerate(self._overlaps(block)):
-            if all(it.coverage.min() == 1 for it in axes):
+            if all(it.coverage.min() == 1 for it in axes) or not self._misplaces(block.level):
                 continue
             selected = box.contains(*[it[at] for it in block.centres()])
             asked, got = self._reduce_patch(axes, _WITHIN), self._reduce_patch(axes, MEAN) * selected
-            notable = np.abs(asked - got) * area > _NOTABLE * self._magnitude
-            if count := int(np.count_nonzero(notable)):
-                totals = float(asked[notable].sum()) * area, float(got[notable].sum()) * area
+            off = (asked != got) & (math.prod(np.ix_(*[it.coverage for it in axes])) < 1)
+            if count := int(np.count_nonzero(off)):
+                totals = float(asked[off].sum()) * area, float(got[off].sum()) * area
                 found += Shortfall(straddling=count, asked=totals[0], changed=totals[1])
         return found
 
@@ -101,12 +105,35 @@ class Stretched:
         """The sides of one element, x first."""
         return [(self._box[axis + 3] - self._box[axis]) / size for axis, size in enumerate(self._values.shape[::-1])]
 
-    @cached_property
-    def _magnitude(self) -> float:
-        """The integral of the array's absolute values."""
-        rows = max(_SLAB_ELEMENTS * len(self._values) // self._values.size, 1)
-        slabs = (self._values[at : at + rows] for at in range(0, len(self._values), rows))
-        return sum(float(np.abs(it, dtype=np.float64).sum()) for it in slabs) * math.prod(self._element)
+    def _clipped(self, box: list[float]) -> np.ndarray:
+        """The two corners of its part that is within the domain."""
+        return np.reshape(box, (2, 3))[:, : self._grid.dim].clip(self._grid.low, self._grid.high)
+
+    def _misplaces(self, level: int) -> bool:
+        """Whether moving the array's sides to the nearest edges of this level's cells drops or adds a notable share."""
+        if level not in self._misplacing:
+            grid = self._grid
+            own = self._clipped(self._box)
+            moved = grid.low + np.ceil((own - grid.low) / grid.spacing[level] - 0.5) * grid.spacing[level]
+            common = np.array([np.maximum(own[0], moved[0]), np.minimum(own[1], moved[1])])
+            asked, written, kept = map(self._magnitude, (own, moved, common))
+            self._misplacing[level] = asked + written - 2 * kept > _NOTABLE * asked
+        return self._misplacing[level]
+
+    def _magnitude(self, corners: np.ndarray) -> float:
+        """The integral of the array's absolute values over a box."""
+        lengths = []
+        for axis, size in enumerate(self._values.shape[::-1]):
+            edges = self._box[axis] + np.arange(size + 1) * self._element[axis]
+            edges[[0, -1]] = -np.inf, np.inf
+            lengths.append(np.diff(edges.clip(*corners[:, axis])))
+        rows, total = max(_SLAB_ELEMENTS * len(self._values) // self._values.size, 1), 0.0
+        for at in range(0, len(self._values), rows):
+            slab = np.abs(self._values[at : at + rows], dtype=np.float64)
+            for along in (*lengths[:-1], lengths[-1][at : at + rows]):
+                slab = np.einsum("...i,i", slab, along)
+            total += float(slab)
+        return total
 
     def _overlaps(self, block: PatchCells) -> list[list[_Overlaps]]:
         """For each patch, along each of the array's axes."""

@@ -31,7 +31,7 @@ class Shortfall(Struct, frozen=True, gc=False):
             (self.clipped, "stopped at the field's limit"),
             (self.rounded, "rounded it, since the field's type is too coarse for so small a change"),
             (self.nonfinite, "held no finite number to add to"),
-            (self.straddling, "lay across the array's edge, so pad the array"),
+            (self.straddling, "lay across the array's edge, so pad a source with zeros, or resample as a surface"),
         ]
         listed = "; ".join(f"{count} {'value' if count == 1 else 'values'} {cause}" for count, cause in causes if count)
         return f"{listed}. Together they got {self.changed:.6g} of the {self.asked:.6g} that was asked"
