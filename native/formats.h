@@ -87,7 +87,7 @@ typedef struct {
     uint32_t size, type;
 } PartHead;
 
-enum { SAMPLES, TALLY, ROWS, OUTLINE, SAME };
+enum { SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD /* ids of points, as int64 */ };
 
 /* After it come its blocks, and then the values of each, row by row. */
 typedef struct {

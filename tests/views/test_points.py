@@ -61,7 +61,7 @@ def test_points_on_edges_and_corners_are_chosen_as_the_region_itself_chooses(see
     ):
         rows = Rows(np.arange(5000), positions, random.random(5000) < 0.1)
         spec = ObjectSpec("cloud", "points", 0, (0,) * dim + (12,) * dim)
-        [mask] = matching(make_pieces(spec, [PointsPart(0, rows, {})], 0, 0.0), {"region": region.to_wire()})
+        [mask], _ = matching(make_pieces(spec, [PointsPart(0, rows, {})], 0, 0.0), {"region": region.to_wire()})
         assert mask.any() and (mask == region.contains(*positions.T) & ~rows.ghost).all()
 
 
@@ -91,17 +91,23 @@ def test_a_field_never_takes_the_place_of_a_points_id_position_or_rank(name):
         ask(nodes, "rows", fields=f"level,{name}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 528: an unknown id just matches nothing")
-@pytest.mark.parametrize("view", ["values", "sum"])
-def test_a_query_for_an_id_that_names_no_point_is_refused(view):
-    cloud = Cloud(30)
-    with pytest.raises(BadRequest):
-        ask(on_nodes(cloud.spec, cloud.deal(2), 1), view, field="level", ids=[int(cloud.ids[0]), 1 << 40])
+@pytest.mark.parametrize("view", ["rows", "values", "max", "min", "sum", "mean"])
+@pytest.mark.parametrize("region", REGIONS)
+def test_a_query_for_an_id_that_names_no_point_is_refused(world, view, region):
+    cloud, nodes = world
+    args = {"region": region} | ({} if view == "rows" else {"field": "level"})
+    args |= {"limit": 40} if view in ("rows", "values") else {"where": "level > 0"}
+    known = cloud.ids[::7].tolist()
+    assert "unknown_ids" not in ask(nodes, view, ids=known, **args), "a point that is merely left out is no error"
+    for ids in ([*known, 1 << 40, -5], [-5, 1 << 40]):
+        with pytest.raises(BadRequest, match=f"no point with the ids -5, {1 << 40}; .* allow_unknown"):
+            ask(nodes, view, ids=ids, **args)
+        assert ask(nodes, view, ids=ids, allow_unknown=True, **args)["unknown_ids"].tolist() == [-5, 1 << 40]
 
 
 def test_values_by_id(world):
     cloud, nodes = world
-    result = ask(nodes, "values", field="history", ids=[*cloud.ids[[9, 2]].tolist(), 1 << 40])
+    result = ask(nodes, "values", field="history", ids=[*cloud.ids[[9, 2]].tolist(), 1 << 40], allow_unknown=True)
     assert result["ids"].tolist() == cloud.ids[[2, 9]].tolist()
     assert result["value"].tolist() == cloud.columns["history"][[2, 9]].tolist()
     with pytest.raises(BadRequest, match="whole numbers"):

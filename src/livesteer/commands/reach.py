@@ -14,11 +14,10 @@ import numpy as np
 from livesteer.commands.cells import blocks
 from livesteer.model.entries import Blob, Command
 from livesteer.model.grid import grid_of
+from livesteer.model.params import lacks_ids
 from livesteer.model.parts import Layout
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, name_in
-
-_IDS_NAMED_MAX = 5
 
 
 def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Sequence[Blob] = ()) -> bool:
@@ -53,9 +52,7 @@ def objection(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray)
     if (ids := _ids(command, arrays)) is not None:
         if not len(unknown := ids[least > 0]):
             return ""
-        named = ", ".join(map(str, unknown[:_IDS_NAMED_MAX].tolist()))
-        more = f" and {len(unknown) - _IDS_NAMED_MAX} more" if len(unknown) > _IDS_NAMED_MAX else ""
-        return f"{name} has no point with the id{'s' * (len(unknown) > 1)} {named}{more}, so nothing was written"
+        return f"{lacks_ids(name, unknown)}, so nothing was written"
     written, hidden = -least
     if not 0 <= written <= hidden:
         return ""

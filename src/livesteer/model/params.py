@@ -25,6 +25,7 @@ ARRAY_DIMS_MAX = 4
 DEFAULT_ITEMS_MAX = 1 << 14  # a default travels with every declaration, and must fit in a command's entry
 SAMPLES_MAX = 1 << 21  # 16 MiB of float64
 SIDE_MAX = 1 << 14
+_IDS_NAMED_MAX = 5
 _INT_MAX = (1 << 63) - 1
 
 _TYPES: dict[Any, ParamType] = {
@@ -138,6 +139,13 @@ def check_names(params: Mapping[str, Param], args: Mapping[str, Any]) -> None:
     for name in args:
         if name not in params:
             raise BadRequest(f"there is no parameter {brief(name)}; {offer('parameters', params)}")
+
+
+def lacks_ids(name: str, unknown: np.ndarray) -> str:
+    """The start of a message about ids that name no point."""
+    named = ", ".join(map(str, unknown[:_IDS_NAMED_MAX].tolist()))
+    more = f" and {len(unknown) - _IDS_NAMED_MAX} more" if len(unknown) > _IDS_NAMED_MAX else ""
+    return f"{name} has no point with the id{'s' * (len(unknown) > 1)} {named}{more}"
 
 
 def check_ids(ids: np.ndarray) -> np.ndarray:

@@ -26,7 +26,7 @@ RECORD = struct.Struct("=IqqfB")  # size, number, area, cost, and what it holds
 NOTHING, ERROR, VALUE, PARTS = range(4)
 
 PART = struct.Struct("=II")  # size and type
-SAMPLES, TALLY, ROWS, OUTLINE, SAME = range(5)
+SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD = range(6)
 PROBED = [struct.Struct(f"=12xiH8x{code}") for code in "dfqQ"]  # by Kind: a probe's rank, level and value
 TALLY_BODY = struct.Struct("=8x2q2Q8q8d")
 

@@ -20,16 +20,17 @@ from livesteer.model.region import brief
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Again, Plan, Result, View
 from livesteer.views.common import FIELD, REGION, SMALL_REPLY_BYTES, likely_nodes
+from livesteer.views.ids import ALLOW_UNKNOWN, IDS, account
 from livesteer.views.layouts import ROWS_MAX
-from livesteer.views.points import IDS, POINTS_S, checked, matching, tiles_of
+from livesteer.views.points import POINTS_S, checked, matching, tiles_of
 
 REPLY_BYTES_MAX = 16 << 20
 _QUOTA_MIN = 32
 _LIMIT = Param(10_000, low=1, high=ROWS_MAX, type="int")
 _OWN_COLUMNS = ("id", "position", "rank")  # of `rows`, so a field of such a name is read with `values`
 
-# A partial answer is [rows that match, whether any node sent a ladder, sheets]. A sheet is a list of arrays with a
-# column for each row: ids and weights, positions, ranks, and then the fields.
+# A partial answer is [rows that match, whether any node sent a ladder, sheets, ids held]. A sheet is a list of arrays
+# with a column for each row: ids and weights, positions, ranks, and then the fields.
 Sheet = list[np.ndarray]
 
 
@@ -41,6 +42,7 @@ class Rows(View):
         "ids": IDS,
         "fields": Param(type="str", nullable=True, doc="Names, between commas; all with one column by default."),
         "limit": _LIMIT,
+        "allow_unknown": ALLOW_UNKNOWN,
     }
     in_ranks = True
 
@@ -69,24 +71,27 @@ class Rows(View):
         return names
 
     def answer(self, pieces: PointsPieces, args: dict[str, Any]) -> tuple[Any, int]:
-        matches = list(map(np.flatnonzero, matching(pieces, args)))
+        masks, held = matching(pieces, args)
+        matches = list(map(np.flatnonzero, masks))
         if not (total := sum(map(len, matches))):
-            return None, 0
+            return [0, False, [], held] if held else None, 0
         pieces = pieces.only(
             [_lowest(part.rows.ids, rows, args) for part, rows in zip(pieces.parts, matches, strict=True)]
         )
         count = min(len(pieces.ids), args["limit"])
         is_ladder = count > args["quota"]
         ends = np.append(1 << np.arange((count - 1).bit_length()), count) if is_ladder else np.arange(1, count + 1)
-        return [total, is_ladder, [_sheet(pieces, ends - 1, np.diff(ends, prepend=0), args)] if count else []], 0
+        return [total, is_ladder, [_sheet(pieces, ends - 1, np.diff(ends, prepend=0), args)] if count else [], held], 0
 
     def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
         sheets = [sheet for partial in partials for sheet in partial[2]]
         if len(sheets) > 8 or sum(sheet[0].shape[1] for sheet in sheets) > 2 * args["limit"]:
             sheets = [_first(sheets, args["limit"])]
-        return [sum(partial[0] for partial in partials), any(partial[1] for partial in partials), sheets]
+        held = b"".join([partial[3] for partial in partials])
+        return [sum(partial[0] for partial in partials), any(partial[1] for partial in partials), sheets, held]
 
     def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> Result:
+        unknown = account(spec, args, [partial[3] for partial in partials], whole)
         sheets, limit = [sheet for partial in partials for sheet in partial[2]], args["limit"]
         sheet, total = _first(sheets, limit) if sheets else None, sum(partial[0] for partial in partials)
         if sheet is not None and any(partial[1] for partial in partials):
@@ -94,7 +99,7 @@ class Rows(View):
         listed = 0 if sheet is None else sheet[0].shape[1]
         if whole and args.get("last") is not None and listed < min(total, limit):
             return Again(_plan(spec, args | {"last": None, "quota": min(limit, args.get("most", limit))}))
-        return self._present(spec, sheet, _names(spec, args)) | {"total": total}
+        return self._present(spec, sheet, _names(spec, args)) | {"total": total} | unknown
 
     def _present(self, spec: ObjectSpec, sheet: Sheet | None, names: list[str]) -> dict[str, Any]:
         if sheet is None:
@@ -111,7 +116,7 @@ class Rows(View):
 class Values(Rows):
     """One field's values, in order of id."""
 
-    params: ClassVar = {"field": FIELD, "region": REGION, "ids": IDS, "limit": _LIMIT}
+    params: ClassVar = {"field": FIELD, "region": REGION, "ids": IDS, "limit": _LIMIT, "allow_unknown": ALLOW_UNKNOWN}
 
     def fields(self, spec: ObjectSpec, args: dict[str, Any]) -> list[str]:
         return [args["field"]]
@@ -135,7 +140,7 @@ class Layout(Rows):
 
 def _plan(spec: ObjectSpec, args: dict[str, Any]) -> Plan:
     rows = args["limit"] if args.get("ids") is None else min(args["limit"], len(args["ids"]))
-    size = min(REPLY_BYTES_MAX, SMALL_REPLY_BYTES + rows * _row_bytes(spec, args))
+    size = min(REPLY_BYTES_MAX, SMALL_REPLY_BYTES + rows * _row_bytes(spec, args) + 8 * np.size(args.get("ids", ())))
     return Plan(args, tiles_of(spec, args), None, POINTS_S, size)
 
 

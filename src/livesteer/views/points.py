@@ -17,12 +17,11 @@ from livesteer.model.pieces import PointsPieces
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.view import Plan, Result
-from livesteer.views import conditions
+from livesteer.views import conditions, formats, ids
 from livesteer.views.common import FIELD, QUERY_S, REGION, SMALL_REPLY_BYTES
 from livesteer.views.layouts import ROWS_MAX
 from livesteer.views.tally import Reduction, Totals, exactly
 
-IDS = Param(type="array", nullable=True, doc="Only the points with these ids.")
 POINTS_S = 10 * QUERY_S
 _COMPONENT = Param(type="int", low=0, nullable=True, doc="Which column, of a field that has several.")
 _UNKNOWN = 2  # in a mask: a condition's field is NaN there
@@ -38,23 +37,20 @@ def checked(spec: ObjectSpec, params: dict[str, Param], args: dict[str, Any]) ->
 
 
 def tiles_of(spec: ObjectSpec, args: dict[str, Any]) -> int | None:
-    return None if args["region"] is None else cover.of_box(spec, Region.from_wire(args["region"]).bounds)
+    if args["region"] is None or args.get("ids") is not None:
+        return None
+    return cover.of_box(spec, Region.from_wire(args["region"]).bounds)
 
 
-def matching(pieces: PointsPieces, args: dict[str, Any]) -> list[np.ndarray]:
-    """For each part, True for its own points that are in the region and have one of the ids."""
-    region = None if args["region"] is None else Region.from_wire(args["region"])
-    masks = []
-    for part in pieces.parts:
-        mask = ~part.rows.ghost
-        if args.get("ids") is not None:
-            part.rows.check_ids(pieces.spec.name)
-            mask &= np.isin(part.rows.ids, args["ids"])
-        if region is not None:
-            bounds = struct.pack(f"{len(region.bounds)}d", *region.bounds)
+def matching(pieces: PointsPieces, args: dict[str, Any]) -> tuple[list[np.ndarray], bytes]:
+    """As `ids.choose`, with the masks narrowed to the region."""
+    masks, held = ids.choose(pieces, args)
+    if args["region"] is not None:
+        region = Region.from_wire(args["region"])
+        bounds = struct.pack(f"{len(region.bounds)}d", *region.bounds)
+        for part, mask in zip(pieces.parts, masks, strict=True):
             _native.match_points(part.rows.ids, part.rows.positions, mask, bounds, region.edges.tobytes())
-        masks.append(mask)
-    return masks
+    return masks, held
 
 
 def _column(pieces: PointsPieces, part: PointsPart, field: str, component: int | None, advice: str) -> np.ndarray:
@@ -72,9 +68,10 @@ class _OverPoints(Reduction):
     params: ClassVar = {
         "field": FIELD,
         "region": REGION,
-        "ids": IDS,
+        "ids": ids.IDS,
         "where": conditions.WHERE,
         "component": _COMPONENT,
+        "allow_unknown": ids.ALLOW_UNKNOWN,
     }
 
     def report(self, spec: ObjectSpec, field: Field, tally: Totals) -> dict[str, Any]:
@@ -83,11 +80,12 @@ class _OverPoints(Reduction):
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args = checked(spec, self.params, args)
         args["where"] = conditions.parse(spec, args["where"])
-        return Plan(args, tiles_of(spec, args), None, POINTS_S, SMALL_REPLY_BYTES)
+        return Plan(args, tiles_of(spec, args), None, POINTS_S, SMALL_REPLY_BYTES + 8 * np.size(args["ids"]))
 
     def answer(self, pieces: PointsPieces, args: dict[str, Any]) -> tuple[Any, int]:
-        tallies = []
-        for part, keep in zip(pieces.parts, matching(pieces, args), strict=True):
+        masks, held = matching(pieces, args)
+        parts = [formats.part(formats.HELD, held)] if held else []
+        for part, keep in zip(pieces.parts, masks, strict=True):
             if not keep.any():
                 continue
             unknown = np.False_
@@ -99,12 +97,14 @@ class _OverPoints(Reduction):
                 keep = np.where(keep & unknown, _UNKNOWN, keep).astype(np.uint8)
             advice = "which can't be pooled; choose one, as with component=0, or declare a derived field"
             values = _column(pieces, part, args["field"], args["component"], advice)
-            tallies.append(_native.tally_points(part.rows.ids, part.rows.positions, keep, values, self.sign))
-        return _native.condense(tallies) or None, 0
+            parts.append(_native.tally_points(part.rows.ids, part.rows.positions, keep, values, self.sign))
+        return _native.condense(parts) or None, 0
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         field, tally = spec.fields[args["field"]], Totals(partials)
-        return self.report(spec, field, tally) | self.spoilt(spec, tally) | {"unit": field.unit}
+        held = [part[formats.PART.size :] for part in formats.parts(partials, formats.HELD)]
+        unknown = ids.account(spec, args, held, whole)
+        return self.report(spec, field, tally) | self.spoilt(spec, tally) | {"unit": field.unit} | unknown
 
     def place(self, spec: ObjectSpec, place: Sequence[int] | None) -> dict[str, Any]:
         """A point's place is its id, and then the bits of its position."""

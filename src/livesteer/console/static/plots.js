@@ -174,7 +174,7 @@ class Trace {
       return { reply, pairs: reply.result.mask ? [] : [[reply.step, ...numbersOf([reply.result.value])]] };
     }
     if (field) {
-      const reply = await link.query(spec.name, "values", { field, ids: [id] });
+      const reply = await link.query(spec.name, "values", { field, ids: [id], allow_unknown: true });
       const { value, positions } = reply.result;
       if (value.shape[0]) this.#columns = value.shape[1] ?? 1;
       else if (!reply.missing.length) this.#wasGone = true;
