@@ -36,7 +36,7 @@ some of them. Of 531: 499 fixed, 24 partly fixed, 3 open, 4 shown to be impossib
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [529](bug-529-last-on-some-ranks-hangs.md) | open | Passing `last` on only some ranks hangs the job |
-| [530](bug-530-false-seen-holds-up-commands.md) | partly fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
+| [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
 | [531](bug-531-skip-outlasts-a-stopped-resume.md) | open | A resume with `skip` that then stops has saved the skip for good |
 
 ## Fixed

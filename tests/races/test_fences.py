@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from livesteer import Resumed
+from livesteer import BadRequest, Resumed
 from livesteer.wire import api
 from tests.races.support import acked, answered, outcome
 from tests.races.test_schedules import run_to
@@ -90,7 +90,6 @@ def test_a_client_that_has_not_looked_can_steer_once_the_run_is_past_what_it_saw
     assert outcome(world, user.send()).status == "applied"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 530: a gateway takes a connected client's word")
 def test_a_step_that_the_run_never_reached_holds_nobody_up(boot, monkeypatch):
     world = running(boot)
     world.job.kill()
@@ -101,3 +100,25 @@ def test_a_step_that_the_run_never_reached_holds_nobody_up(boot, monkeypatch):
     sent = mistaken.send()
     world.until(lambda: sent.refused or sent.index, "the command has had no answer")
     assert outcome(world, other.send()).step < claimed.step
+
+
+@pytest.mark.parametrize("attempt", [1, 2, 7])
+def test_a_false_step_that_is_claimed_before_a_resume_holds_nobody_up_after_it(boot, monkeypatch, attempt):
+    world = running(boot)
+    mistaken, other = world.user("ann").ready(), world.user("bob").ready()
+    claimed = api.Seen(attempt, world.job.step + 500)
+    world.job.kill()
+    monkeypatch.setattr(mistaken.run.session, "seen", claimed)
+    sent = mistaken.send()
+    world.until(lambda: sent.refused, "the command has not been refused")
+    assert isinstance(sent.error, BadRequest) and "the run is only at step" in str(sent.error)
+    resume(world)
+    assert outcome(world, other.send()).step < claimed.step
+
+
+def test_a_step_that_the_gateway_hears_of_a_moment_later_costs_no_refusal(boot, monkeypatch):
+    world = running(boot)
+    user = world.user("ann").ready()
+    claimed = api.Seen(1, world.job.step + 3)
+    monkeypatch.setattr(user.run.session, "seen", claimed)
+    assert outcome(world, user.send()).step > claimed.step

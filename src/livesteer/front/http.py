@@ -42,8 +42,6 @@ _DECODED_BYTES_MAX = 48 << 20
 _BUFFERED_BYTES = 256 << 10
 SMALL_BYTES = 4096  # an answer that is never refused for want of memory, as an ack must not be
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
-_HEARING_S = 1.0  # A gateway has this long to hear of a step that another has shown to a client.
-_HEARING_POLL_S = 0.01
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
 STATUSES["rank_died"] = STATUSES["ended"] = 503
 STATUSES["forgotten"] = STATUSES["resumed"] = 409  # The client needs a new name.
@@ -369,12 +367,6 @@ async def _submit(
     )
     submit.seen = options.newest_seen
     again = {"client": client, "seq": seq, "born": options.born} if options.client else {}
-    if not (submit.void or log.sealed or await _hears_of(request, submit.seen, min(options.timeout, _HEARING_S))):
-        error = Unavailable(
-            f"seen gives step {submit.seen.step} of attempt {submit.seen.attempt}, and this gateway has not heard that "
-            "the run has got so far. Send the command again under the same name, with seen from a reply of this run"
-        )
-        return _failure(api.Failure.of(0, error), **again)
     head_before = log.head
     ack = await _ask(request, submit, options)
     if isinstance(ack, api.Failure):
@@ -390,19 +382,6 @@ async def _submit(
             body |= {"attempt": done.attempt, "outcome": done.outcome}
     headers = {"Idempotent-Replayed": "true"} if ack.index <= head_before else {}
     return web.Response(body=text.to_json(body) + b"\n", status=status, headers=headers, content_type=JSON)
-
-
-async def _hears_of(request: web.Request, seen: api.Seen, patience_s: float) -> bool:
-    """A typed `seen` may be wrong, and a command that waits for a step far ahead holds up everybody's later ones.
-
-    A step of an attempt that is over passes, since the gateway itself refuses one that the run has yet to reach again.
-    """
-    run_state = connection_of(request).all.gateway.run_state
-    for _ in range(math.ceil(patience_s / _HEARING_POLL_S)):
-        if seen.step < 0 or seen.step <= run_state.reached or seen.attempt < run_state.attempt:
-            return True
-        await asyncio.sleep(_HEARING_POLL_S)
-    return False
 
 
 def _name_of(request: web.Request, options: CommandOptions) -> tuple[str, int] | None:

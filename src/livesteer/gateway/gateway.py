@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from livesteer.gateway import status
+from livesteer.gateway import claims, status
 from livesteer.gateway.blob_server import BlobServer
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.budgets import Budgets
@@ -86,7 +86,15 @@ class Gateway:
                 request.seen = self._confirmed.added_to(request.seen)
                 self.queries.submit(caller, request, respond)
             elif type(request) is api.Submit:
-                self.commands.submit(caller, request, respond)
+                run_state = self.run_state
+                if (
+                    claims.is_unheard(run_state, request.seen)
+                    and run_state.heard
+                    and not (request.void or self.log.sealed)
+                ):
+                    self.spawn(self._submit_once_heard(caller, request, respond))
+                else:
+                    self.commands.submit(caller, request, respond)
             else:
                 self.spawn(self._serve(caller, request, respond, timeout_s))
         except SteeringError as error:
@@ -186,6 +194,15 @@ class Gateway:
             self._settings = settings
             for child in self.children.by_name.values():
                 child.link.send(settings)
+
+    async def _submit_once_heard(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
+        try:
+            await claims.hear_out(self.run_state, self.tallies, request.seen)
+            self.commands.submit(caller, request, respond)
+        except SteeringError as error:
+            respond(api.Failure.of(request.id, error))
+        except Exception as error:
+            respond(_unforeseen(request, error))
 
     async def _serve(self, caller: Caller, request: Any, respond: Respond, timeout_s: float) -> None:
         try:

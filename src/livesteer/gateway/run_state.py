@@ -128,7 +128,7 @@ class RunState:
     def step_to_follow(self, seen: api.Seen) -> int:
         """The step after which a new command applies. That is never before what its sender has seen.
 
-        To wait for a step of an attempt that is over would hold up everybody's commands, so this refuses instead.
+        To wait for a step that the run has not reached would hold up everybody's commands, so this refuses instead.
         """
         if seen.attempt < self.attempt and seen.step > self.reached:
             raise Resumed(
@@ -136,7 +136,12 @@ class RunState:
                 f"saw step {seen.step} of attempt {seen.attempt}, so its command is refused; look at the run again, "
                 "and send the command if it is still wanted"
             )
-        return max(self.reached, seen.step)
+        if seen.step > self.reached:
+            raise BadRequest(
+                f"seen gives step {seen.step} of attempt {seen.attempt}, but the run is only at step {self.reached} of "
+                f"attempt {self.attempt}; take seen from a reply of this run, and send the command under a new name"
+            )
+        return self.reached
 
     @property
     def cut_off(self) -> bool:
