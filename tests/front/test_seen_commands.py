@@ -47,5 +47,6 @@ def test_a_command_is_refused_if_the_run_has_gone_back_behind_its_sender(start_c
 
         # A step from another run would hold up everybody's commands until this run came to it.
         status, refusal = post(fresh, f"{SET}&seen={run.status().attempt},1000000,0", unlogged := new_key())
-        assert (status, refusal.get("code"), refusal.get("final")) == (503, "unavailable", False)
-        assert post(fresh, SET, unlogged)[1]["index"] == 3
+        assert (status, refusal.get("code"), refusal.get("final")) == (400, "bad_request", True)
+        assert post(fresh, SET, unlogged)[1] == refusal
+        assert post(fresh, SET)[1]["index"] == 3
