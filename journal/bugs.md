@@ -35,7 +35,6 @@ some of them. Of 531: 499 fixed, 24 partly fixed, 3 open, 4 shown to be impossib
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
-| [529](bug-529-last-on-some-ranks-hangs.md) | open | Passing `last` on only some ranks hangs the job |
 | [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
 | [531](bug-531-skip-outlasts-a-stopped-resume.md) | open | A resume with `skip` that then stops has saved the skip for good |
 
@@ -543,3 +542,4 @@ some of them. Of 531: 499 fixed, 24 partly fixed, 3 open, 4 shown to be impossib
 | [526](bug-526-backlog-behind-a-reaction.md) | fixed | Acked commands pile up behind a reaction that runs once a step |
 | [527](bug-527-coarse-scatter-changes-its-integral.md) | fixed | A scatter no finer than the mesh could change its integral and be `applied` |
 | [528](bug-528-query-leaves-out-unknown-ids.md) | fixed | A query by ids leaves out those that name no point |
+| [529](bug-529-last-on-some-ranks-hangs.md) | fixed | Passing `last` on only some ranks hung the job |

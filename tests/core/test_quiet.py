@@ -104,8 +104,8 @@ def test_most_reductions_are_short_and_frames_still_stay_fresh(run, trials):
         frame = run.newest()
         assert run.step - frame.mark.step <= (0.05 + 0.02) / 0.004
         assert (frame.pieces("water#0").parts[0].fields["level"] == frame.mark.step).all()
-    assert run.widths.count(2) >= 0.74 * len(run.widths)  # a ballot comes at least every 20 ms
-    assert max(run.widths) > 2
+    assert run.widths.count(4) >= 0.74 * len(run.widths)  # a ballot comes at least every 20 ms
+    assert max(run.widths) > 4
 
 
 def test_a_command_applies_within_two_steps_and_the_gap_between_ballots_wherever_in_a_period_it_arrives(run):

@@ -23,9 +23,11 @@ import numpy as np
 
 from livesteer.budget import clock
 from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, UPKEEP, Sensor
+from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED
 from livesteer.frames.fence import fence
 from livesteer.frames.writer import FrameWriter
+from livesteer.rank import parting
 from livesteer.rank.accounts import Accounts
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Timed
@@ -63,7 +65,7 @@ class Boundary:
         *("_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects", "_ordinal", "_passed"),
         *("_passed_before", "_publisher", "_regular_from", "_reopened", "_rhythm", "_sensor", "_settled", "_shown"),
         *("_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter", "_words", "_writer", "accounts"),
-        *("_bound_s", "_commanded_at", "excused", "lazy", "looking"),
+        *("_bound_s", "_commanded_at", "_reduces", "excused", "lazy", "looking"),
     )
 
     def __init__(
@@ -103,6 +105,7 @@ class Boundary:
         self.excused = False  # that nothing is looking
         self._reopened = False  # one `agree` has found that nothing is looking, and a later one that something is
         self._agreed = False
+        self._reduces = False  # the last boundary had an `agree`
         self._voted = False  # a ballot has been counted
 
         # What is due, as the last ballot settled.
@@ -158,7 +161,10 @@ class Boundary:
         sensor.add_quick(began)
         return value
 
-    def apply(self, step: int, time: float | None) -> frozenset[str]:
+    def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:
+        if (node := self._node) and not last and node.ints[PASSED] <= step:
+            node.ints[PASSED] = int(step) + 1
+        self._reduces = self._agreed
         waits = self._reopened and self._keeps_its_word()
         alone = not (self._agreed or self._skips) and self._vote_alone(step)
         began = clock.now_s()
@@ -184,14 +190,23 @@ class Boundary:
             self._voter.start_next(step)
         return effects
 
-    def prepare_last(self) -> None:
-        """After the last `apply`: end the voting, and have the next `publish` keep a frame that lasts. Collective."""
+    def apply_last(self, step: int, time: float | None) -> bool:
+        """As `apply`; then end the voting, and have the next `publish` keep a frame that lasts. Collective.
+
+        False if some rank has been told that nothing is looking. Its objects may be stale, so this is no last boundary.
+        """
+        excused, node = self.excused, self._node
+        self.apply(step, time, last=True)
         self.catch_up()
-        self._voter.finish()
+        with parting.watched(step, lambda: node is not None and node.ints[PASSED] > step):
+            if self._part(parting.LAST + int(step), -float(excused)):
+                return False
+        self._voter.parted = True
         self._skips = 0
         if self._attempt:
             self._voter.align()
             self._keeping = _LASTING
+        return True
 
     def publish(self, step: int, time: float) -> None:
         began = clock.now_s()
@@ -238,7 +253,8 @@ class Boundary:
         """Keeps no frame, since the solver may have changed its objects since the last `publish`. Collective."""
         writer = self._writer
         self.catch_up()
-        self._voter.finish()
+        if not self._voter.parted:
+            self._part(parting.CLOSING)
         self._commands.close()
         self._objects.check()
         last = np.array([-self._kept], float)  # the run ends with the newest frame for which any rank had room
@@ -254,6 +270,10 @@ class Boundary:
                 writer.folder.ring()
         if self._node:
             self._node.close()
+
+    def _part(self, vote: int, value: float = 0.0) -> float:
+        self._voter.finish()
+        return self._voter.part(vote, value, short=self._reduces and self._skips > 0, alone=not self._reduces)
 
     def _agree_without_ballot(self, value: float) -> float:
         began = clock.now_s()

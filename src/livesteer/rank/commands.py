@@ -272,7 +272,7 @@ class Commands:
 
     def apply_rest(self) -> frozenset[str]:
         """In the last `apply`: seal the log, apply all that it has acked, and return the effects. Collective."""
-        if not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
+        if self.is_last and not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
             self._drain()
         self._raise_held()
         return self.take_effects()

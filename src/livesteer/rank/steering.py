@@ -262,11 +262,11 @@ class Steering:
             self._time = time = time if type(time) is float else model_time(time)
             self._commands.untimed_call = False
         self.step, self._begun = step, True
-        if not last or self._was_excused():
+        if not last:
             return self._boundary.apply(step, time)
         self._commands.is_last = True
-        self._boundary.apply(step, time)
-        self._boundary.prepare_last()
+        if not self._boundary.apply_last(step, time):
+            return self._go_on_unkept()
         with self._publisher.bindings:
             return self._commands.apply_rest()
 
@@ -322,16 +322,15 @@ class Steering:
         if self._unsaved and not self._ledger.pending:
             self._unsaved.check(self.step)
 
-    def _was_excused(self) -> bool:
-        """Whether any rank has been told that this boundary won't use its objects, so they may be stale. Collective."""
-        self._comm.minimum(votes := np.array([-float(self._boundary.excused)]))
-        if votes[0] and self._comm.rank == 0:
+    def _go_on_unkept(self) -> frozenset[str]:
+        if self._comm.rank == 0:
             logger.warning(
                 "step %d is not kept, since steering.looking was false there. At the last step, bring the objects up "
                 "to date without asking: if last or steering.looking",
                 self.step,
             )
-        return bool(votes[0])
+        self._commands.is_last = False
+        return self._commands.apply_rest()
 
     def _is_in_a_fork(self) -> bool:
         """A child that exits through the solver's `with` or `finally` must leave the run and its ranks alone."""

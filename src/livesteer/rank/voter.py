@@ -28,7 +28,7 @@ from livesteer.frames.mailbox import STAGED, Mailbox
 from livesteer.frames.writer import OFFERS, FrameWriter
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
-from livesteer.rank import carry
+from livesteer.rank import carry, parting
 from livesteer.rank.accounts import Accounts
 from livesteer.rank.ballot import Ballot
 from livesteer.rank.catalogue import Objects
@@ -47,7 +47,8 @@ _KEPT = 5  # the last frame that every rank has kept
 _SINCE, _BUSY, _UNSTEERED, _TAKEN = 6, 7, 8, 9  # the sensor's
 _CALL = 10  # an agent has news for the accounts, so the next ballot is to settle them
 _NEWS = 11
-_OFFERS = slice(12, 12 + OFFERS)
+_ENDING, _ENDING_MOST = 12, 13  # the least and the greatest of parting.py's votes
+_OFFERS = slice(14, 14 + OFFERS)
 _LANE = _OFFERS.stop
 
 _TOPICS = struct.Struct("2d")  # the news begins with whether it is of commands, and of declarations
@@ -75,7 +76,7 @@ class Voter:
         *("_accounts", "_batches", "_called", "_comm", "_commands", "_copy", "_have", "_ledger", "_likeness"),
         *("_longest", "_news", "_objects", "_proved", "_reductions", "_relayed_at", "_request", "_sensor", "_short"),
         *("_short_votes", "_shown", "_shown_step", "_start", "_steps_left", "_take_at", "_words", "_writer"),
-        *("ballot", "compare_due", "eventful", "lane", "node", "published", "settled", "under_way", "votes"),
+        *("ballot", "compare_due", "eventful", "lane", "node", "parted", "published", "settled", "under_way", "votes"),
     )
 
     def __init__(
@@ -107,6 +108,7 @@ class Voter:
         self.compare_due = False  # some rank has declarations that the ranks have not compared
         self._called = True  # the next is to settle the accounts
         self._proved = 0.0
+        self.parted = False  # the ranks have compared how they end
 
         # The votes, and a copy of this rank's last news with no topics.
         self._copy = bytearray(_BALLOT_AT + _BALLOT.size)
@@ -114,7 +116,7 @@ class Voter:
         self.votes = self._longest[: -carry.WORDS_MAX]
         self._words: Any = self.votes.data
         self._news: Any = self._words[self.lane.end :].cast("B")
-        self._short_votes = np.zeros(2)
+        self._short_votes = np.zeros(4)
         self._short: Any = self._short_votes.data
         self._have = self._batches = -1  # as in that copy
         self._reductions = 0
@@ -149,7 +151,9 @@ class Voter:
         return self._short_votes
 
     def count_short(self) -> tuple[float, bool]:
-        value, overdue = self._short
+        value, overdue, least, most = self._short
+        if most:
+            self._refuse_parting(least, -most)
         return value if value > -inf else nan, overdue < 0
 
     def cast(self, value: float, step: int, now: float) -> None:
@@ -184,6 +188,8 @@ class Voter:
     def count(self, in_step: bool = True) -> float:
         """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
         sensor, words = self._sensor, self._words
+        if words[_ENDING_MOST]:
+            self._refuse_parting(words[_ENDING], -words[_ENDING_MOST])
         if words[_FIRST] != -words[_LAST]:
             raise _disagreement(int(words[_FIRST] // _HABITS), int(-words[_LAST] // _HABITS))
         if words[_SHOWN] != -words[_SHOWN_MOST]:
@@ -260,6 +266,25 @@ class Voter:
             self._request = None
             self.under_way = False
             self._count_alone()
+
+    def part(self, vote: int, value: float, short: bool, alone: bool) -> float:
+        """Say that this rank ends, and return the least `value`. Collective, and no ballot may be under way.
+
+        Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`.
+        """
+        votes, at = (np.full(4, inf), 2) if short else (np.full(len(self.votes), inf), _ENDING)
+        votes[[_VALUE, at, at + 1]] = value, vote, -vote
+        if alone and self._start and self._accounts.rhythm.span_steps:
+            self._start(votes).Wait()
+        else:
+            self._comm.minimum(votes)
+        if votes[at] != -votes[at + 1]:
+            self._refuse_parting(votes[at], -votes[at + 1])
+        return float(votes[_VALUE])
+
+    def _refuse_parting(self, least: float, most: float) -> None:
+        self.parted = True
+        raise parting.refusal(least, most)
 
     def _count_alone(self) -> None:
         self.count(in_step=False)
