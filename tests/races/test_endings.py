@@ -13,7 +13,6 @@ from livesteer.wire.codec import decoder
 from tests.races.support import answered
 from tests.races.test_resumes import Lingering, Shed, close_with, last_seen, resume_to, saved
 from tests.races.test_schedules import Timed, done, run_to, widen_at
-from tests.simulator.loop import Violation
 from tests.simulator.toy import Lazy
 
 
@@ -54,17 +53,33 @@ class Halving(Timed):
         self.steering.apply = applying
 
 
-class OneEndsAlone(Stoppable, Timed):
+class OneEndsAlone(Timed):
+    """The others close at that step."""
+
+    may_stop = True
+
     def _is_last(self):
         return self.rank == 0 and super()._is_last()
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="bug 529: only ranks that pass last enter its reductions")
-def test_last_on_only_some_ranks_is_refused(boot):
-    world = boot(toy=OneEndsAlone)
-    world.job.end()
-    world.until(lambda: world.job.refusal, "no rank has been refused", 3)
-    assert "last" in world.job.refusal
+class OneEndsEarly(Timed):
+    """The others go on."""
+
+    may_stop = True
+
+    def _is_last(self):
+        return self.rank == 0 and self.step >= self.job.last_step - 50
+
+
+@pytest.mark.parametrize("toy", [OneEndsAlone, OneEndsEarly])
+@pytest.mark.parametrize(
+    "shape", [{}, {"step_s": 0.001}, {"reduces": False}, {"reduces": False, "unevenness": 0.9}], ids=str
+)
+def test_last_on_only_some_ranks_is_refused(boot, toy, shape):
+    world = boot(toy=toy, **shape)
+    world.job.last_step = world.job.step + 300
+    world.until(lambda: all(it.phase == "ended" for it in world.job.ranks), "some rank has not been refused", 30)
+    assert "some ranks have passed last=True at step" in world.job.refusal
 
 
 def test_what_the_last_apply_takes_in_keeps_its_step_and_its_place_in_every_later_attempt(boot):
