@@ -1,11 +1,17 @@
 # Bug 531: a resume with `skip` that then stops has saved the skip for good
 
-State: open
+State: fixed
 
 Found by a model, testing as a user. An attempt that skipped a command stopped before that command's step, and the next attempt, with no `skip`, left it out too.
 
-**Cause.** The skip is part of the record that begins the attempt.
+**Cause.** The skip was part of the record that begins the attempt.
 
-**Why it is open.** Saving it later needs a new record, and a rule for checkpoints and crashes in between. The manual says to try a skip in a replay first, which changes nothing.
+**Fix.** That record lists it in `Control.skipping`, which the next attempt drops. Any outcome of that entry or a later one makes it history, in the same record, so nothing that depends on the skip is saved without it.
+A checkpoint of that attempt can bring the news too. What a skip does to actions waits with it, so a skipped cancellation stands until then.
 
-**Test.** One in `tests/races/test_resumes.py` is expected to fail.
+Ranks used to pass a skipped entry as soon as the one before it had applied. Their next checkpoint then held the skip, long before the command's step, and resuming from it would have shown the bug again.
+They now wait for its step, unless a new command is due behind it.
+
+**What stays.** A schedule that the checkpoint holds is behind the attempt already, so its skip is saved at once, like a cancellation.
+
+**Tests.** In `tests/races/test_resumes.py`, `tests/races/test_skipped_schedules.py` and `tests/log/test_resume.py`.

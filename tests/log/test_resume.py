@@ -55,6 +55,8 @@ async def test_a_skip_is_a_fork_that_later_attempts_and_replays_keep(log, reopen
     await fill(log, 3, [10, 20])
     abandoned = await checkpoint(log, 25, [10, 20])
     await log.begin_attempt("n", await checkpoint(log, 15, [10]), [2])
+    assert not log.skipped
+    await log.save_outcomes(2, [Outcome(2, 20, "skipped", revised=True)])
     again = await reopen()
     assert again.skipped == [2]
     assert await again.outcomes(0, 9) == [Outcome(1, 10), Outcome(2, 20, "skipped", 0)]
@@ -64,6 +66,18 @@ async def test_a_skip_is_a_fork_that_later_attempts_and_replays_keep(log, reopen
     await export(again, tmp_path / "copy")
     script = read_script(tmp_path / "copy")
     assert (len(script.entries), script.steps, script.skipped) == (2, [10, 20], [2])
+
+
+async def test_a_checkpoint_saves_a_skip_that_its_attempt_came_to_unless_another_attempt_has_dropped_it(log):
+    await fill(log, 3, [10, 20, 30])
+    early, late = await checkpoint(log, 15, [10]), await checkpoint(log, 25, [10, 20], [2])
+    await log.begin_attempt("tried", early, [2])
+    await log.begin_attempt("dropped", early, [])
+    with pytest.raises(BadRequest, match=r"unless you give skip=\[2\]"):
+        await log.begin_attempt("late", replace(late, attempt=2), [])
+    await log.begin_attempt("again", early, [2, 3])
+    await log.begin_attempt("on", replace(late, attempt=4), [])
+    assert (log.skipped, log.skipping) == ([2], {})
 
 
 @pytest.mark.usefixtures("old_closings")

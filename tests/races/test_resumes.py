@@ -93,10 +93,11 @@ def test_a_replay_refuses_the_checkpoints_that_a_resume_would(boot):
     with_it = world.job.checkpoints[-1]
     assert not world.replay(with_it.step + 1, with_it).refusal
     restart_ranks(world, None, skip=(index,))
+    world.until(lambda: world.job.step > with_it.step, "the resume has not come to the command")
+    world.run(0.5)
     assert "has applied command 1, which is to be skipped" in world.replay(with_it.step + 1, with_it).refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 531: a skip is saved as its attempt begins")
 def test_a_skip_is_dropped_if_its_attempt_stops_before_it_comes_to_the_command(boot):
     world = boot(toy=Timed)
     user = world.user("ann").ready()
@@ -192,6 +193,8 @@ def test_a_cancelled_action_stays_cancelled_while_a_resume_catches_up_unless_tha
     run_to(world, plan.step)
     assert world.job.step < cancel.step and listed(user) == []
     restart_ranks(world, None, skip=(cancel.index,))
+    run_to(world, cancel.step)
+    world.run(0.5)
     assert listed(user) == [plan.index]
     run_to(world, step)
     assert last_seen(world.job) == 1 and actions(user) == [(plan.index, "applied", step)]

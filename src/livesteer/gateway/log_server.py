@@ -59,22 +59,7 @@ class LogServer:
             case tree.Seal():
                 return tree.Granted(await log.seal(request.attempt, request.step))
             case tree.Fetch():
-                await log.refresh(reserved=True)
-                saved = log.saved
-                entries = await log.entries(request.after, _PAGE_MAX, _PAGE_BYTES) if request.after < log.head else []
-                count = min(len(entries), saved - request.after)
-                known = await log.outcomes(request.after, count) if count > 0 else []
-                if len(known) < count:
-                    entries = entries[: len(known)]
-                script = Script.of(self._cluster.run_id, entries, known, log.skipped)
-                script.actions = {} if request.actions_from is None else log.actions_from(request.actions_from)
-                if known and request.actions_from is not None:
-                    script.of_format_1 = await log.saved_in_format_1()
-                script.unsure, script.upgraded = log.unsure, log.upgraded
-                script.holds = log.holds
-                script.old_closings = log.old_closings
-                started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
-                return tree.Page(script, saved, log.attempt, started)
+                return await self._page(request)
             case tree.Finish():
                 # The agents know more than rank 0 does, such as how many pieces were touched, so they go first.
                 last = request.outcomes[-1].index if request.outcomes else 0
@@ -82,6 +67,29 @@ class LogServer:
                     await asyncio.wait_for(self._recorder.until(lambda: log.saved >= last), _FINISH_S)
                 return tree.Granted(await log.save_outcomes(request.attempt, request.outcomes))
         raise Unavailable(f"{type(request).__name__} is not a request")
+
+    async def _page(self, request: tree.Fetch) -> tree.Page:
+        """The log as the attempt is to repeat it, so with the skips that it has yet to come to."""
+        log = self._log
+        await log.refresh(reserved=True)
+        saved = log.saved
+        entries = await log.entries(request.after, _PAGE_MAX, _PAGE_BYTES) if request.after < log.head else []
+        count = min(len(entries), saved - request.after)
+        known = await log.outcomes(request.after, count) if count > 0 else []
+        if len(known) < count:
+            entries = entries[: len(known)]
+        known = [it.as_skipped() if it.index in log.skipping else it for it in known]
+        script = Script.of(self._cluster.run_id, entries, known, [*log.skipped, *log.skipping])
+        script.skipping = sorted(log.skipping)
+        if request.actions_from is not None:
+            undone = {*log.skipping, *log.skipping.values()}
+            script.actions = {at: it for at, it in log.actions_from(request.actions_from).items() if at not in undone}
+            script.of_format_1 = await log.saved_in_format_1() if known else 0
+        script.unsure, script.upgraded = log.unsure, log.upgraded
+        script.holds = log.holds
+        script.old_closings = log.old_closings
+        started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
+        return tree.Page(script, saved, log.attempt, started)
 
     async def _newest_step(self) -> int:
         """The last attempt's, as far as any node knows. Ranks tell their node of a step before a client sees it."""

@@ -203,6 +203,10 @@ class CommandLog:
         return sorted(self._state.control.skipped)
 
     @property
+    def skipping(self) -> dict[int, int]:
+        return self._state.control.skipping
+
+    @property
     def scheduled(self) -> set[int]:
         """The entries whose actions have yet to run."""
         return self._state.scheduled

@@ -58,6 +58,8 @@ class Control(Struct, frozen=True, omit_defaults=True):
     budget_over: str = ""  # the `Cluster.budget_id` of the start in which `budget` was set
     passed: tuple[tuple[int, int], ...] = ()  # (first index, last index) that a resume had to repeat, up to a closing's
     holds: tuple[Hold, ...] = ()
+    # The skips that this attempt has yet to come to, each with the schedule that its entry had cancelled, or 0.
+    skipping: dict[int, int] = {}
     topology: Topology | None = None  # after the newest replacement of a host
     abandoned: int = 0  # an attempt that has lost a node for good, so the next need not wait for its end
 
@@ -70,7 +72,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
                     if (outcome.step or 0) < step:  # or it has been revised to the step that it really had
                         outcome = replace(outcome, step=step, time=None, revised=False)
         if outcome.index in self.skipped:
-            return replace(outcome, status="skipped", pieces=0, ranks=(), error="", revised=False)
+            return outcome.as_skipped()
         if outcome.closing and not outcome.moved and any(first <= outcome.index <= last for first, last in self.passed):
             return replace(outcome, early=True)
         return outcome

@@ -2,6 +2,8 @@
 
 Afterwards, replaying the log from the start gives the checkpoint's state at the checkpoint's step. A checkpoint for
 which that can't be made true is refused. A replay goes through the same decisions, and stores nothing.
+
+A skip becomes history only once its attempt has come to the command. Until then the next attempt drops it.
 """
 
 from __future__ import annotations
@@ -11,6 +13,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
+from livesteer.log.records import Control
 from livesteer.log.rules import Draft
 from livesteer.model.entries import BACKLOG_MAX, CANCEL, RAN, Command, Entry, Hold, Outcome, Progress, times_differ
 from livesteer.model.errors import BadRequest
@@ -47,6 +50,7 @@ async def begin_attempt(
     control = draft.control
     if nonce in control.nonces:
         return control.attempt - control.nonces[::-1].index(nonce)
+    skip = with_own_skips(control, progress, skip)
     fork(draft, await _read_past(history, progress, skip), progress, skip, revise)
     holds = _holds(draft, reached)
     draft.control = replace(draft.control, nonces=(*control.nonces, nonce)[-NONCES_MAX:], holds=holds)
@@ -100,9 +104,15 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
         control = replace(control, passed=_joined(control.passed, first, draft.state.last_closing))
     if len(skipped) > SKIPPED_MAX or len(control.rewrites) > MOVES_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
-    draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipped=skipped)
+    draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
+    draft.save_skips(progress.index if progress else 0)
     draft.save(attempt, _fitted(news))
-    _undo_skipped(draft, past)
+
+
+def with_own_skips(control: Control, progress: Progress | None, skip: Iterable[int]) -> list[int]:
+    """Adds those that the last attempt came to, if only its checkpoint knows that."""
+    reached = control.skipping.keys() & progress.skipped if progress and progress.attempt == control.attempt else ()
+    return [*skip, *reached]
 
 
 def _joined(spans: tuple[tuple[int, int], ...], first: int, last: int) -> tuple[tuple[int, int], ...]:
@@ -111,18 +121,19 @@ def _joined(spans: tuple[tuple[int, int], ...], first: int, last: int) -> tuple[
     return *(it for it in spans if it[1] < first), (first, last)
 
 
-def _undo_skipped(draft: Draft, past: Past) -> None:
-    """A skipped schedule has no action, and that of a skipped cancellation is to run after all."""
-    state, skipped = draft.state, draft.control.skipped
-    cancelled = {index for index, it in state.actions.items() if it.status == "cancelled"}
-    for entry, outcome in past.skipping if cancelled else ():
-        command = codec.decoder(Command).decode(entry.body)
-        applied = outcome is None or outcome.status == "applied"
-        if not command.key and command.name == CANCEL and applied and (index := command.args["index"]) in cancelled:
-            draft.actions[index] = Outcome(index, None, "scheduled", action=True)
-    for index in skipped & {*state.scheduled, *state.actions, *draft.actions}:
-        if state.actions.get(index) != (action := Outcome(index, None, "skipped", action=True)):
-            draft.actions[index] = action
+def _skipping(draft: Draft, past: Past) -> dict[int, int]:
+    """The new skips, as `Control.skipping` holds them."""
+    cancelled = {index for index, it in draft.state.actions.items() if it.status == "cancelled"}
+    skipping = {}
+    for entry, outcome in past.skipping:
+        if entry.index in draft.control.skipped:
+            continue
+        skipping[entry.index] = 0
+        if cancelled and (outcome is None or outcome.status == "applied"):
+            command = codec.decoder(Command).decode(entry.body)
+            if not command.key and command.name == CANCEL and command.args["index"] in cancelled:
+                skipping[entry.index] = command.args["index"]
+    return skipping
 
 
 def _contradiction(why: str) -> BadRequest:
@@ -144,8 +155,11 @@ def _check_entries(draft: Draft, past: Past, progress: Progress) -> None:
 def _check_skips(progress: Progress, skipped: frozenset[int]) -> None:
     for index in sorted(skipped.symmetric_difference(progress.skipped)):
         if index <= progress.index and index not in progress.schedules:  # which has changed nothing yet
-            did, should = ("applied", "skipped") if index in skipped else ("skipped", "applied")
-            raise _contradiction(f"it has {did} command {index}, which is to be {should}")
+            if index in skipped:
+                raise _contradiction(f"it has applied command {index}, which is to be skipped")
+            raise _contradiction(
+                f"it has skipped command {index}, which is to be applied unless you give skip=[{index}]"
+            )
 
 
 def _check_forks(draft: Draft, progress: Progress) -> None:

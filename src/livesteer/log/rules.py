@@ -159,6 +159,8 @@ class Draft:
     def save(self, attempt: int, outcomes: Sequence[Outcome]) -> int:
         """Saves the outcomes of entries that extend the saved prefix, and the revisions and actions that are news."""
         self._fence(attempt)
+        if self.control.skipping:  # Ranks go through the log in order, so any outcome shows how far they have come.
+            self.save_skips(max([it.index for it in outcomes if it.status != "not_applied"], default=0))
         for outcome in outcomes:
             if outcome.action:
                 self._save_action(outcome)
@@ -173,6 +175,18 @@ class Draft:
                 if outcome.status != "applied" and planned:  # by an attempt that died
                     self._save_action(replace(outcome, action=True))
         return self.saved
+
+    def save_skips(self, last: int) -> None:
+        """Those up to this entry. A skipped schedule has no action, and that of a skipped cancellation is to run."""
+        state, control = self.state, self.control
+        reached = {index: cancelled for index, cancelled in control.skipping.items() if index <= last}
+        left = {index: cancelled for index, cancelled in control.skipping.items() if index > last}
+        self.control = replace(control, skipped=control.skipped.union(reached), skipping=left)
+        for index in {*reached.values()} - {0} - self.control.skipped:
+            self.actions[index] = Outcome(index, None, "scheduled", action=True)
+        for index in reached:
+            if index in state.scheduled or index in state.actions:
+                self.actions[index] = Outcome(index, None, "skipped", action=True)
 
     def _revise(self, outcome: Outcome) -> None:
         index, control = outcome.index, self.control

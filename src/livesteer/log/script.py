@@ -60,12 +60,14 @@ class WholeLog:
         entries, index = self._entries, progress.index if progress else 0
         outcomes = [self._state.amend(it) for it in self._outcomes]
         digest = entries[index - 1].hash if 0 < index <= len(entries) else genesis(self.run_id)
+        skip = resume.with_own_skips(self._control, progress, skip)
         skipping = [(entries[it - 1], next(iter(outcomes[it - 1 : it]), None)) for it in skip if 0 < it <= len(entries)]
         draft = Draft(self._state)
         try:
             resume.fork(draft, resume.Past(self.run_id, digest, outcomes, skipping), progress, list(skip), revise)
         except BadRequest as error:
             raise UsageError(str(error)) from None
+        draft.save_skips(draft.head)
         draft.control = replace(draft.control, passed=self._control.passed)  # a replay is not the run's last attempt
         self._take(draft.record(0) or b"")
         return self.script(index)

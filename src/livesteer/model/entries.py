@@ -17,6 +17,7 @@ from hashlib import blake2b
 from typing import Any, Literal, get_args
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.model.shortfall import Shortfall
 
@@ -152,6 +153,9 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
         comparable = self.ranks_in_all == other.ranks_in_all > 0
         return not comparable or self.ranks[:named] == other.ranks[:named]
 
+    def as_skipped(self) -> Outcome:
+        return replace(self, status="skipped", pieces=0, ranks=(), error="", revised=False)
+
     @property
     def subject(self) -> str:
         return f"the action of command {self.index}" if self.action else f"command {self.index}"
@@ -220,6 +224,7 @@ class Script(Struct):
     upgraded: bool = False  # an earlier release began the run
     old_closings: int = 0  # the last entry that `close()` applied in format 3, whose closings may be passed
     holds: tuple[Hold, ...] = ()
+    skipping: list[int] = []  # those of `skipped` that are saved only once this attempt comes to them
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:

@@ -35,7 +35,6 @@ from livesteer.model.entries import (
     Outcome,
     Progress,
     genesis,
-    held_until,
     short_hash,
     times_differ,
     unknown_kind,
@@ -326,6 +325,8 @@ class Commands:
     def _has_next(self, last: int) -> bool:
         """Whether the next entry is for this boundary."""
         ledger, repeats = self.ledger, self._repeats
+        if ledger.applied + 1 in repeats.skipping:
+            return self._has_come_to_skip(last)
         if ledger.applied + 1 in self._payloads.skipped:
             return bool(repeats.steps) or ledger.applied < last
         if repeats.steps:
@@ -333,10 +334,25 @@ class Commands:
         if ledger.applied >= last:
             return False
         if self._attempt > 1 and self._step + self._draining > self._held_until:  # the first can't be behind a client
-            after_step = decode_command(ledger.pending[0].body).after_step
-            held = held_until(repeats.holds, ledger.applied + 1)
-            self._held_until = max(-math.inf if after_step is None else after_step, held if held >= 0 else -math.inf)
-        return self._step + self._draining > max(self._held_until, self._repeated_at, repeats.acted_step)
+            self._held_until = repeats.held_until(ledger.pending[0])
+        return self._is_past(self._held_until)
+
+    def _is_past(self, held_until: float) -> bool:
+        return self._step + self._draining > max(held_until, self._repeated_at, self._repeats.acted_step)
+
+    def _has_come_to_skip(self, last: int) -> bool:
+        """Passing the entry saves its skip for good. So it waits for its own turn, or until it holds up another."""
+        repeats, skipped = self._repeats, self._payloads.skipped
+        for place, entry in enumerate(self.ledger.pending):
+            if entry.index in skipped and entry.index not in repeats.skipping:
+                continue
+            if place < len(repeats.steps):
+                is_due = repeats.steps[place] <= self._step
+            else:
+                is_due = entry.index <= last and self._is_past(repeats.held_until(entry))
+            if is_due or entry.index not in skipped:
+                return is_due
+        return False
 
     def _waits_for_publish(self) -> bool:
         """Whether closing applied the next entry to an object that the solver has yet to declare. Collective.
@@ -428,6 +444,8 @@ class Commands:
             receipt.step, receipt.time = saved.step or 0, saved.time  # It changes nothing, so it may be passed later.
         receipt.closing = saved.closing if saved else self._closing
         self._note(receipt, saved)
+        if index in self._repeats.skipping and index <= self._repeats.last_saved:
+            self._note_revision(receipt)
         if not command.key:
             self._kinds.update(command.kinds & KINDS)
             self._run_actions(self._before if overdue else None)
@@ -483,9 +501,7 @@ class Commands:
 
     def _disagree(self, saved: Outcome, now: str) -> NoReturn:
         index, reason = saved.index, f" ({saved.error})" * (saved.status == "failed")
-        skips = ", but a skip is saved as its attempt begins, and stays" * bool(
-            self._attempt and self._payloads.skipped
-        )
+        skips = ", but the skips that it has come to stay" * bool(self._repeats.skipping & self._skipped)
         self._go_astray(
             f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. "
             f"No new outcome has been saved{skips}. Mend the cause and start again. Or leave it out for good with "

@@ -18,8 +18,9 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from livesteer.model.entries import RAN, Outcome, Script
+from livesteer.model.entries import RAN, Entry, Outcome, Script, held_until
 from livesteer.model.errors import UsageError
+from livesteer.rank.ledger import decode_command
 
 FINAL = ("rejected", "deleted", "cancelled")  # a client has been told that it never applies
 _OLD_PART = re.compile(r"command (\d+) of \d+: ")
@@ -51,6 +52,7 @@ class Repeats:
         self._earlier, self._last_actions = script.earlier, frozenset(script.last_actions)
         self._last_step = script.last_step
         self.holds = script.holds
+        self.skipping = frozenset(script.skipping)
         self._reached: int | None = None  # the last boundary that was some entry's saved step
         self._old_closings = script.old_closings
         closings = [it for it in script.outcomes.values() if it.closing and not self.is_old_closing(it)]
@@ -73,6 +75,11 @@ class Repeats:
         while self._awaited and self._awaited[-1][1] in self._done:
             self._awaited.pop()
         return self._awaited[-1][0] if self._awaited else -math.inf
+
+    def held_until(self, entry: Entry) -> float:
+        """An entry that has no saved step comes after this one, which its sender may have seen."""
+        after_step, held = decode_command(entry.body).after_step, held_until(self.holds, entry.index)
+        return max(-math.inf if after_step is None else after_step, held if held >= 0 else -math.inf)
 
     def note_run(self, index: int) -> None:
         self._done.add(index)
