@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 531: 499 fixed, 24 partly fixed, 3 open, 4 shown to be impossible, 1 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 531: 503 fixed, 23 partly fixed, 4 shown to be impossible, 1 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -36,7 +36,6 @@ some of them. Of 531: 499 fixed, 24 partly fixed, 3 open, 4 shown to be impossib
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
-| [531](bug-531-skip-outlasts-a-stopped-resume.md) | open | A resume with `skip` that then stops has saved the skip for good |
 
 ## Fixed
 
@@ -543,3 +542,4 @@ some of them. Of 531: 499 fixed, 24 partly fixed, 3 open, 4 shown to be impossib
 | [527](bug-527-coarse-scatter-changes-its-integral.md) | fixed | A scatter no finer than the mesh could change its integral and be `applied` |
 | [528](bug-528-query-leaves-out-unknown-ids.md) | fixed | A query by ids leaves out those that name no point |
 | [529](bug-529-last-on-some-ranks-hangs.md) | fixed | Passing `last` on only some ranks hung the job |
+| [531](bug-531-skip-outlasts-a-stopped-resume.md) | fixed | A resume with `skip` that then stops has saved the skip for good |
