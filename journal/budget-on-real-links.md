@@ -39,3 +39,14 @@ Release 8e48277 served 17 to 36% at this size. So service is mostly back, and **
 
 Where do the four points go that the sensor doesn't see? On one machine it agrees with the instrument, so only real links can say. Small again, with each
 process's CPU time on the nodes read in steady phases, with and without the load, and turns with loads that have the same messages but few bytes.
+
+Commit e3409c0, with the budget at 15% and steps of 81 to 89 ms. The busiest node, in percent of one core:
+
+| Phase | Sent beyond the solver's own, MB/s | Agent | The tunnel, its helper and the kernel's workers |
+|---|---|---|---|
+| Idle | 0 | 0.5 | 17.9 |
+| Queries | 27 | 5.7 | 23.8 |
+
+So the guess was a quarter right. The network's work on the agent's bytes is as large as the agent's own, about one point, at 0.2 CPU s/GB. We had been assuming 3.
+An idle run added 0.5 ± 1.8% against a status of 1.4, so nothing fixed is hidden. With commands the status was 6.1, of which they took 3.1. The cores were idle for 30% of the time,
+since Saltmarsh's reductions and halos block on these links. Each extra reduction is therefore dear, and removing those comes first.
