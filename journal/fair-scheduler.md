@@ -109,3 +109,16 @@ The time is charged to the series' user.
 The log has one order. So others' commands apply behind a user's open ones, which is up to eight steps.
 
 A burst may run ahead of the budget. At the onset of an overload that is 0.1 to 0.5 s of step time for each gateway. The margin under the budget makes up at most 0.6 s a minute.
+
+## A newcomer in its own user's crowd
+
+With the reserve gone, a connection gets only an equal part of its user's part, so 11 older cases pass only if the newcomer has a token of its own.
+We tried to win them back with no reserve, by treating connections that were refused in the last 5 s as pressing. Each rule traded one case for another, so none was kept.
+
+| Rule | Of 120 cases, with those 11 in their old form |
+|---|---|
+| Pressing connections share one account | 7 fail. A stream of new connections starves that account, which gets one connection's part |
+| They count as holding a third of the depth | At least 4 fail. Their own holdings no longer tell them apart, so dear queries take 82% beside cheap ones |
+| They also answer for part of what the user's others hold (`experiments/pressing_connections.patch`) | 7 fail. A crowd that joins waits 0.4 s while the account drains |
+
+A burst of a whole second's income, beside a crowd with the same token, needs something put by for it, which is a reserve. The manual says to give each person a token.

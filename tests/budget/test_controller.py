@@ -140,7 +140,7 @@ def test_a_new_budget_moves_every_rate_at_once():
 
 readings = st.builds(
     Reading,
-    st.floats(0, 1e4),
+    st.just(0.0) | st.floats(1e-9, 1e4),  # the clock counts nanoseconds
     st.integers(0, 10**5),
     st.integers(0, 10**5),
     st.builds(Spent._make, st.lists(st.floats(0, 1e3), min_size=len(Spent._fields), max_size=len(Spent._fields))),
