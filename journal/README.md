@@ -97,6 +97,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 
 ## Gathers and scatters
 
+- [Windows with a tolerance](views-tolerance.md)
 - [Gathering a field while queries go on](bulk-gather.md)
 - [Arrays too large for the log](bulk-scatter.md)
 - [What a byte of bulk data costs](bulk-cost.md)

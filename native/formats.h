@@ -41,10 +41,11 @@ typedef struct {
     int32_t samples[2]; /* columns and rows */
     int32_t axes[2];    /* along a row, and along a column */
     int32_t limit;
-    uint32_t edges, segments, conditions, boxes, name_size, unused;
+    uint32_t edges, segments, conditions, boxes, name_size;
+    int32_t exponent; /* with ROUNDING, values are rounded to multiples of this power of two */
 } QuestionBody;
 
-enum { NESTED = 1, WITH_OUTLINE = 2, ONLY_OUTLINE = 4, ON_GLOBE = 8 };
+enum { NESTED = 1, WITH_OUTLINE = 2, ONLY_OUTLINE = 4, ON_GLOBE = 8, ROUNDING = 16 };
 
 /* The ellipsoid on which x and y are longitude and latitude. It follows the body of a question that is ON_GLOBE. */
 typedef struct {
@@ -87,7 +88,7 @@ typedef struct {
     uint32_t size, type;
 } PartHead;
 
-enum { SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD /* ids of points, as int64 */ };
+enum { SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD /* ids of points, as int64 */, ROUNDED /* see rounding.c */ };
 
 /* After it come its blocks, and then the values of each, row by row. */
 typedef struct {

@@ -312,6 +312,8 @@ PyObject *py_answer_staged(PyObject *module, PyObject *args);
 Kernel answer_probe, answer_line, answer_window;
 PyObject *py_trace(PyObject *module, PyObject *args);
 PyObject *py_paint(PyObject *module, PyObject *args);
+int round_part(Output *out, size_t start, size_t width, double step);
+PyObject *py_unround(PyObject *module, PyObject *args);
 
 /* ---- selection.c ---- */
 

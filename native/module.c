@@ -26,6 +26,7 @@ SHIELDED(paint)
 SHIELDED(select)
 SHIELDED(tally_points)
 SHIELDED(trace)
+SHIELDED(unround)
 
 /* Commands change the solver's state, so they keep its rounding. */
 static PyObject *py_without_traps(PyObject *module, PyObject *args) {
@@ -71,6 +72,7 @@ static PyMethodDef functions[] = {
     {"tally_points", shielded_tally_points, METH_VARARGS},
     {"trace", shielded_trace, METH_VARARGS},
     {"uncover", py_uncover, METH_VARARGS},
+    {"unround", shielded_unround, METH_VARARGS},
     {"without_traps", py_without_traps, METH_VARARGS},
     {NULL},
 };

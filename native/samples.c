@@ -548,7 +548,10 @@ int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     FOR_PATCHES(patch, mesh->table, &question->body.reach)
         if ((status = add_rectangle(&sampling, patch))) break;
     if (status >= 0 && question->body.flags & NESTED) status = drop_covered(&sampling);
-    return conclude(&sampling, status < 0 ? -1 : 0, out, area);
+    size_t start = out->size;
+    if (conclude(&sampling, status < 0 ? -1 : 0, out, area)) return -1;
+    if (!(question->body.flags & ROUNDING) || out->size == start) return 0;
+    return round_part(out, start, width_of(question->body.kind), ldexp(1, question->body.exponent));
 }
 
 /* ---- Making the picture ---- */

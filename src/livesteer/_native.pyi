@@ -69,6 +69,9 @@ def condense(bodies: Sequence[_Buffer], /) -> bytes:
 def trace(grid: object, line: bytes, /) -> tuple[int, bytes]:
     """How many of a line's samples are in the domain, and their cover."""
 
+def unround(part: bytes, kind: int, exponent: int, /) -> bytes:
+    """The SAMPLES part that a ROUNDED one stands for."""
+
 def paint(
     grid: object, question: bytes, bodies: Sequence[_Buffer], silent: bytes, values: np.ndarray, levels: np.ndarray, /
 ) -> bool | None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import csv
 import json
 import re
 
@@ -128,3 +129,26 @@ def test_a_command_whose_ack_was_lost_applies_once_after_the_gateway_returns(sta
     with cluster.connect() as run:
         assert len(run.history()) == 1
         assert run["water"].max("inflow").value == 7
+
+
+def test_a_map_that_is_only_watched_is_rounded_and_its_numbers_are_exact(start_cluster, page):
+    frames = []
+    page.on("websocket", lambda socket: socket.on("framereceived", lambda frame: frames.append(frame)))
+    console = Console(page).open(start_cluster(ranks=2, saltmarsh=SALTMARSH))
+
+    def wait_for_windows(dtype):
+        frames.clear()
+        mark = f'"value":{{"$array":"{dtype}"'.encode()
+        wait_until(  # Playwright listens only while it is called.
+            lambda: page.title() and sum(type(it) is bytes and b'"extent"' in it and mark in it for it in frames) > 1
+        )
+
+    wait_for_windows("float32")
+    assert console.colours((1000, 1000)) != console.colours((9000, 6000))
+    with page.expect_download() as saved:
+        page.locator("#saving button", has_text="CSV").dispatch_event("click")  # with the pointer still elsewhere
+    rows = list(csv.DictReader(saved.value.path().read_text().splitlines()))
+    assert "tolerance" not in rows[0] and any(float(row["level (m)"]) * 2**30 % 1 for row in rows)
+    console.hover((5000, 4000))
+    wait_for_windows("float64")
+    console.shows("#readout", "level = ")

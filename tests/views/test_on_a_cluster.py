@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
 
+import aiohttp
 import numpy as np
 import pytest
 
@@ -97,3 +98,32 @@ def test_a_view_that_finishes_without_a_dict_is_told_so(tmp_path, monkeypatch):
         pytest.raises(livesteer.BadRequest, match="finish must return a dict"),
     ):
         run["knobs"].bare()
+
+
+def test_every_client_can_give_a_tolerance(nested):
+    """A tolerance of 1 rounds to even numbers, so a reply that wasn't rounded would show."""
+    args, headers = {"field": "heat", "shape": [4, 4], "tolerance": 1}, {"Authorization": f"Bearer {nested.token}"}
+    rounded = np.pad(np.full((2, 2), 2.0), 1).tolist()
+    with nested.connect(timeout=60) as run:
+        assert run["box"].window(**args).value.tolist() == rounded
+        assert run.query_all([("box", "window", args)])[0].value.tolist() == rounded
+        assert next(iter(run["box"].subscribe("window", **args))).value.tolist() == rounded
+        with pytest.raises(livesteer.BadRequest, match="tolerance"):
+            run["box"].window("heat", tolerance=-1)
+
+    async def ask():
+        async with await livesteer.aio.connect(nested.connection, timeout=60) as run, aiohttp.ClientSession() as web:
+            assert (await run["box"].window(**args)).value.tolist() == rounded
+            url = f"{nested.urls[0]}/api/objects/box/views/window?field=heat&shape=4,4&tolerance=1&timeout=60"
+            assert (await (await web.get(url, headers=headers)).json())["result"]["value"] == rounded
+            async with web.ws_connect(f"{nested.urls[0]}/api/ws") as socket:
+                await socket.send_json({"type": "Login", "id": 1, "token": nested.token})
+                await socket.receive_json()
+                query = {"type": "Query", "id": 2, "object": "box", "view": "window", "args": args, "timeout_s": 60}
+                await socket.send_json(query)
+                assert np.frombuffer((await socket.receive_bytes())[-128:]).reshape(4, 4).tolist() == rounded
+
+    asyncio.run(ask())
+    words = ["query", "box", "window", "field=heat", "shape=4,4", "tolerance=1", "--json"]
+    command = [sys.executable, "-m", "livesteer", *words, "--connect", str(nested.connection), "--timeout", "60"]
+    assert json.loads(subprocess.check_output(command))["result"]["value"] == rounded

@@ -8,6 +8,7 @@ All else goes to `check`, which knows the other forms and says what is wrong.
 from __future__ import annotations
 
 import operator
+import sys
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -62,6 +63,8 @@ class Basis:
             return Literal[words]
         if param.type == "int" and param.low is not None and param.high is not None:
             return Annotated[int, Meta(ge=int(param.low), le=int(param.high))]
+        if param.type == "float" and param.low is not None and param.high is None:
+            return Annotated[float, Meta(ge=param.low, le=sys.float_info.max)]
         lists = {"point": (_COORDINATE, self.dim), "region": (_COORDINATE, 2 * self.dim), "shape": (_SIDE, 2)}
         if param.type in lists:
             item, length = lists[param.type]

@@ -15,8 +15,8 @@ Buffer = bytes | bytearray | memoryview
 
 QUESTION = struct.Struct("=IqHB")  # size, number, size of the key, and kernel
 IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT = range(6)
-NESTED, WITH_OUTLINE, ONLY_OUTLINE, ON_GLOBE = 1, 2, 4, 8
-_BODY = struct.Struct("=6q6d8i6I")
+NESTED, WITH_OUTLINE, ONLY_OUTLINE, ON_GLOBE, ROUNDING = 1, 2, 4, 8, 16
+_BODY = struct.Struct("=6q6d8i5Ii")
 _GLOBE = struct.Struct("=3d")
 SEGMENT = struct.Struct("=2q8d")
 CONDITION = struct.Struct("=2diI")
@@ -26,7 +26,7 @@ RECORD = struct.Struct("=IqqfB")  # size, number, area, cost, and what it holds
 NOTHING, ERROR, VALUE, PARTS = range(4)
 
 PART = struct.Struct("=II")  # size and type
-SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD = range(6)
+SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD, ROUNDED = range(7)
 PROBED = [struct.Struct(f"=12xiH8x{code}") for code in "dfqQ"]  # by Kind: a probe's rank, level and value
 TALLY_BODY = struct.Struct("=8x2q2Q8q8d")
 
@@ -79,12 +79,16 @@ def question(
     sign: int = 0,
     limit: int = 1,
     globe: Sequence[float] | None = None,
+    exponent: int | None = None,
 ) -> bytes:
     """The body of a question for a kernel. `samples` is the columns and the rows, and then the axis of each."""
     counts, data, names = lists
     if globe:
         flags, data = flags | ON_GLOBE, _GLOBE.pack(*globe) + data
-    return _BODY.pack(*reach, *box, flags, sign, kind, *samples, limit, *counts, len(field), 0) + data + field + names
+    if exponent is not None:
+        flags |= ROUNDING
+    body = _BODY.pack(*reach, *box, flags, sign, kind, *samples, limit, *counts, len(field), exponent or 0)
+    return body + data + field + names
 
 
 def part(kind: int, body: bytes) -> bytes:

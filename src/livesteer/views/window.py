@@ -14,7 +14,7 @@ from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Plan, Result
-from livesteer.views import formats
+from livesteer.views import formats, rounding
 from livesteer.views.basis import basis_of
 from livesteer.views.common import (
     FIELD,
@@ -43,6 +43,7 @@ class Window(PartsView):
         "offset": Param(type="float", nullable=True, doc="In 3-D, where it cuts; the region's middle by default."),
         "packed": PACKED,
         "dtype": Param("exact", choices=("exact", "float32"), type="str", doc="float32 halves the reply's size."),
+        "tolerance": rounding.TOLERANCE,
     }
     kernel, needs_tiling = formats.WINDOW, True
 
@@ -59,8 +60,15 @@ class Window(PartsView):
         if depth is not None and (samples := across * up):
             reach[u::3], reach[v::3], reach[w::3] = (left, right + 1), (bottom, top + 1), (depth, depth + 1)
             tiles = grid.cover(reach)
-        kind = args["kind"] = kind if args["dtype"] == "exact" else formats.FLOAT32
-        args["question"] = formats.question(reach, box, name, kind, basis.nested, (columns, rows, u, v))
+        exponent = None
+        if args["tolerance"] is not None:
+            exponent = rounding.exponent_of(args["tolerance"], kind)
+        elif args["dtype"] == "float32":
+            kind = formats.FLOAT32
+        args["kind"] = kind, exponent, args["dtype"]
+        args["question"] = formats.question(
+            reach, box, name, kind, basis.nested, (columns, rows, u, v), exponent=exponent
+        )
         args["frame"], args["cut"] = (
             [box[u], box[v], box[u + 3], box[v + 3]],
             polygon and (args["region"], offset, axes),
@@ -72,13 +80,12 @@ class Window(PartsView):
         if args["packed"]:
             size = distinct * (4 if kind == formats.FLOAT32 else 8) * 17 // 16
         else:
-            size = (9 if args["dtype"] == "exact" else 5) * rows * columns
+            size = (9 if args["dtype"] == "exact" or kind != formats.FLOAT32 else 5) * rows * columns
         return Plan(args, tiles, None if samples and basis.nested else samples, cost_s, SMALL_REPLY_BYTES + size)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        basis, kind = basis_of(spec), args["kind"]
-        widened = kind == formats.FLOAT32 and args["dtype"] == "exact"
-        packed = basis.geometry, args["question"], doubts(basis, silent), args["shape"], kind, widened, args["cut"]
+        basis = basis_of(spec)
+        packed = basis.geometry, args["question"], doubts(basis, silent), args["shape"], *args["kind"], args["cut"]
         unit = basis.fields[args["field"]][2]
         result = {"value": None, "extent": args["frame"], "unit": unit, "packed": packed, "blocks": partials}
         result |= args["plane"]
@@ -86,13 +93,18 @@ class Window(PartsView):
 
     def unpack(self, packed: dict[str, Any]) -> dict[str, Any]:
         result = dict(packed)
-        geometry, question, doubted, shape, kind, widened, cut = result.pop("packed")
-        values, missing = picture(geometry, question, result.pop("blocks"), doubted, shape, kind)
+        geometry, question, doubted, shape, kind, exponent, dtype, cut = result.pop("packed")
+        blocks = result.pop("blocks")
+        if exponent is not None:
+            blocks = rounding.unround(blocks, kind, exponent)
+        values, missing = picture(geometry, question, blocks, doubted, shape, kind)
         if cut and (outside := _outside(result["extent"], shape, *cut)).any():
             missing = outside if missing is None else missing | outside
         result |= masked(values, missing)
-        if widened:
+        if dtype == "exact" and kind == formats.FLOAT32:
             result["value"] = values.astype(np.float64)
+        elif dtype == "float32" and kind != formats.FLOAT32:
+            result["value"] = rounding.narrowed(values)
         return result
 
 

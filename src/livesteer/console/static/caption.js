@@ -66,6 +66,8 @@ export function readout(scene, camera, pixel, pointer) {
   if (patch && !mayBeCovered) parts.push(`patch level ${patch.level}, rank ${patch.rank}`);
   const value = scene.window ? sample?.value : point?.value;
   if (value === null) parts.push(scene.window.reply.missing.length ? "missing" : "no patch here");
+  else if (value !== undefined && scene.tolerance)
+    parts.push(`${scene.field} ≈ ${quantity(value, unit, 5)} ± ${quantity(scene.tolerance, unit, 2)}`);
   else if (value !== undefined)
     parts.push(`${magnitudeName(scene.field, scene.main.columns)} = ${quantity(value, unit, 5)}`);
   return parts.join(" · ");

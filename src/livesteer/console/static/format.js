@@ -39,13 +39,7 @@ export function ticks(low, high, most, stepMin = 0) {
 
 /** Round limits around the finite values, so that a scale doesn't twitch at every step. */
 export function limits(values, mask = null) {
-  let [low, high] = [Infinity, -Infinity];
-  for (let i = 0; i < values.length; i++) {
-    const value = Number(values[i]);
-    if (!Number.isFinite(value) || mask?.[i]) continue;
-    if (value < low) low = value;
-    if (value > high) high = value;
-  }
+  const [low, high] = extremes(values, mask);
   if (low > high) return [0, 1];
   if (high - low <= 1e-13 * Math.abs(high)) return [low - (Math.abs(low) / 10 || 1), high + (Math.abs(low) / 10 || 1)];
   const step = roundStep(high / 12 - low / 12);
@@ -90,4 +84,16 @@ export function shortfall(missing) {
     .map((gap) => `${gap.node ?? "unknown node"} (${rankList(gap.ranks)}): ${gap.reason}`);
   if (missing.length > 3) named.push(`${missing.length - 3} more`);
   return named.length ? `Missing ${named.join("; ")}` : "";
+}
+
+/** The least and the greatest of the finite values that are not masked. */
+export function extremes(values, mask) {
+  let [low, high] = [Infinity, -Infinity];
+  for (let i = 0; i < values.length; i++) {
+    const value = Number(values[i]);
+    if (!Number.isFinite(value) || mask?.[i]) continue;
+    if (value < low) low = value;
+    if (value > high) high = value;
+  }
+  return [low, high];
 }

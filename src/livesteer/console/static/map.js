@@ -1,4 +1,5 @@
 // The live map: its controls choose a scene, which is fetched again and again and painted.
+// While it is only being watched, its samples are rounded by less than colours can show. Numbers are read from exact ones.
 
 import { Camera } from "./camera.js";
 import * as caption from "./caption.js";
@@ -11,7 +12,7 @@ import { Plane, dimOf, refinement, spacing } from "./plane.js";
 import { poll } from "./poll.js";
 import { tableOf } from "./results.js";
 import { saveButtons, stamped, totalIfCut } from "./save.js";
-import { fetchScene, holds } from "./scene.js";
+import { fetchScene, holds, unseenError } from "./scene.js";
 import { readNumber } from "./typed.js";
 
 const REST_MS = 200;
@@ -53,6 +54,7 @@ export class MapView {
   #colours = {};
   #revision = 0; // of the choices that make a scene on its way useless
   #held = false;
+  #idle = false; // the last two scenes were of one step
   #due = false;
 
   constructor(link) {
@@ -77,6 +79,7 @@ export class MapView {
     byId("field").onchange = () => this.#changeField();
     for (const id of ["outlines", "marks"]) byId(id).onchange = () => this.#refetch();
     for (const id of ["palette", "low", "high"]) byId(id).oninput = () => this.#recolour();
+    byId("viewer").onpointerenter = () => this.poller.wake();
     byId("fit").onclick = () => (this.camera.fit(), moved());
     byId("pause").onclick = () => this.#hold(!this.#held);
     byId("profile").onclick = () => this.#drawProfile();
@@ -164,7 +167,8 @@ export class MapView {
     const { spec, plane, camera } = this;
     const [revision, started] = [this.#revision, performance.now()];
     const others = this.#objects.filter((other) => other !== spec && other.kind === "points" && plane.suits(other));
-    const scene = await fetchScene(this.link, {
+    const watched = this.#scene?.window && !this.#idle && !byId("viewer").matches(":hover, :has(:focus-visible)");
+    let scene = await fetchScene(this.link, {
       spec,
       plane,
       field: byId("field").value,
@@ -172,13 +176,17 @@ export class MapView {
       pixelsPerUnit: camera.scale,
       outlines: byId("outlines").value !== "none",
       overlays: byId("marks").checked ? others.slice(0, OVERLAYS_MAX) : [],
+      tolerance: watched ? unseenError(this.#scene.window, this.#colours.scale) : 0,
     });
+    // The tolerance came from the last picture, and the values' range may have shrunk since.
+    if (scene.tolerance && scene.tolerance > 4 * unseenError(scene.window, this.#colours.scale))
+      scene = await fetchScene(this.link, { ...scene, tolerance: 0 });
     if (revision !== this.#revision || this.#held) return 0;
-    const idle = scene.main.reply.step === this.#scene?.main.reply.step;
+    this.#idle = scene.main.reply.step === this.#scene?.main.reply.step;
     this.#scene = scene;
     say(byId("map-problem"), shortfall(scene.missing));
     this.#recolour();
-    return idle ? IDLE_REST_MS : Math.max(REST_MS, Math.min(IDLE_REST_MS, performance.now() - started));
+    return this.#idle ? IDLE_REST_MS : Math.max(REST_MS, Math.min(IDLE_REST_MS, performance.now() - started));
   }
 
   #recolour() {
@@ -210,16 +218,27 @@ export class MapView {
   }
 
   #saveButtons() {
-    const table = ({ spec, field, plane, main: { reply } }) => {
+    const table = ({ spec, field, plane, tolerance, main: { reply } }) => {
       const rows = tableOf({ spec, args: { field: field || undefined, axis: plane.axis }, result: reply.result });
-      return stamped(rows, reply, withUnit("time", spec.time_unit), totalIfCut(rows, reply));
+      const more = tolerance ? [["tolerance", tolerance]] : totalIfCut(rows, reply);
+      return stamped(rows, reply, withUnit("time", spec.time_unit), more);
     };
     const words = (scene) => `${scene.spec.name} ${scene.field}. ${caption.shown(scene)}. ${shortfall(scene.missing)}`;
     return saveButtons({
       name: () => this.#scene && `${this.spec.name} ${this.#scene.field} step ${this.#scene.main.reply.step}`,
+      ready: () => this.#makeExact(),
       table: () => table(this.#scene),
       picture: () => (this.#paint(), { rows: [[words(this.#scene)]], canvas: this.canvas }),
     });
+  }
+
+  /** A picture that is held, or can't be fetched again, stays as it is. */
+  async #makeExact() {
+    if (!this.#scene?.tolerance || this.#held) return;
+    const revision = ++this.#revision;
+    const scene = await fetchScene(this.link, { ...this.#scene, tolerance: 0 }).catch(() => null);
+    if (scene && revision === this.#revision) this.#scene = scene;
+    this.#recolour();
   }
 
   async #drawProfile() {

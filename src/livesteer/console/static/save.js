@@ -8,11 +8,14 @@ const LINE_PIXELS = 18;
 const EDGE_PIXELS = 10;
 const KEEP_MS = 60_000;
 
-/** A button for each kind of file. `name`, `table` and `picture` are asked at the moment of the click. */
-export function saveButtons({ name, table, picture }) {
+/** A button for each kind of file. `name`, `table` and `picture` are asked at the click, or for a CSV once it is `ready`. */
+export function saveButtons({ name, table, picture, ready }) {
   const button = (text, title, onclick) => make("button", { type: "button", title, onclick }, text);
   return [
-    button("CSV", "Save the numbers as CSV", () => name() && download(`${name()}.csv`, csv(table()))),
+    button("CSV", "Save the numbers as CSV", async () => {
+      await ready?.();
+      if (name()) download(`${name()}.csv`, csv(table()));
+    }),
     button("PNG", "Save a picture", () => {
       const file = name();
       if (file) compose(picture()).toBlob((blob) => download(`${file}.png`, blob));

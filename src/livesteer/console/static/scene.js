@@ -1,14 +1,15 @@
 // What the map shows, all from one step: a mesh's window and patches, and the points of point sets.
 
-import { digitsFor } from "./format.js";
+import { digitsFor, extremes } from "./format.js";
 import { dimOf, spacing } from "./plane.js";
 
 const SAMPLES_MAX = 120_000;
+const TOLERANCES = 4000; // across the colour scale, which has 256 shades
 const PATCHES_MAX = 4000;
 const POINTS_MAX = 10_000;
 const MARKS_MAX = 500; // of each point set that is drawn over another object
 
-/** `wish` is {spec, field, plane, box, pixelsPerUnit, outlines, overlays}. */
+/** `wish` is {spec, field, plane, box, pixelsPerUnit, outlines, overlays, tolerance}. */
 export async function fetchScene(link, wish) {
   const { spec, field, outlines, overlays } = wish;
   const isMesh = spec.kind === "mesh";
@@ -28,6 +29,13 @@ export async function fetchScene(link, wish) {
   );
   const pointSets = isMesh ? marks : [main, ...marks];
   return { ...wish, main: layers[0], window: isMesh ? main : null, patches, pointSets, missing: [...gaps.values()] };
+}
+
+/** How far a window's samples may be off without that showing in its colours. */
+export function unseenError({ values, mask }, { low, high }) {
+  const [least, most] = extremes(values, mask);
+  const error = Math.min(most - least, high - low) / TOLERANCES;
+  return error > 0 && error < Infinity ? error : 0;
 }
 
 /** The box, widened to whole blocks of finest cells, so that samples stay put while the map is panned. */
@@ -52,10 +60,11 @@ function lattice({ spec, plane, box, pixelsPerUnit }) {
 // A layer is {question, read(reply)}.
 
 function windowLayer(wish) {
-  const { spec, field, plane } = wish;
+  const { spec, field, plane, tolerance } = wish;
   const { flat, shape } = lattice(wish);
   const slice = dimOf(spec) === 3 ? { axis: plane.axis, offset: plane.offset } : {};
-  const args = { field, region: plane.box(spec, flat), shape, ...slice };
+  const rounding = tolerance ? { tolerance, dtype: "float32" } : {};
+  const args = { field, region: plane.box(spec, flat), shape, ...slice, ...rounding };
   const read = (reply) => {
     const { value, mask, extent } = reply.result;
     return { reply, args, value, values: value.data, mask: mask?.data, extent };
