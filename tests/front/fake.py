@@ -20,6 +20,7 @@ from livesteer.gateway import Caller
 from livesteer.log import CommandLog, Refused, Submission
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.model.cluster import split_address
+from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Outcome
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param, ViewSpec
@@ -53,7 +54,7 @@ class World:
 
 class FakeGateway:
     def __init__(self, world: World, log: CommandLog) -> None:
-        self.world, self.log, self.cluster = world, log, SimpleNamespace(run_id=world.run_id)
+        self.world, self.log, self.cluster = world, log, Cluster(world.run_id, "", [], [], [])
         self.counters: Counter[str] = Counter()
         self.fit, self.run_state = True, SimpleNamespace(specs={}, keys={}, is_whole=False, is_current=False)
         self.requests: list = []

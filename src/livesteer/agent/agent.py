@@ -22,6 +22,7 @@ from livesteer.agent.staging import Stager
 from livesteer.frames import board, control, life
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
+from livesteer.frames.topology import leave_for_ranks
 from livesteer.model.cluster import Cluster
 from livesteer.tree import details
 from livesteer.tree.fanout import send_up
@@ -68,6 +69,7 @@ class Agent:
         )
         self._reporter.bulk_address = await self._bulk.start(self.listen)
         self._uplink = Uplink(cluster, self.node, self._parents, self._opened, self._receive)
+        cluster.followers.append(self._follow_move)
         self._loop.add_reader(self.folder.doorbell, self._rung)
         self._listener = Listener(self.folder.path, self._follow_boundary, self._take_file)
         self.frames.scan()
@@ -88,7 +90,15 @@ class Agent:
         self._ranks.close()
         self.folder.leave()
 
+    def _follow_move(self) -> None:
+        """The agent of a node that has been replaced stays, to tell its ranks that their attempt is over."""
+        leave_for_ranks(self.cluster, self.node)
+        if self.node in self.cluster.nodes:
+            self._uplink.redirect(self.cluster.parents(self.node))
+
     def _opened(self, link: Link) -> None:
+        if self.cluster.layout.version:  # The ranks may be older than this agent.
+            leave_for_ranks(self.cluster, self.node)
         self._wanted = None
         self._reporter.forget()
         self._look()

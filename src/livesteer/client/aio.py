@@ -16,7 +16,8 @@ from livesteer.client import arguments, compound
 from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import PendingCommand
-from livesteer.client.places import Target, locate
+from livesteer.client.places import Target, file_of, locate
+from livesteer.client.topology import FileWatch
 from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
@@ -300,6 +301,8 @@ async def open_run(
 ) -> Run:
     timeout_s = seconds(timeout, TIMEOUT_S)
     session = Session(*locate(target, token, ca), random or SystemRandom())
+    if path := file_of(target):
+        session.gateways.file = FileWatch(path, session.token, ca)
     _keep_freed_pages()
     try:
         await session.log_in(timeout_s)

@@ -25,6 +25,7 @@ from random import Random
 from typing import Any
 
 from livesteer.client.places import Place
+from livesteer.client.topology import FileWatch, after_moves
 from livesteer.model.errors import SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api, codec, link, public
 from livesteer.wire.link import Link
@@ -85,6 +86,7 @@ class Gateways:
         self.peers = [Peer(place) for place in random.sample(places, len(places))]
         self.link: Link | None = None  # the one to send on
         self.welcome: api.Session | None = None  # the newest, always of the same run
+        self.file: FileWatch | None = None
         self.dials = self.moves = 0
         self._token, self._random = token, random
         self._on_response, self._on_move, self._on_refusal = on_response, on_move, on_refusal
@@ -104,6 +106,18 @@ class Gateways:
         if best is None or any(doubts(best)[:2]):
             self._dial_another(now)
         self._move(best.link if best else None)
+
+    def go_by(self, places: list[Place]) -> None:
+        """Take up new addresses. A gateway that has moved keeps its rank, and so its share of clients."""
+        known, wanted = [peer.place.address for peer in self.peers], [place.address for place in places]
+        gone = [peer for peer in self.peers if peer.place.address not in wanted]
+        new = [Peer(place) for place in places if place.address not in known]
+        for peer in gone:
+            self._release(peer)
+            at = self.peers.index(peer)
+            self.peers[at : at + 1] = [new.pop(0)] if new else []
+        self.peers += new
+        self.choose()
 
     def shun(self, failing: Link | None) -> None:
         """Prefer any other gateway for a while: this one is there, but isn't getting requests answered."""
@@ -144,6 +158,8 @@ class Gateways:
             elif peer.link is not None and peer.ready and peer.quiet_s >= PING_S and not peer.pinged:
                 peer.pinged = True
                 peer.link.send(api.Ping(UNNUMBERED))
+        if self.file and self.welcome and not self.is_heard(self.link):
+            self.file.look(self.welcome.run_id, self.go_by)
         self.choose()
 
     def ask_higher(self) -> None:
@@ -259,6 +275,8 @@ class Gateways:
             self._end(peer, error, hopeless=isinstance(error, Unauthorized))
         elif isinstance(response, api.Session):
             self._logged_in(peer, response)
+        elif isinstance(response, api.Moves):
+            self.go_by(after_moves([it.place for it in self.peers], response))
         else:
             peer.quiet_s, peer.pinged = 0.0, False
 

@@ -6,7 +6,7 @@ import json
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from urllib.parse import parse_qs, urlsplit
 
 import msgspec
@@ -29,6 +29,7 @@ class ConnectionFile(msgspec.Struct):
     gateways: list[str]
     token: str | None = None
     ca: str | None = None  # certificates to trust, relative to the file
+    run: str | None = None  # its id, in a file that is written again when the run moves
 
 
 def locate(target: Target, token: str | None, ca: str | os.PathLike[str] | None) -> tuple[list[Place], str]:
@@ -48,6 +49,13 @@ def locate(target: Target, token: str | None, ca: str | os.PathLike[str] | None)
 
 def default_target() -> str:
     return os.environ.get("LIVESTEER_CONNECTION") or os.environ.get("LIVESTEER_DIR") or "run"
+
+
+def file_of(target: Target) -> Path | None:
+    """The file or folder that it names, if any."""
+    target = default_target() if target is None else target
+    is_path = isinstance(target, os.PathLike) or (isinstance(target, str) and "://" not in target)
+    return Path(cast(str, target)).expanduser() if is_path else None
 
 
 def load_connection(target: Target) -> ConnectionFile:

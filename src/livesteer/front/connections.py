@@ -37,6 +37,7 @@ _UNCOUNTED_BYTES = 4 << 10  # each way, on each connection
 _QUEUED_BYTES = 200  # what a message takes in the queue, beside its own
 
 Inner = asyncio.Protocol | Link
+_HEIRS_MAX = 4
 logger = logging.getLogger(__name__)
 
 
@@ -63,6 +64,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self.conversation: Any = None  # for HTTP, which would otherwise have nowhere to keep one between requests
         self.body_memory = ExitStack()  # for HTTP too: what its present request's body has reserved
         self.on_revoked: Callable[[], None] = self.drop
+        self.on_moves: Callable[[api.Moves], None] | None = None
         self.memory = memory.Allowance(connections.memory)
         self.command_memory = memory.Allowance(connections.command_memory)
         self.opened_at = self.moved_at = connections.clock()
@@ -139,6 +141,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
             self._inner.connection_lost(exc)
         # These lead back here. The collector runs so rarely that closed connections would pile up for many minutes.
         self._inner, self.conversation, self.on_revoked = None, None, lambda: None
+        self.on_moves = None
 
     def reserve(self, size: int) -> bool:
         """Whatever hasn't been released when the connection ends is released then."""
@@ -262,6 +265,7 @@ class Connections:
         self.clock = self.loop.time
         self.sessions = Sessions(lambda: self.clock())
         self.open: dict[Connection, None] = {}
+        self.moves: api.Moves | None = None
         self.counters: Counter[str] = Counter()
         self._strangers: dict[Connection, None] = {}  # oldest first
         self._refusals, self._short_until = 0, 0.0
@@ -296,6 +300,17 @@ class Connections:
             connection.permit, connection.caller = permit, Caller(permit.user, permit.can_steer, connection.memory)
             connection.caller.is_revoked = partial(self.keyring.revoked, permit)
         return connection.caller
+
+    def tell_of_moves(self) -> None:
+        cluster = self.gateway.cluster
+        layout = cluster.layout
+        spares = [f"{layout.addresses.get(host, host)}:{layout.port}" for host in layout.spares[:_HEIRS_MAX]]
+        heirs = {cluster.gateways[0].public: spares} if spares and len(cluster.gateways) == 1 else {}
+        if layout.moved or heirs:
+            self.moves = api.Moves(0, layout.moved, heirs)
+            for connection in list(self.open):
+                if connection.on_moves:
+                    connection.on_moves(self.moves)
 
     def welcome(self, id: int, caller: Caller) -> api.Session:
         gateway = self.gateway

@@ -207,6 +207,10 @@ class Native(Exchange):
         self.receive(request, size)
         if self.logged_in:
             source.bytes_max = self.all.limits.request_bytes_max
+            if type(request) is api.Login:
+                self.connection.on_moves = self.send
+                if self.all.moves:
+                    self.send(self.all.moves)
 
     def _give_ticket(self, request: AskTicket) -> None:
         try:

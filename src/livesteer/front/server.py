@@ -64,6 +64,8 @@ class Front:
         self.connections.keyring.authority = self.connections.keyring.authority or keys.authority  # reading may be slow
         self._listener = await secure.listen(keys, self.address, self.listen, lambda: Connection(self.connections))
         self.address, self._listener.counters = self._listener.address, self.connections.counters
+        self.gateway.cluster.followers.append(self.connections.tell_of_moves)
+        self.connections.tell_of_moves()
         self._sweep()
 
     async def close(self) -> None:

@@ -56,7 +56,7 @@ class BlobStore:
     def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path) -> None:
         self._cluster, self._log = cluster, log
         self._folder = Path(folder) / blobs.FOLDER
-        self._peers = [place.tree for number, place in enumerate(cluster.gateways) if number != index]
+        self._peers = [number for number in range(len(cluster.gateways)) if number != index]
         self._quota = _quota_bytes()
         self._loop = asyncio.get_running_loop()
         self._threads = ThreadPoolExecutor(16, "blobs")
@@ -234,8 +234,8 @@ class BlobStore:
             raise Unavailable(f"{blob.param} could not be stored on a majority of gateways: {reasons}")
         return summary
 
-    def _copy_to(self, peer: str, blob: Blob) -> asyncio.Future[str]:
-        return self._loop.run_in_executor(self._senders[peer], self._replicate, peer, blob)
+    def _copy_to(self, peer: int, blob: Blob) -> asyncio.Future[str]:
+        return self._loop.run_in_executor(self._senders[peer], self._replicate, self._cluster.gateways[peer].tree, blob)
 
     def _expire(self, key: tuple[str, str], verdict: asyncio.Task[BlobSummary]) -> None:
         error = None if verdict.cancelled() else verdict.exception()
@@ -256,7 +256,7 @@ class BlobStore:
         troubles: dict[str, str] = {}
         # Each peer gets a moment, so that a frozen one holds up nothing. Those that failed then get longer.
         for patience_s in (self._cluster.silence_s / 2, _PEER_S):
-            for peer in list(troubles) or self._peers:
+            for peer in list(troubles) or [self._cluster.gateways[it].tree for it in self._peers]:
                 try:
                     with secure.connect_blocking(secure.run_keys(self._cluster), peer, patience_s) as stream:
                         bulk.greet_inside(stream, bulk.Fetch(blob, heal=False))

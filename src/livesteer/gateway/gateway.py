@@ -25,6 +25,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
+from livesteer.gateway.topology import Mover
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
@@ -63,6 +64,9 @@ class Gateway:
         self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
         self._log_server = LogServer(cluster, log, self.recorder, self.tallies)
         self._feed = LogFeed(log, self.recorder, self.spawn)
+        mover = Mover(cluster, log, self.children)
+        self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
+        self.spawn(mover.keep_up())
         log.on_change = self._log_changed
         self._log_changed()
         await self.children.listen(cluster.gateways[self.index].tree, self.listen)
@@ -182,6 +186,7 @@ class Gateway:
             self.spawn(self.services.get(type(request), self._log_server.serve)(link, request))
 
     def _log_changed(self) -> None:
+        self.cluster.adopt(self.log.topology)
         self.run_state.newest_attempt = self.log.attempt
         self._confirmed.log_changed()
         if self._log_unread and not self.log.is_unread:  # only the log can say which receipts are lacking

@@ -46,7 +46,7 @@ class LogServer:
         match request:
             case tree.Begin():
                 await self._recorder.vouch_for_log()
-                if request.abandons != request.after == log.attempt:
+                if request.abandons != request.after == log.attempt and not log.is_abandoned:
                     await self._refuse_while_running(request.after, request.if_heard)
                 await self._recorder.save_last_steps()
                 await self._recorder.weigh_checkpoint(request.progress)

@@ -204,7 +204,7 @@ class RunState:
     def take_rosters(self) -> int:
         """Returns the ranks that have come within reach by a new way."""
         children = self._children
-        if len(children.by_name) == len(self._cluster.stations):
+        if all(f"station{number}" in children.by_name for number in range(len(self._cluster.stations))):
             self._linked_at = min(self._linked_at, self._clock())
         if children.attempt != self.attempt:
             self.attempt, self.everyone, self.shrunk_at = children.attempt, (1 << children.size) - 1, self._clock()

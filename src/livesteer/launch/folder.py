@@ -86,8 +86,9 @@ def write_cluster(folder: Path, cluster: Cluster) -> None:
     sync_files(folder, FILE_NAME)
 
 
-def write_connection(folder: Path, urls: list[str], token: str, ca: Path | None = None) -> None:
-    write_json(folder / CONNECTION, {"gateways": urls, "token": token} | ({"ca": str(ca)} if ca else {}))
+def write_connection(folder: Path, urls: list[str], token: str, ca: Path | None = None, run_id: str = "") -> None:
+    extras = {name: str(value) for name, value in (("ca", ca), ("run", run_id)) if value}
+    write_json(folder / CONNECTION, {"gateways": urls, "token": token} | extras)
 
 
 def issue_owner_token(folder: Path, resumed: bool) -> str:

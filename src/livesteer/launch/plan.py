@@ -44,6 +44,7 @@ def plan_cluster(
     station_hosts: Sequence[str],
     allocate: Allocate,
     etcd: LogPlace,
+    standby_hosts: Sequence[str] = (),
     **settings: Any,
 ) -> Cluster:
     """A new run. With several gateways and no `etcd` of the user's, each gateway's host has a log member too."""
@@ -54,4 +55,5 @@ def plan_cluster(
         endpoints, peers = ([f"https://{allocate(host)}" for host in members] for _ in range(2))
         log = LogPlace(endpoints, peers)
     run_id, secret = new_identity()
-    return Cluster(run_id, secret, gateways, [allocate(host) for host in station_hosts], list(nodes), log, **settings)
+    stations, standbys = ([allocate(host) for host in hosts] for hosts in (station_hosts, standby_hosts))
+    return Cluster(run_id, secret, gateways, stations, list(nodes), log, standbys=standbys, **settings)

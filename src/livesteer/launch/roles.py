@@ -14,6 +14,7 @@ import os
 import signal
 import socket
 import ssl
+import threading
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
@@ -23,8 +24,9 @@ from typing import Any
 
 import uvloop
 from msgspec import Struct
+from msgspec.structs import replace
 
-from livesteer.launch import process_list, system
+from livesteer.launch import process_list, system, topology
 from livesteer.launch.folder import private_folder, run_folder
 from livesteer.log.disk import try_lock
 from livesteer.model.cluster import Cluster, load_cluster, split_address
@@ -60,6 +62,7 @@ class Role(Struct, frozen=True):
     restarted: bool = False  # it must hear from the others before it knows whether it is in use
     asked_to_end: bool = False  # SIGTERM came before it was started again
     crowded: bool = False  # hundreds of roles are on this machine, and must go on sharing their memory
+    address: str = ""  # of its slot when it was first started, unless it is an agent
 
     @property
     def name(self) -> str:
@@ -113,6 +116,7 @@ def run(role: Role) -> None:
     os.umask(0o077)
     log_as(role.name)
     cluster = load_cluster(role.cluster_folder or role.folder)
+    _check_slot(role, cluster)
     if role.kind != "log" and not role.crowded:
         system.use_huge_pages()
     uvloop.run(_until_signalled(role, cluster))
@@ -126,13 +130,40 @@ async def _until_signalled(role: Role, cluster: Cluster) -> None:
     loop.add_signal_handler(signal.SIGINT, ordered.set)
     uses: list[InUse] = []
     task = asyncio.create_task(_serve(role, cluster, uses))
-    ends = [task, asyncio.create_task(ordered.wait()), asyncio.create_task(_linger(role, asked, uses))]
+    following = asyncio.create_task(_follow_moves(role, cluster, replace(cluster)))
+    ends = [task, following, asyncio.create_task(ordered.wait()), asyncio.create_task(_linger(role, asked, uses))]
     await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
     for end in ends:
         end.cancel()
     await asyncio.wait([task], timeout=CLOSE_S_MAX)
-    if task.done() and not task.cancelled():
-        task.result()
+    for end in (following, task):
+        if end.done() and not end.cancelled():
+            end.result()
+
+
+async def _follow_moves(role: Role, cluster: Cluster, at_start: Cluster) -> None:
+    """Keeps this machine's copy of the run's folder up to date. Raises once this role's slot has moved."""
+    folder, moved = Path(role.cluster_folder or role.folder), asyncio.Event()
+    cluster.followers.append(moved.set)
+
+    def update_folder() -> None:
+        with suppress(OSError, UsageError):
+            if role.kind == "gateway" or cluster.home != folder.stat().st_ino:
+                topology.update_folder(folder, cluster.topology)
+
+    if cluster.layout == at_start.layout:
+        await moved.wait()
+    while True:
+        moved.clear()
+        threading.Thread(target=update_folder, daemon=True).start()  # The folder may hang.
+        await asyncio.sleep(cluster.heartbeat_s)  # in which it tells its children and clients
+        _check_slot(role, cluster)
+        await moved.wait()
+
+
+def _check_slot(role: Role, cluster: Cluster) -> None:
+    if role.address and cluster.layout.version and (now := topology.address_of(cluster, role.kind, role.index)) != role.address:
+        raise UsageError(f"{role.name} has been replaced by the one at {now}, so this one ends")
 
 
 async def _linger(role: Role, asked: asyncio.Event, uses: list[InUse]) -> None:

@@ -347,9 +347,9 @@ class CommandLog:
         """With `after`, only if there have been just so many changes. Returns whether it was set."""
         return await self._enqueue(lambda draft: draft.set_budget(budget, after, over))
 
-    async def set_topology(self, topology: Topology, abandons: bool) -> Topology:
+    async def set_topology(self, topology: Topology) -> Topology:
         """Returns the one that stands, which is the first to be offered for each version."""
-        return await self._enqueue(lambda draft: draft.set_topology(topology, abandons), alone=True, reserved=True)
+        return await self._enqueue(lambda draft: draft.set_topology(topology), alone=True, reserved=True)
 
     @property
     def topology(self) -> Topology | None:

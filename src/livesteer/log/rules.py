@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from livesteer.log import forgotten, records
 from livesteer.log.records import Decision, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
-from livesteer.model.cluster import Topology
+from livesteer.model.cluster import Layout, Topology
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, times_differ
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 
@@ -220,11 +220,12 @@ class Draft:
         self.control = replace(self.control, budget=float(budget), budget_changes=changes + 1, budget_over=over)
         return True
 
-    def set_topology(self, topology: Topology, abandons: bool) -> Topology:
+    def set_topology(self, topology: Topology) -> Topology:
         known, layout = self.control.topology, topology.layout
-        if known and known.layout.id == layout.id and known.layout.version >= layout.version:
+        before = known.layout if known and known.layout.id == layout.id else Layout()
+        if known and before.version >= layout.version:
             return known
-        abandoned = self.control.attempt if abandons else self.control.abandoned
+        abandoned = self.control.attempt if layout.nodes_lost > before.nodes_lost else self.control.abandoned
         self.control = replace(self.control, topology=topology, abandoned=abandoned)
         return topology
 

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import zlib
+from collections.abc import Callable
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated
 
@@ -33,6 +35,7 @@ class LogPlace(Struct, frozen=True, forbid_unknown_fields=True):
     key_file: str | None = None
     user: str | None = None
     password: str | None = None
+    version: int = 0  # the number of times that a member has been replaced
 
 
 class Layout(Struct, frozen=True, forbid_unknown_fields=True):
@@ -40,6 +43,7 @@ class Layout(Struct, frozen=True, forbid_unknown_fields=True):
 
     id: str = ""  # new at each `init`, which so overrules any topology in the log
     version: int = 0  # the number of replacements since then
+    nodes_lost: int = 0  # Each ends the attempt of its time.
     port: int = 7400  # the first on each host
     hosts: dict[str, list[str]] = {}  # of the gateways and the stations, by the names that a scheduler knows
     spares: list[str] = []
@@ -56,10 +60,11 @@ class Topology(Struct, frozen=True):
     nodes: list[str]
     endpoints: list[str]
     peers: list[str]
+    log_version: int
     layout: Layout
 
 
-class Cluster(Struct, forbid_unknown_fields=True):
+class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     """All parts of a process share one, which only `adopt` changes. So read an address when you dial it."""
 
     run_id: str
@@ -80,8 +85,13 @@ class Cluster(Struct, forbid_unknown_fields=True):
 
     @property
     def topology(self) -> Topology:
-        log = self.log
-        return Topology(self.gateways, self.stations, self.standbys, self.nodes, log.endpoints, log.peers, self.layout)
+        members = self.log.endpoints, self.log.peers, self.log.version
+        return Topology(self.gateways, self.stations, self.standbys, self.nodes, *members, self.layout)
+
+    @cached_property
+    def followers(self) -> list[Callable[[], None]]:
+        """These are called after each change."""
+        return []
 
     def adopt(self, topology: Topology | None) -> bool:
         """Whether it was news."""
@@ -89,7 +99,9 @@ class Cluster(Struct, forbid_unknown_fields=True):
             return False
         for name in ("gateways", "stations", "standbys", "nodes", "layout"):
             setattr(self, name, getattr(topology, name))
-        self.log = msgspec.structs.replace(self.log, endpoints=topology.endpoints, peers=topology.peers)
+        self.log = msgspec.structs.replace(self.log, endpoints=topology.endpoints, peers=topology.peers, version=topology.log_version)
+        for follow in self.followers:
+            follow()
         return True
 
     @property

@@ -17,6 +17,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from livesteer.frames.topology import take_from_agent
 from livesteer.log.disk import sync_folder
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
@@ -168,6 +169,7 @@ class LogClient:
 
     def _try(self, request: tree.Message, silence_s: float, working_s: float = link.WORKING_S_MAX) -> Any:
         """One gateway. After a failure it is the next one's turn."""
+        take_from_agent(self.cluster)
         address, self._turn = self._address(0), self._turn + 1
         keys = secure.run_keys(self.cluster)
         verdict = link.exchange(address, [tree.Hello(""), request], _verdicts, silence_s, keys, working_s)

@@ -17,7 +17,7 @@ from typing import IO, TYPE_CHECKING, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.model.cluster import Cluster, LogPlace, load_cluster
+from livesteer.model.cluster import Cluster, Layout, LogPlace, load_cluster
 from livesteer.model.entries import FORMAT, Blob, Command, Entry, Outcome, Progress, Script, genesis, unknown_kind
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.comm import Communicator, from_first
@@ -258,7 +258,7 @@ def _on_first_rank(comm: Communicator, work: Callable[[], AttemptStart]) -> Atte
 
 
 def _for_ranks(cluster: Cluster) -> Cluster:
-    return replace(cluster, secret="", stations=[], log=LogPlace())
+    return replace(cluster, secret="", stations=[], log=LogPlace(), layout=Layout())
 
 
 def _place(comm: Communicator, cluster: Cluster, host: str) -> str:

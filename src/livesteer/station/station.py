@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections import Counter
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
 from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
+from livesteer.tree import topology
 from livesteer.tree.children import Child, Children, total_areas
 from livesteer.tree.outcomes import ReceiptRelay
 from livesteer.tree.uplink import Uplink
@@ -24,7 +26,7 @@ from livesteer.wire.receipts import Receipts, Rewind
 class Station:
     def __init__(self, cluster: Cluster, index: int, listen: str | None = None) -> None:
         self._cluster, self._index, self._listen = cluster, index, listen
-        self._children = Children(cluster, self, orphaned=self._orphaned)
+        self._children = Children(cluster, self, partial(topology.answer, cluster), self._orphaned)
         self._feed = Feed()
         self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
@@ -39,9 +41,14 @@ class Station:
         cluster, self._loop = self._cluster, asyncio.get_running_loop()
         self._linked_at = self._loop.time() + cluster.silence_s
         self._relay = Relay(self._children, self._speak_first)
-        await self._children.listen(cluster.stations[self._index], self._listen)
+        await self._children.listen(cluster.all_stations[self._index], self._listen)
         name, hear = f"station{self._index}", (self._opened, self._from_gateway, self._feed.forget)
         self._uplinks = [Uplink(cluster, name, [place.tree], *hear, striped=True) for place in cluster.gateways]
+        cluster.followers.append(self._follow_gateways)
+
+    def _follow_gateways(self) -> None:
+        for uplink, place in zip(self._uplinks, self._cluster.gateways, strict=True):
+            uplink.redirect([place.tree])
 
     async def close(self) -> None:
         for uplink in self._uplinks:

@@ -116,6 +116,7 @@ class Children:
         self._strangers: dict[Link, float] = {}
         self._joined = 0
         self._orphaned = orphaned
+        cluster.followers.append(self._tell_of_move)
 
     async def listen(self, address: str, host: str | None) -> None:
         self._loop = asyncio.get_running_loop()
@@ -191,7 +192,13 @@ class Children:
         link.on_message = partial(self._receive, child)
         link.on_close = lambda _: self._lose(child)
         link.send(tree.Beat(orphaned=self._orphaned()))
+        if self._cluster.layout.version:
+            link.send(tree.Moved(self._cluster.topology))
         self._owner.roster_changed(child)
+
+    def _tell_of_move(self) -> None:
+        for child in list(self.by_name.values()):
+            child.link.send(tree.Moved(self._cluster.topology))
 
     def _receive(self, child: Child, link: Link, message: Any) -> None:
         if child.silent:

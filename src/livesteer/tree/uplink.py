@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
+from livesteer.tree import topology
 from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import Link, dial
 from livesteer.wire.tasks import keep_running
@@ -66,6 +67,15 @@ class Uplink:
         self.send(replace(roster, catalogue=None) if roster.catalogue == self._catalogue else roster)
         self._catalogue = roster.catalogue
 
+    def redirect(self, addresses: list[str]) -> None:
+        """After a parent has moved. A link to one that hasn't is kept."""
+        before, self._addresses = self._addresses, addresses
+        if addresses != before:
+            self._task.cancel()
+            self._task = keep_running(f"the link of {self._name}", self._keep)
+        if self.link and addresses[self._at] != before[self._at]:
+            self.link.close()
+
     def close(self) -> None:
         self._task.cancel()
         if self.link:
@@ -86,9 +96,17 @@ class Uplink:
                     await asyncio.sleep(left_s)
             elif not await self._try(turn % count):
                 turn, failures = turn + 1, failures + 1
+                if count == 1 and self._addresses == self._cluster.stations:
+                    await self._ask_where_the_station_is(failures)
                 # Once a few have failed, nothing may be started yet; don't have every node dial every station.
                 if failures >= min(count, 3):
                     await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.link else 0.5)))
+
+    async def _ask_where_the_station_is(self, turn: int) -> None:
+        """In a run with only one, no other can say that it has moved."""
+        gateways = self._cluster.gateways
+        if self._cluster.layout.id:
+            await topology.swap(self._cluster, gateways[turn % len(gateways)].tree)
 
     async def _try(self, at: int) -> bool:
         """A frozen parent's kernel still accepts connections, so the link counts only once it has been answered."""
@@ -147,6 +165,8 @@ class Uplink:
         kind, now = type(message), link.heard_at
         if kind is tree.Beat:
             self._take_beat(message, now)
+        elif kind is tree.Moved:
+            self._cluster.adopt(message.topology)
         else:
             self._on_message(link, message)
         if self._due_at - now < self._cluster.heartbeat_s * 1.5 and self._watch and not link.closed:

@@ -35,6 +35,13 @@ class Session(Message):
     whole: bool = False  # it reaches every rank
 
 
+class Moves(Message):
+    """Sent unasked to a Python client, after its login and whenever a host is replaced. These are public addresses."""
+
+    moved: dict[str, str]  # each gateway's earlier ones, with its present one
+    heirs: dict[str, list[str]]  # where a lone gateway will be if its host is lost, when it can no longer say so
+
+
 class Ping(Message):
     """Sent straight back, so that a client can tell a slow request from a silent gateway."""
 
@@ -316,4 +323,4 @@ class Failure(Message):
 
 
 Request = Login | Ping | Query | QueryAll | Submit | Await | Describe | History | Inspect | SetBudget
-Response = Session | Ping | Reply | Replies | Ack | Outdated | Done | Catalogue | Records | Status | Failure
+Response = Session | Moves | Ping | Reply | Replies | Ack | Outdated | Done | Catalogue | Records | Status | Failure

@@ -14,6 +14,7 @@ from msgspec import Raw, Struct
 
 from livesteer.budget.allowance import Allowance
 from livesteer.model.catalogue import Catalogue
+from livesteer.model.cluster import Topology
 from livesteer.model.entries import Entry, Outcome, Progress, Script
 from livesteer.wire.receipts import Receipts, Rewind
 
@@ -215,6 +216,18 @@ class Settings(Message):
     budget_changes: int = 0
 
 
+class Moved(Message):
+    """From a parent, once a host has been replaced. From a caller, it is answered by the newest that is known."""
+
+    topology: Topology
+
+
+class Move(Message):
+    """Asks a gateway to log a topology. Answered by Moved, with the one that stands."""
+
+    topology: Topology
+
+
 class Begin(Message):
     """From rank 0. Answered by Granted with the attempt's number, or 0 if `after` is no longer the newest.
 
@@ -283,6 +296,6 @@ class Denied(Message):
     final: bool
 
 
-Upward = Hello | Beat | Roster | Report | Receipts | Answers | Want | Begin | Seal | Fetch | Finish | Bulk | Revoked
-Downward = Beat | Batch | Keep | Entries | Rewind | Settings
+Upward = Hello | Beat | Roster | Report | Receipts | Answers | Want | Begin | Seal | Fetch | Finish | Bulk | Revoked | Moved | Move
+Downward = Beat | Batch | Keep | Entries | Rewind | Settings | Moved
 Verdict = Granted | Page | Denied

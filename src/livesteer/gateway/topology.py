@@ -1,0 +1,51 @@
+"""A gateway's part in replacing a host: it logs the new topology, adopts the log's, and tells stations that it lacks."""
+
+from __future__ import annotations
+
+import asyncio
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+from livesteer.model.cluster import Cluster
+from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.tree import topology
+from livesteer.tree.children import Children
+from livesteer.wire import tree
+from livesteer.wire.link import Link
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+
+class Mover:
+    def __init__(self, cluster: Cluster, log: CommandLog, children: Children) -> None:
+        self._cluster = cluster
+        self._log = log
+        self._children = children
+
+    async def serve(self, caller: Link, request: tree.Moved | tree.Move) -> None:
+        try:
+            if isinstance(request, tree.Move):
+                if request.topology.layout.id != self._cluster.layout.id:
+                    raise Unavailable("it was started before the last `livesteer init`; start it again")
+                request = tree.Moved(await self._log.set_topology(request.topology))
+        except SteeringError as error:
+            caller.send(tree.Denied(str(error), final=False))
+        topology.answer(self._cluster, caller, request)
+
+    async def keep_up(self) -> None:
+        """A lone gateway is replaced in the run's folder, with nobody to log that. So its successor does."""
+        cluster, moved = self._cluster, asyncio.Event()
+        cluster.followers.append(moved.set)
+        if not cluster.layout.version:
+            await moved.wait()
+        while True:
+            linked = self._children.by_name
+            lacking = [it for number, it in enumerate(cluster.all_stations) if f"station{number}" not in linked]
+            await asyncio.gather(self.log_own(), *(topology.swap(cluster, address) for address in lacking))
+            await asyncio.sleep(topology.CALL_EVERY_S)
+
+    async def log_own(self) -> None:
+        if self._log.topology != self._cluster.topology:
+            with suppress(SteeringError):
+                await self._log.set_topology(self._cluster.topology)

@@ -1,0 +1,158 @@
+"""Replacing a host of a live run, and keeping the run's folder true to where its roles are.
+
+1. The new topology is logged, so two replacements can't both take one version, and none is lost.
+2. A lone gateway can't log its own loss. Its replacement is written to the folder, and its successor logs that.
+3. A role whose slot has moved ends, so a host that was only cut off does no harm when it returns.
+
+journal/topology.md gives the reasons.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import json
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from livesteer.launch.folder import CONNECTION, HOSTS, sync_files, write_json, write_private
+from livesteer.launch.plan import count_up_from
+from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace, Topology, load_cluster, same_host, split_address
+from livesteer.model.errors import Unavailable, UsageError
+from livesteer.tree import topology as calls
+from livesteer.wire import tree
+
+KINDS = ("log", "gateway", "station", "agent")
+LOGGING_S = 20.0  # for a gateway to log a topology, which may have to wait for an election
+_MOVES_KEPT = 64
+
+
+def hosts_by_kind(cluster: Cluster) -> dict[str, list[str]]:
+    """The host of each slot, by the name that a scheduler knows."""
+    named = cluster.layout.hosts
+    gateways = named.get("gateway", [])
+    log = gateways if cluster.log.peers else []
+    return {"log": log, "gateway": gateways, "station": named.get("station", []), "agent": cluster.nodes}
+
+
+def slots_on(cluster: Cluster, host: str) -> list[tuple[str, int]]:
+    kinds = hosts_by_kind(cluster).items()
+    return [(kind, index) for kind, hosts in kinds for index, it in enumerate(hosts) if same_host(it, host)]
+
+
+def address_of(cluster: Cluster, kind: str, index: int) -> str:
+    trees = [place.tree for place in cluster.gateways]
+    return {"log": cluster.log.peers, "gateway": trees, "station": cluster.all_stations}[kind][index]
+
+
+def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool) -> Topology:
+    """`new` takes the steering roles of `old` and, `with_node`, its place among the nodes."""
+    layout, slots = cluster.layout, [it for it in slots_on(cluster, old) if with_node or it[0] != "agent"]
+    if not layout.id:
+        raise UsageError("this run has no layout of hosts; give it one with `livesteer init --resume`")
+    if not slots:
+        raise UsageError(f"{old} has no role in this run; the run's folder lists each role's hosts under {HOSTS}/")
+    if same_host(old, new):
+        raise UsageError(f"{old} can't replace itself; to use it again, just start its roles")
+    if cluster.log.peers and all(any(kind == "log" for kind, _ in slots_on(cluster, it)) for it in (old, new)):
+        raise UsageError(f"{new} has a log member already, and the log couldn't survive losing two; name another host")
+    hosts = {kind: list(names) for kind, names in hosts_by_kind(cluster).items()}
+    gateways, stations = list(cluster.gateways), cluster.all_stations
+    endpoints, peers, moved = list(cluster.log.endpoints), list(cluster.log.peers), dict(layout.moved)
+    address = layout.addresses.get(new, new)
+    allocate = count_up_from(max([layout.port, *(port + 1 for port in _ports_on(cluster, address))]))
+    for kind, index in sorted(slots, key=lambda slot: slot[0] != "gateway"):  # A host's first port is the public one.
+        hosts[kind][index] = new
+        if kind == "gateway":
+            was, now = gateways[index].public, allocate(address)
+            gateways[index] = GatewayPlace(now, allocate(address))
+            moved = {it: now if to == was else to for it, to in (moved | {was: was}).items() if it != now}
+        elif kind == "log":
+            endpoints[index], peers[index] = (f"https://{allocate(address)}" for _ in range(2))
+        elif kind == "station":
+            stations[index] = allocate(address)
+    nodes, cells = list(dict.fromkeys(hosts["agent"])), len(cluster.stations)
+    layout = replace(
+        layout,
+        version=layout.version + 1,
+        nodes_lost=layout.nodes_lost + (nodes != cluster.nodes),
+        hosts={kind: hosts[kind] for kind in ("gateway", "station")},
+        spares=[it for it in layout.spares if not same_host(it, new)],
+        moved=dict(list(moved.items())[-_MOVES_KEPT:]),
+    )
+    log_version = cluster.log.version + (peers != cluster.log.peers)
+    return Topology(gateways, stations[:cells], stations[cells:], nodes, endpoints, peers, log_version, layout)
+
+
+def _ports_on(cluster: Cluster, host: str) -> list[int]:
+    members = [url.rpartition("/")[2] for url in (*cluster.log.endpoints, *cluster.log.peers) if cluster.log.peers]
+    addresses = [*(place.tree for place in cluster.gateways), *members, *cluster.all_stations]
+    return [port for name, port in map(split_address, addresses) if same_host(name, host)]
+
+
+async def replace_host(folder: Path, old: str, new: str, with_node: bool) -> list[tuple[str, int]]:
+    """Returns the slots that are to be started on `new`. The caller holds the folder's lock."""
+    cluster = load_cluster(folder)
+    is_lone = len(cluster.gateways) == 1 and ("gateway", 0) in slots_on(cluster, old)
+    deadline = asyncio.get_running_loop().time() + LOGGING_S
+    planned, trouble = None, "none answers"
+    while True:
+        gateway = await _first_to_answer(cluster)
+        if cluster.topology == planned:
+            break
+        if asyncio.get_running_loop().time() > deadline:
+            raise Unavailable(
+                f"no gateway has logged the replacement ({trouble}). If most of the log's hosts are lost, move the run "
+                "with `livesteer backup` and `livesteer init --resume --from`"
+            )
+        before, planned = slots_on(cluster, new), plan_replacement(cluster, old, new, with_node)
+        try:
+            if gateway:
+                await calls.call(cluster, gateway, tree.Move(planned), LOGGING_S / 4)
+        except OSError as error:
+            trouble = str(error) or "it took too long"
+        if is_lone and cluster.layout.version < planned.layout.version:
+            # A version is left out, since a gateway that is only cut off may yet log an earlier request for that one.
+            cluster.adopt(planned := replace(planned, layout=replace(planned.layout, version=planned.layout.version + 1)))
+            await asyncio.gather(*(calls.swap(cluster, it, 0.5) for it in cluster.all_stations))
+        if cluster.topology == planned:
+            break
+        await asyncio.sleep(0.1)
+    update_folder(folder, planned)
+    kept = {"agent" if kind == "agent" else (kind, index) for kind, index in before}
+    return [slot for slot in slots_on(cluster, new) if slot not in kept and slot[0] not in kept]
+
+
+async def _first_to_answer(cluster: Cluster) -> str | None:
+    async def ask(address: str) -> str | None:
+        return address if await calls.swap(cluster, address, 1.0) else None
+
+    asking = [asyncio.create_task(ask(place.tree)) for place in cluster.gateways]
+    try:
+        for answer in asyncio.as_completed(asking):
+            if address := await answer:
+                return address
+        return None
+    finally:
+        for task in asking:
+            task.cancel()
+
+
+def update_folder(folder: Path, topology: Topology) -> None:
+    """Does nothing if the folder is as new. cluster.json comes last, so that an interrupted update is made again."""
+    cluster = load_cluster(folder)
+    if not cluster.adopt(topology):
+        return
+    write_hosts(folder, cluster)
+    with suppress(FileNotFoundError):
+        connection = json.loads((folder / CONNECTION).read_bytes())
+        scheme = connection["gateways"][0].partition(":")[0]
+        write_json(folder / CONNECTION, connection | {"gateways": [f"{scheme}://{it.public}" for it in cluster.gateways]})
+    write_json(folder / FILE_NAME, cluster)
+    sync_files(folder, FILE_NAME)
+
+
+def write_hosts(folder: Path, cluster: Cluster) -> None:
+    for kind, hosts in hosts_by_kind(cluster).items():
+        write_private(folder / HOSTS / kind, "".join(f"{host}\n" for host in hosts).encode())

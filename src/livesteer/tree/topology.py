@@ -1,0 +1,53 @@
+"""Swapping topologies with a gateway or a station, outside the tree's links.
+
+A new topology is logged, and then flows down the tree: `Children` sends it, and `Uplink` adopts it. That can't reach
+a process whose every parent has moved, so gateways call the stations that they lack, and some agents call gateways.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from contextlib import suppress
+from typing import Any
+
+from livesteer.model.cluster import Cluster
+from livesteer.wire import codec, secure, tree
+from livesteer.wire.link import Link, dial
+
+CALL_EVERY_S = 0.5
+_answers = codec.decoder(tree.Moved | tree.Denied)
+
+
+async def call(cluster: Cluster, address: str, request: tree.Moved | tree.Move, timeout_s: float) -> None:
+    """Adopts the topology that comes back, or raises OSError."""
+    answers = asyncio.Queue[Any]()
+
+    def closed(link: Link) -> None:
+        answers.put_nowait(tree.Denied("it closed the connection", final=False))
+
+    async with asyncio.timeout(timeout_s):
+        link = await dial(address, _answers, lambda _, it: answers.put_nowait(it), closed, secure.tree_keys(cluster))
+        try:
+            link.send(tree.Hello(""))
+            link.send(request)
+            answer = await answers.get()
+        finally:
+            link.close()
+    if isinstance(answer, tree.Denied):
+        raise OSError(answer.reason)
+    cluster.adopt(answer.topology)
+
+
+async def swap(cluster: Cluster, address: str, timeout_s: float = 2.0) -> bool:
+    """Whether it answered. Both ends then have the newer of their topologies."""
+    with suppress(OSError):
+        await call(cluster, address, tree.Moved(cluster.topology), timeout_s)
+        return True
+    return False
+
+
+def answer(cluster: Cluster, caller: Link, request: Any) -> None:
+    if isinstance(request, tree.Moved):
+        cluster.adopt(request.topology)
+        caller.send(tree.Moved(cluster.topology))
+    caller.close(flush=True)
