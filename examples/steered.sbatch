@@ -11,6 +11,11 @@
 #   sbatch examples/steered.sbatch                       # Saltmarsh
 #   sbatch examples/steered.sbatch python my_model.py    # any other simulation
 #   RUN=run-1234 sbatch examples/steered.sbatch ...      # carry on with an earlier job's run and log
+#   RESTARTS=3 sbatch examples/steered.sbatch ...        # start the simulation again when it dies
+#   SPARES=2 sbatch --no-kill examples/steered.sbatch .. # and keep the last two nodes to replace lost ones
+#
+# A simulation that is started again has the same command line, and must find its own checkpoint. Without --no-kill,
+# Slurm ends a job that loses a node. This script runs on the first node, so the job can't outlive that one.
 #
 # Ask for one task fewer than a node has cores, and the agent has a core to itself. Add --mpi=pmi2, or whatever
 # your MPI needs, through SLURM_MPI_TYPE.
@@ -24,11 +29,18 @@ export SLURM_EXPORT_ENV=ALL
 export LIVESTEER_DIR
 LIVESTEER_DIR=$(realpath -m "${RUN:-run-$SLURM_JOB_ID}")
 [ $# -gt 0 ] || set -- saltmarsh --patches 100000 --steps 0
+spares=${SPARES:-0}
+restarts=${RESTARTS:-$spares}
 shm="${SHM:-/dev/shm}/livesteer-job-$SLURM_JOB_ID"
 
 # Cells and secrets follow from the host list. The gateway goes on the first node.
 options=(--nodes "$SLURM_JOB_NODELIST" --cell-size "${CELL_SIZE:-32}" --port "${PORT:-7400}" --shm-dir "$shm")
 [ ! -e "$LIVESTEER_DIR/cluster.json" ] || options+=(--resume)
+roles=(gateway station agent)
+if [ "$spares" -gt 0 ]; then
+    options+=(--spares "$(scontrol show hostnames "$SLURM_JOB_NODELIST" | tail -n "$spares")")
+    roles+=(spare)
+fi
 # Slurm's name for a node need not be an address, so it is asked for those.
 scontrol --oneliner show nodes "$SLURM_JOB_NODELIST" |
     sed -E 's/^NodeName=(\S+).* NodeAddr=(\S+).*/\1 \2/' | livesteer init "${options[@]}" --addresses -
@@ -63,9 +75,10 @@ finish() {
 trap finish EXIT
 
 (on_hosts agent mkdir -p -m 700 "$shm")
-for role in gateway station agent; do
+[ "$spares" -eq 0 ] || (on_hosts spare mkdir -p -m 700 "$shm")
+for role in "${roles[@]}"; do
     task=(livesteer "$role" --supervise --linger "$linger")
-    [ "$role" != agent ] || task=("${tidily[@]}" "${task[@]}")
+    [[ "$role" != agent && "$role" != spare ]] || task=("${tidily[@]}" "${task[@]}")
     on_hosts "$role" --output="$LIVESTEER_DIR/$role.log" --open-mode=append --label "${as_node[@]}" "${task[@]}" &
     steps+=($!)
 done
@@ -81,4 +94,13 @@ echo "From a login node:  livesteer status --dir $LIVESTEER_DIR"
 echo "For the console:    livesteer console --dir $LIVESTEER_DIR"
 echo "From elsewhere:     ssh -L ${PORT:-7400}:$gateway:${PORT:-7400} LOGIN-NODE"
 
-srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"
+if [ "$restarts" -eq 0 ] && [ "$spares" -eq 0 ]; then
+    srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"
+else
+    # Each start reads the list of nodes again, since a spare may have joined it.
+    nodes=$(wc -l < "$LIVESTEER_DIR/hosts/agent")
+    livesteer tend --restarts "$restarts" -- \
+        sh -c 'exec srun --nodelist="$(paste -sd, "$LIVESTEER_DIR/hosts/agent")" "$@"' start \
+        --overlap --kill-on-bad-exit=1 --nodes="$nodes" --ntasks="$((nodes * ${SLURM_NTASKS_PER_NODE:-1}))" \
+        "${as_node[@]}" "$@"
+fi

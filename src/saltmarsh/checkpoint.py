@@ -187,7 +187,8 @@ def find(options: Options) -> Checkpoint | None:
     if not options.checkpoint_dir:
         return None
     directory = Path(options.checkpoint_dir)
-    if options.resume and not directory.is_dir():
+    is_first_of_several = os.environ.get("LIVESTEER_RESTART") == "0"  # One command line serves every start.
+    if options.resume and not directory.is_dir() and not is_first_of_several:
         raise SaltmarshError(f"there is no folder {directory} to resume from; check --checkpoint-dir")
     directory.mkdir(parents=True, exist_ok=True)
     if not (directory / MANIFEST).exists():

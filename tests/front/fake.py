@@ -19,8 +19,7 @@ from livesteer.front.server import Front
 from livesteer.gateway import Caller
 from livesteer.log import CommandLog, Refused, Submission
 from livesteer.log.memory import MemoryDisk, MemoryStore
-from livesteer.model.cluster import split_address
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import Cluster, split_address
 from livesteer.model.entries import Command, Outcome
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param, ViewSpec

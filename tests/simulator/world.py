@@ -151,12 +151,12 @@ class World(contextlib.ExitStack):
         self._all.append(self.processes[name])
         return self.processes[name]
 
-    def start(self, name: str) -> None:
+    def start(self, name: str, host: str = "") -> None:
         """Start a role, unless it is running."""
         if name in self.processes and not self.processes[name].dead:
             return
         self.say(f"start {name}")
-        process = self.new_process(name, name.replace("agent", "node"))
+        process = self.new_process(name, host or name.replace("agent", "node"))
         process.create_task(self._start_role(name, process))
 
     def launch(
@@ -247,15 +247,16 @@ class World(contextlib.ExitStack):
 
     async def _start_role(self, name: str, process: Process) -> None:
         number = int(name.lstrip("abcdefghijklmnopqrstuvwxyz"))
+        cluster = msgspec.structs.replace(self.cluster)  # Each process has its own.
         if name.startswith("agent"):
-            role = Agent(self.cluster, process.host)
+            role = Agent(cluster, process.host)
         elif name.startswith("station"):
-            role = Station(self.cluster, number)
+            role = Station(cluster, number)
         else:
-            role = Gateway(self.cluster, number, await self._open_log(process, number), self.folder)
+            role = Gateway(cluster, number, await self._open_log(process, number), self.folder)
         await role.start()
         if name.startswith("gateway"):
-            await Front(role, self.folder, self.cluster.gateways[number].public).start()
+            await Front(role, self.folder, cluster.gateways[number].public).start()
         self.roles[name] = role
 
     async def _open_log(self, process: Process, number: int) -> CommandLog:

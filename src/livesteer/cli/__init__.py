@@ -13,12 +13,13 @@ from livesteer.model.errors import SteeringError, UsageError
 _FAMILIES = (
     "demo",
     "cluster",
+    "recovery",
     "client",
     "bulk",
     "console",
     "config",
 )  # modules with a list COMMANDS
-_LAUNCHING = ("demo", "run", "init", "gateway", "station", "agent", "log", "ready", "ps")  # of the first two families
+_LAUNCHING = ("demo", "run", "init", "gateway", "station", "agent", "log", "ready", "ps", "replace", "spare", "tend")
 
 
 class _Commands(click.Group):
@@ -26,7 +27,7 @@ class _Commands(click.Group):
         return [str(command.name) for family in _FAMILIES for command in _commands_of(family)]
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        families = _FAMILIES[:2] if cmd_name in _LAUNCHING else _FAMILIES[2:]
+        families = _FAMILIES[:3] if cmd_name in _LAUNCHING else _FAMILIES[3:]
         commands = (command for family in families for command in _commands_of(family))
         return next((command for command in commands if command.name == cmd_name), None)
 

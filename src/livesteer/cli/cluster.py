@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import secrets
 import socket
 import time
 from collections.abc import Callable
@@ -31,12 +32,12 @@ from livesteer.launch.folder import (
 from livesteer.launch.hosts import addresses_in, expand_hosts, hosts_in_machine_file
 from livesteer.launch.plan import CELL_SIZE_DEFAULT, PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
 from livesteer.launch.supervisor import Job, Supervisor
-from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster, same_host, split_address
+from livesteer.launch.topology import KINDS, address_of, hosts_by_kind, write_hosts
+from livesteer.model.cluster import FILE_NAME, Cluster, Layout, load_cluster, same_host, split_address
 from livesteer.model.errors import SteeringError, UsageError
 
 LOOPBACK = "127.0.0.1"
 ASK_S = 5.0
-KINDS = ("log", "gateway", "station", "agent")
 
 
 @click.command()
@@ -45,6 +46,9 @@ KINDS = ("log", "gateway", "station", "agent")
 @click.option("--nodes-file", type=options.FILE, help="The same, from a machine file of MPI or a scheduler.")
 @click.option("--gateway-hosts", metavar="HOSTS", help="One host, or three and more. Default: the first node.")
 @click.option("--station-hosts", metavar="HOSTS", help="One for each cell. Default: each cell's first node.")
+@click.option(
+    "--spares", metavar="HOSTS", help="Hosts that stand by to replace lost ones. They are left out of --nodes."
+)
 @click.option(
     "--addresses", type=click.File(), help="Lines of 'NAME ADDRESS', for hosts that can't be reached by their names."
 )
@@ -68,8 +72,8 @@ def init(folder: Path, https: bool | None, ca: Path | None, resume: bool, force:
     from livesteer.client.places import load_connection
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
 
-    cluster, named = _plan(**given)
-    check_replaceable(folder, *(f"{HOSTS}/{kind}" for kind in KINDS))
+    cluster = _plan(**given)
+    check_replaceable(folder, *(f"{HOSTS}/{kind}" for kind in (*KINDS, "spare")))
     claims = click.get_current_context().with_resource(Claims())
     with suppress(FileNotFoundError):  # which loading the run explains
         claims.folder(folder if resume else private_folder(folder))
@@ -85,11 +89,10 @@ def init(folder: Path, https: bool | None, ca: Path | None, resume: bool, force:
     names = {key: f"etcd-{cluster.run_id}-{key.removesuffix('_file')}.pem" for key in ETCD_FILES}
     credentials = {key: _copy_into(folder, getattr(cluster.log, key), name) for key, name in names.items()}
     urls = [f"{'https' if https or ca else 'http'}://{place.public}" for place in cluster.gateways]
-    write_connection(folder, urls, issue_owner_token(folder, resume), ca)
+    write_connection(folder, urls, issue_owner_token(folder, resume), ca, cluster.run_id)
     lines = [f"Run {cluster.run_id} is in {folder}. Clients need {CONNECTION} from there. Start:"]
-    for kind in KINDS:
-        hosts = named.get(kind, []) if _hosts_of(kind, cluster) else []
-        write_private(folder / HOSTS / kind, "".join(f"{host}\n" for host in hosts).encode())
+    write_hosts(folder, cluster)
+    for kind, hosts in (hosts_by_kind(cluster) | {"spare": cluster.layout.spares}).items():
         if hosts:
             where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / HOSTS / kind}"
             lines.append(f"  livesteer {kind:7}  on {where}")
@@ -130,12 +133,12 @@ def _plan(
     addresses: TextIO | None,
     gateway_hosts: str | None,
     station_hosts: str | None,
+    spares: str | None,
     cell_size: int,
     port: int,
     shm_dir: Path,
     **rest: Any,
-) -> tuple[Cluster, dict[str, list[str]]]:
-    """Also gives each role's hosts, by the names that a scheduler knows."""
+) -> Cluster:
     if nodes_file:
         if nodes is not None:
             raise UsageError("give --nodes or --nodes-file, not both")
@@ -144,17 +147,32 @@ def _plan(
         except UnicodeDecodeError as error:
             raise UsageError(f"{nodes_file} is not UTF-8 text; save it as UTF-8") from error
     names = [socket.gethostname()] if nodes is None else expand_hosts(nodes, distinct=True)
+    reserve = [] if spares is None else expand_hosts(spares, distinct=True)
+    if not (names := [name for name in names if name not in reserve]):
+        raise UsageError("every node is a spare; name fewer in --spares")
     hosts = [LOOPBACK] if nodes is None else names
     gateways = hosts[:1] if gateway_hosts is None else expand_hosts(gateway_hosts)
     if len(gateways) == 2 and not rest["etcd"].endpoints:
         raise UsageError("a log on two hosts can't survive losing either; name one gateway host, or three and more")
     stations = cell_leaders(hosts, cell_size) if station_hosts is None else expand_hosts(station_hosts)
-    address_of = addresses_in(addresses.read()) if addresses else {}
+    if busy := [host for host in reserve if host in (*gateways, *stations)]:
+        raise UsageError(f"{busy[0]} has a role, so it can't be a spare")
+    # A lone station would take all steering with it.
+    standbys = hosts[-1:] if station_hosts is None and len(stations) == 1 < len(hosts) else []
+    known = addresses_in(addresses.read()) if addresses else {}
+    named = {"gateway": gateways, "station": [*stations, *standbys]}
+    others = {host: address for host, address in known.items() if address != host}
+    rest["layout"] = Layout(secrets.token_hex(4), port=port, hosts=named, spares=reserve, addresses=others)
     allocate = count_up_from(port)
-    cluster = plan_cluster(
-        names, gateways, stations, lambda host: allocate(address_of.get(host, host)), shm_dir=str(shm_dir), **rest
+    return plan_cluster(
+        names,
+        gateways,
+        stations,
+        lambda host: allocate(known.get(host, host)),
+        standby_hosts=standbys,
+        shm_dir=str(shm_dir),
+        **rest,
     )
-    return cluster, {"log": gateways, "gateway": gateways, "station": stations, "agent": names}
 
 
 def _hosts_of(kind: str, cluster: Cluster) -> list[str]:
@@ -162,13 +180,13 @@ def _hosts_of(kind: str, cluster: Cluster) -> list[str]:
         return cluster.nodes
     addresses = {
         "gateway": [place.tree for place in cluster.gateways],
-        "station": cluster.stations,
+        "station": cluster.all_stations,
         "log": [url.rpartition("/")[2] for url in cluster.log.peers],
     }
     return [split_address(address)[0] for address in addresses[kind]]
 
 
-def _this_node() -> str:
+def this_node() -> str:
     return os.environ.get("LIVESTEER_NODE") or socket.gethostname()
 
 
@@ -180,40 +198,53 @@ def _known_node(cluster: Cluster, host: str) -> str:
 
 def _which(kind: str, folder: Path, index: int | None) -> int:
     """The one that was asked for, the only one, or the only one on this machine."""
-    hosts = _hosts_of(kind, load_cluster(folder))
+    hosts = _hosts_of(kind, cluster := load_cluster(folder))
     if not hosts:
         raise UsageError("this run has no log members of its own: its log is in SQLite, or in an existing etcd")
     if index is not None and index >= len(hosts):
         raise UsageError(f"there is no {kind} {index}: the run has {len(hosts)}, numbered from 0")
     with suppress(FileNotFoundError):  # These are the hosts' names, where the run's addresses may be others.
         hosts = (folder / HOSTS / kind).read_text().split()
-    here = [i for i, host in enumerate(hosts) if len(hosts) == 1 or same_host(host, _this_node())]
+    here = [i for i, host in enumerate(hosts) if same_host(host, this_node())]
+    if not here and len(cluster.stations if kind == "station" else hosts) == 1:
+        here = [0]
     if index is None and len(here) != 1:
-        raise UsageError(f"{len(here)} of the run's {len(hosts)} {kind}s are on {_this_node()}; name one with --index")
+        raise UsageError(f"{len(here)} of the run's {len(hosts)} {kind}s are on {this_node()}; name one with --index")
     return here[0] if index is None else index
 
 
-def _run(kind: str, index: int, folder: Path, supervise: bool, linger: float, **given: Any) -> None:
-    texts: dict[str, Any] = {name: str(value) for name, value in given.items() if value}
-    role = roles.Role(kind, index, str(folder), linger_s=linger * supervise, **texts)
-    if kind in ("agent", "log") and (
-        pid := process_list.live_pid(folder, role.name)
-    ):  # a lock decides, but names no pid
-        raise UsageError(f"{role.name} is already running, as process {pid}; end that first")
+def run_roles(slots: list[tuple[str, int]], folder: Path, supervise: bool, linger: float, **given: Any) -> None:
+    """Only a supervisor can run more than one."""
+    if given.get("tls_key") and not given["tls_cert"]:
+        raise UsageError("--tls-key needs --tls-cert")
+    cluster, wanted = load_cluster(folder), []
+    for kind, index in slots:
+        place = {"node": cluster.nodes[index]} if kind == "agent" else {"address": address_of(cluster, kind, index)}
+        texts: dict[str, Any] = {name: str(value) for name, value in (given | place).items() if value}
+        wanted.append(role := roles.Role(kind, index, str(folder), linger_s=linger * supervise, **texts))
+        # A lock decides, but names no process. After a replacement, the one that is listed may be the old host's.
+        if (
+            kind in ("agent", "log")
+            and not cluster.layout.version
+            and (pid := process_list.live_pid(folder, role.name))
+        ):
+            raise UsageError(f"{role.name} is already running, as process {pid}; end that first")
     system.prepare()
     roles.log_as(f"{role.name} supervisor")
-    roles.preload(kind)
+    for role in wanted:
+        roles.preload(role.kind)
     if not supervise:
         process_list.register(folder, role.process(os.getpid()))
         return roles.run(role)
     supervisor = Supervisor()
-    supervisor.start(Job(role.name, role, restart=True))
+    for role in wanted:
+        supervisor.start(Job(role.name, role, restart=True))
     supervisor.serve()
     if supervisor.gave_up:
         raise click.exceptions.Exit(2)
 
 
-def _role_command(function: Callable[..., None]) -> click.Command:
+def role_command(function: Callable[..., None]) -> click.Command:
     supervise = click.option("--supervise", is_flag=True, help="Start it again at once whenever it dies.")
     linger = click.option(
         "--linger",
@@ -228,46 +259,47 @@ def _role_command(function: Callable[..., None]) -> click.Command:
 _index = click.option("--index", type=click.IntRange(min=0), help="Which one, from 0. Default: the one on this host.")
 _listen = click.option("--listen", metavar="HOST", help="Bind this host instead of the advertised one.")
 _data = click.option("--data", type=options.FOLDER, help="A local disk for the log and uploads. Default: DIR/runs.")
+_cert = click.option("--tls-cert", type=options.FILE, help="Serve clients over TLS, with this PEM certificate chain.")
+_key = click.option("--tls-key", type=options.FILE, help="Its key, unless that is in the same file.")
 
 
-@_role_command
+def gateway_options(function: Callable[..., None]) -> Callable[..., None]:
+    return _listen(_data(_cert(_key(function))))
+
+
+@role_command
 @_index
-@_listen
-@_data
-@click.option("--tls-cert", type=options.FILE, help="Serve clients over TLS, with this PEM certificate chain.")
-@click.option("--tls-key", type=options.FILE, help="Its key, unless that is in the same file.")
+@gateway_options
 def gateway(folder: Path, index: int | None, **given: Any) -> None:
     """Serve clients, and log their commands."""
-    if given["tls_key"] and not given["tls_cert"]:
-        raise UsageError("--tls-key needs --tls-cert")
-    _run("gateway", _which("gateway", folder, index), folder, **given)
+    run_roles([("gateway", _which("gateway", folder, index))], folder, **given)
 
 
-@_role_command
+@role_command
 @_index
 @_listen
 def station(folder: Path, index: int | None, **given: Any) -> None:
     """Fan requests out to one cell of nodes, and merge their answers."""
-    _run("station", _which("station", folder, index), folder, **given)
+    run_roles([("station", _which("station", folder, index))], folder, **given)
 
 
-@_role_command
+@role_command
 @click.option("--node", help="Its name in the run. Default: LIVESTEER_NODE, or the host name.")
 @_listen
 def agent(folder: Path, node: str | None, **given: Any) -> None:
     """Answer for this node's ranks, from their shared memory."""
     cluster = load_cluster(folder)
-    node = _known_node(cluster, node or _this_node())
-    _run("agent", cluster.nodes.index(node), folder, node=node, **given)
+    node = _known_node(cluster, node or this_node())
+    run_roles([("agent", cluster.nodes.index(node))], folder, **given)
 
 
-@_role_command
+@role_command
 @_index
 @_listen
 @_data
 def log(folder: Path, index: int | None, **given: Any) -> None:
     """Run one etcd member of a replicated log."""
-    _run("log", _which("log", folder, index), folder, **given)
+    run_roles([("log", _which("log", folder, index))], folder, **given)
 
 
 @click.command()
@@ -299,7 +331,7 @@ def _lacking_in_tree(folder: Path) -> str:
 
 def _lacking_agent(folder: Path) -> str:
     cluster = load_cluster(folder)
-    node = _known_node(cluster, _this_node())
+    node = _known_node(cluster, this_node())
     is_up = cluster.node_dir(node).exists() and process_list.live_pid(folder, f"agent{cluster.nodes.index(node)}")
     return "" if is_up else f"{node} has no agent"
 

@@ -27,7 +27,9 @@ from livesteer.launch.local import load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
+from livesteer.launch.restarts import Restarts, StatusWatch, is_a_death
 from livesteer.launch.simulation import ENDED_BY_SIGTERM, Streams
+from livesteer.launch.supervisor import describe_exit
 from livesteer.launch.system import WARNING_SIGNALS, hide_last_arguments
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -149,10 +151,13 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
 @click.option("--resume", is_flag=True, help="Carry on with the folder's last run, and apply its commands again.")
 @_run_id
 @click.option("--stay", is_flag=True, help="Go on serving the last step after the command has ended or crashed.")
+@click.option(
+    "--restarts", type=click.IntRange(min=0), metavar="N", help="After a rank dies, end the others and start again."
+)
 @options.budget
 @options.shm_dir
 @click.argument("command", nargs=-1, required=True)
-def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **given: Any) -> None:
+def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None, shm_dir: Path, **given: Any) -> None:
     """Run your own simulation and all the steering processes on this machine, until it ends or Ctrl-C.
 
     For example: livesteer run --ranks 4 -- python model.py
@@ -178,9 +183,12 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
     )
     click.echo("Starting the steering processes.", err=True)
     with suppress(_Interrupted), _started(cluster, wraps_a_command=True) as terminal:
-        _follow(cluster, command, terminal)
+        _announce(cluster, terminal)
+        if restarts is None:
+            code = _follow(cluster, command, terminal)
+        else:
+            code = _follow_with_restarts(cluster, command, terminal, Restarts(restarts, terminal.say))
         _name_log(cluster, terminal)
-        code = cluster.exit_code() or 0
         if not code and not stay and not cluster.has_attached():
             terminal.say("The command never called `attach`, so it was not steered.")
         if stay and not terminal.ending:
@@ -195,26 +203,50 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, shm_dir: Path, **giv
         raise click.exceptions.Exit(128 - code if code < 0 else code)
 
 
-def _follow(cluster: LocalCluster, command: tuple[str, ...], terminal: _Terminal) -> None:
+def _follow_with_restarts(
+    cluster: LocalCluster, command: tuple[str, ...], terminal: _Terminal, restarts: Restarts
+) -> int:
+    with StatusWatch(cluster.connect) as watch:
+        while True:
+            watch.expect_attempt()
+            code = _follow(cluster, command, terminal, restarts.env, watch)
+            if terminal.ending or cluster.was_refused() or not is_a_death(code):
+                return code
+            try:
+                restarts.take(f"the simulation {describe_exit(code)}")
+            except LaunchError as error:
+                terminal.say(f"Error: {error}")
+                return 1
+
+
+def _follow(
+    cluster: LocalCluster,
+    command: tuple[str, ...],
+    terminal: _Terminal,
+    env: dict[str, str] | None = None,
+    watch: StatusWatch | None = None,
+) -> int:
     """Start the command, and echo it until it ends. It is the run to resume once it has published a step."""
     running, kept, ranks = True, False, cluster.ranks if cluster.ranks > 1 else None
-    _announce(cluster, terminal)
     # The command is in a session of its own, where it would take a terminal's input even from the background.
     source = subprocess.DEVNULL if sys.stdin is None or sys.stdin.isatty() else sys.stdin.fileno()
     streams = Streams(source, terminal.out, terminal.errors)
-    cluster.start_command(command, env={"PYTHONUNBUFFERED": "1"}, ranks=ranks, streams=streams)
+    cluster.start_command(command, env={"PYTHONUNBUFFERED": "1", **(env or {})}, ranks=ranks, streams=streams)
     remark_at = time.monotonic() + SLOW_ATTACH_S
     while running:
         terminal.pause()
         if time.monotonic() > remark_at and not cluster.has_attached():
             remark_at = math.inf
             terminal.say("The command has not called `attach` yet, so it can't be steered.")
+        if watch and watch.survivors_hang and not terminal.ending:
+            cluster.signal_simulation(signal.SIGKILL)
         code = cluster.exit_code()
         running = code is None
         with suppress(OSError):  # a full disk must not end the simulation
             if not kept and (cluster.has_published() or (code == 0 and not cluster.resume and cluster.may_have_run())):
                 cluster.keep()
                 kept = True
+    return code or 0
 
 
 @contextmanager

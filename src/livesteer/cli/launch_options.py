@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 import click
 from click.core import ParameterSource
 
+from livesteer.launch.hosts import expand_hosts
 from livesteer.model.cluster import Cluster, LogPlace
 from livesteer.model.errors import UsageError
 
@@ -57,6 +58,12 @@ def etcd(command: Callable[..., None]) -> Callable[..., None]:
         command(etcd=LogPlace(etcd, ca_file=ca, cert_file=cert, key_file=key, user=user, password=password), **given)
 
     return with_etcd
+
+
+def one_host(ctx: click.Context, param: click.Parameter, text: str | None) -> str | None:
+    if text is not None and expand_hosts(text) != [text]:
+        raise click.BadParameter(f"{text!r} is not one host")
+    return text
 
 
 def is_given(name: str) -> bool:

@@ -17,10 +17,10 @@ from livesteer.client.declared import Declared, no_such_object
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import PendingCommand
 from livesteer.client.places import Target, file_of, locate
-from livesteer.client.topology import FileWatch
 from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
+from livesteer.client.topology import FileWatch
 from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Outcome
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.model.spec import ObjectSpec
@@ -301,8 +301,8 @@ async def open_run(
 ) -> Run:
     timeout_s = seconds(timeout, TIMEOUT_S)
     session = Session(*locate(target, token, ca), random or SystemRandom())
-    if path := file_of(target):
-        session.gateways.file = FileWatch(path, session.token, ca)
+    if file := file_of(target):
+        session.gateways.file = FileWatch(file, session.token, ca)
     _keep_freed_pages()
     try:
         await session.log_in(timeout_s)

@@ -1,4 +1,4 @@
-"""A gateway's part in replacing a host: it logs the new topology, adopts the log's, and tells stations that it lacks."""
+"""A gateway's part in replacing a host: it logs the new topology, and tells the stations that it lacks."""
 
 from __future__ import annotations
 

@@ -311,6 +311,10 @@ class LocalCluster:
         """Whether any process of the simulation has called `attach`."""
         return self._simulations[SIMULATION].has_attached
 
+    def was_refused(self) -> bool:
+        """Whether the simulation was ended for being started wrongly."""
+        return bool(self._simulations[SIMULATION].refusal)
+
     def _check_exit(self, name: str) -> None:
         child = self._child(name)
         if child.pid is None and child.exit_code:

@@ -162,7 +162,11 @@ async def _follow_moves(role: Role, cluster: Cluster, at_start: Cluster) -> None
 
 
 def _check_slot(role: Role, cluster: Cluster) -> None:
-    if role.address and cluster.layout.version and (now := topology.address_of(cluster, role.kind, role.index)) != role.address:
+    if (
+        role.address
+        and cluster.layout.version
+        and (now := topology.address_of(cluster, role.kind, role.index)) != role.address
+    ):
         raise UsageError(f"{role.name} has been replaced by the one at {now}, so this one ends")
 
 
@@ -233,10 +237,11 @@ async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tu
     from livesteer.agent.processes import count_running
     from livesteer.frames.folder import NodeFolder
 
-    folder = NodeFolder(cluster.node_dir(cluster.nodes[role.index]))
+    agent = Agent(cluster, role.node or "", role.listen)
+    folder = NodeFolder(cluster.node_dir(agent.node))
     stack.callback(folder.leave)
     _be_alone(role, folder.path, stack)
-    await _start(agent := Agent(cluster, cluster.nodes[role.index], role.listen), stack)
+    await _start(agent, stack)
     return f"serving node {role.node}", _asking(lambda: count_running(agent.frames.readers) > 0)
 
 
@@ -244,7 +249,7 @@ async def _open_station(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     from livesteer.station import Station
 
     await _start(station := Station(cluster, role.index, role.listen), stack)
-    return f"serving agents on {_bound(role, cluster.stations[role.index])}", _asking(station.in_use)
+    return f"serving agents on {_bound(role, cluster.all_stations[role.index])}", _asking(station.in_use)
 
 
 async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tuple[str, InUse]:

@@ -46,11 +46,15 @@ def address_of(cluster: Cluster, kind: str, index: int) -> str:
     return {"log": cluster.log.peers, "gateway": trees, "station": cluster.all_stations}[kind][index]
 
 
-def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool) -> Topology:
+def require_layout(cluster: Cluster) -> None:
+    if not cluster.layout.id:
+        raise UsageError("this is for a run that `livesteer init` has laid out; after an upgrade, give that --resume")
+
+
+def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool, address: str | None = None) -> Topology:
     """`new` takes the steering roles of `old` and, `with_node`, its place among the nodes."""
     layout, slots = cluster.layout, [it for it in slots_on(cluster, old) if with_node or it[0] != "agent"]
-    if not layout.id:
-        raise UsageError("this run has no layout of hosts; give it one with `livesteer init --resume`")
+    require_layout(cluster)
     if not slots:
         raise UsageError(f"{old} has no role in this run; the run's folder lists each role's hosts under {HOSTS}/")
     if same_host(old, new):
@@ -60,10 +64,12 @@ def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool) -> T
     hosts = {kind: list(names) for kind, names in hosts_by_kind(cluster).items()}
     gateways, stations = list(cluster.gateways), cluster.all_stations
     endpoints, peers, moved = list(cluster.log.endpoints), list(cluster.log.peers), dict(layout.moved)
-    address = layout.addresses.get(new, new)
-    allocate = count_up_from(max([layout.port, *(port + 1 for port in _ports_on(cluster, address))]))
-    for kind, index in sorted(slots, key=lambda slot: slot[0] != "gateway"):  # A host's first port is the public one.
-        hosts[kind][index] = new
+    address = address or layout.addresses.get(new, new)
+    first = layout.port + all(kind != "gateway" for kind, _ in slots)  # Clients look for a gateway at a spare's first.
+    allocate = count_up_from(max([first, *(port + 1 for port in _ports_on(cluster, address))]))
+    for kind, index in sorted(slots, key=lambda slot: slot[0] != "gateway"):
+        if kind != "agent" or not cluster.find_node(new):  # Otherwise the next attempt has one node fewer.
+            hosts[kind][index] = new
         if kind == "gateway":
             was, now = gateways[index].public, allocate(address)
             gateways[index] = GatewayPlace(now, allocate(address))
@@ -72,11 +78,12 @@ def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool) -> T
             endpoints[index], peers[index] = (f"https://{allocate(address)}" for _ in range(2))
         elif kind == "station":
             stations[index] = allocate(address)
-    nodes, cells = list(dict.fromkeys(hosts["agent"])), len(cluster.stations)
+    nodes, cells = hosts["agent"], len(cluster.stations)
     layout = replace(
         layout,
         version=layout.version + 1,
-        nodes_lost=layout.nodes_lost + (nodes != cluster.nodes),
+        nodes_lost=layout.nodes_lost + any(kind == "agent" for kind, _ in slots),
+        addresses=layout.addresses | ({new: address} if address != new else {}),
         hosts={kind: hosts[kind] for kind in ("gateway", "station")},
         spares=[it for it in layout.spares if not same_host(it, new)],
         moved=dict(list(moved.items())[-_MOVES_KEPT:]),
@@ -91,14 +98,17 @@ def _ports_on(cluster: Cluster, host: str) -> list[int]:
     return [port for name, port in map(split_address, addresses) if same_host(name, host)]
 
 
-async def replace_host(folder: Path, old: str, new: str, with_node: bool) -> list[tuple[str, int]]:
+async def replace_host(
+    folder: Path, old: str, new: str, with_node: bool, address: str | None = None
+) -> list[tuple[str, int]]:
     """Returns the slots that are to be started on `new`. The caller holds the folder's lock."""
     cluster = load_cluster(folder)
     is_lone = len(cluster.gateways) == 1 and ("gateway", 0) in slots_on(cluster, old)
     deadline = asyncio.get_running_loop().time() + LOGGING_S
+    before = slots_on(cluster, new)
     planned, trouble = None, "none answers"
     while True:
-        gateway = await _first_to_answer(cluster)
+        gateway = await calls.swap_with_a_gateway(cluster)
         if cluster.topology == planned:
             break
         if asyncio.get_running_loop().time() > deadline:
@@ -106,7 +116,7 @@ async def replace_host(folder: Path, old: str, new: str, with_node: bool) -> lis
                 f"no gateway has logged the replacement ({trouble}). If most of the log's hosts are lost, move the run "
                 "with `livesteer backup` and `livesteer init --resume --from`"
             )
-        before, planned = slots_on(cluster, new), plan_replacement(cluster, old, new, with_node)
+        planned = plan_replacement(cluster, old, new, with_node, address)
         try:
             if gateway:
                 await calls.call(cluster, gateway, tree.Move(planned), LOGGING_S / 4)
@@ -114,29 +124,15 @@ async def replace_host(folder: Path, old: str, new: str, with_node: bool) -> lis
             trouble = str(error) or "it took too long"
         if is_lone and cluster.layout.version < planned.layout.version:
             # A version is left out, since a gateway that is only cut off may yet log an earlier request for that one.
-            cluster.adopt(planned := replace(planned, layout=replace(planned.layout, version=planned.layout.version + 1)))
+            cluster.adopt(
+                planned := replace(planned, layout=replace(planned.layout, version=planned.layout.version + 1))
+            )
             await asyncio.gather(*(calls.swap(cluster, it, 0.5) for it in cluster.all_stations))
         if cluster.topology == planned:
             break
         await asyncio.sleep(0.1)
-    update_folder(folder, planned)
-    kept = {"agent" if kind == "agent" else (kind, index) for kind, index in before}
-    return [slot for slot in slots_on(cluster, new) if slot not in kept and slot[0] not in kept]
-
-
-async def _first_to_answer(cluster: Cluster) -> str | None:
-    async def ask(address: str) -> str | None:
-        return address if await calls.swap(cluster, address, 1.0) else None
-
-    asking = [asyncio.create_task(ask(place.tree)) for place in cluster.gateways]
-    try:
-        for answer in asyncio.as_completed(asking):
-            if address := await answer:
-                return address
-        return None
-    finally:
-        for task in asking:
-            task.cancel()
+    update_folder(folder, cluster.topology)
+    return [slot for slot in slots_on(cluster, new) if slot not in before]
 
 
 def update_folder(folder: Path, topology: Topology) -> None:
@@ -148,11 +144,13 @@ def update_folder(folder: Path, topology: Topology) -> None:
     with suppress(FileNotFoundError):
         connection = json.loads((folder / CONNECTION).read_bytes())
         scheme = connection["gateways"][0].partition(":")[0]
-        write_json(folder / CONNECTION, connection | {"gateways": [f"{scheme}://{it.public}" for it in cluster.gateways]})
+        write_json(
+            folder / CONNECTION, connection | {"gateways": [f"{scheme}://{it.public}" for it in cluster.gateways]}
+        )
     write_json(folder / FILE_NAME, cluster)
     sync_files(folder, FILE_NAME)
 
 
 def write_hosts(folder: Path, cluster: Cluster) -> None:
-    for kind, hosts in hosts_by_kind(cluster).items():
+    for kind, hosts in (hosts_by_kind(cluster) | {"spare": cluster.layout.spares}).items():
         write_private(folder / HOSTS / kind, "".join(f"{host}\n" for host in hosts).encode())

@@ -99,7 +99,9 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
             return False
         for name in ("gateways", "stations", "standbys", "nodes", "layout"):
             setattr(self, name, getattr(topology, name))
-        self.log = msgspec.structs.replace(self.log, endpoints=topology.endpoints, peers=topology.peers, version=topology.log_version)
+        self.log = msgspec.structs.replace(
+            self.log, endpoints=topology.endpoints, peers=topology.peers, version=topology.log_version
+        )
         for follow in self.followers:
             follow()
         return True

@@ -46,6 +46,23 @@ async def swap(cluster: Cluster, address: str, timeout_s: float = 2.0) -> bool:
     return False
 
 
+async def swap_with_a_gateway(cluster: Cluster) -> str | None:
+    """Gives the address of the first to answer."""
+
+    async def ask(address: str) -> str | None:
+        return address if await swap(cluster, address, 1.0) else None
+
+    asking = [asyncio.create_task(ask(place.tree)) for place in cluster.gateways]
+    try:
+        for answer in asyncio.as_completed(asking):
+            if address := await answer:
+                return address
+        return None
+    finally:
+        for task in asking:
+            task.cancel()
+
+
 def answer(cluster: Cluster, caller: Link, request: Any) -> None:
     if isinstance(request, tree.Moved):
         cluster.adopt(request.topology)

@@ -55,6 +55,7 @@ class Uplink:
         self._patience = 1
         self._silenced_at = -_CALM_S
         self._watch: asyncio.Handle | None = None
+        self._seeking: asyncio.Task[str | None] | None = None
         self._due_at = self._adopted_at = 0.0
         self._task = keep_running(f"the link of {name}", self._keep)
 
@@ -96,17 +97,15 @@ class Uplink:
                     await asyncio.sleep(left_s)
             elif not await self._try(turn % count):
                 turn, failures = turn + 1, failures + 1
-                if count == 1 and self._addresses == self._cluster.stations:
-                    await self._ask_where_the_station_is(failures)
                 # Once a few have failed, nothing may be started yet; don't have every node dial every station.
                 if failures >= min(count, 3):
                     await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.link else 0.5)))
 
-    async def _ask_where_the_station_is(self, turn: int) -> None:
-        """In a run with only one, no other can say that it has moved."""
-        gateways = self._cluster.gateways
-        if self._cluster.layout.id:
-            await topology.swap(self._cluster, gateways[turn % len(gateways)].tree)
+    def _seek_lone_station(self) -> None:
+        """No other station can say that it has moved, so the gateways are asked."""
+        is_lone = self._cluster.layout.id and self._addresses == self._cluster.stations[:1]
+        if is_lone and (not self._seeking or self._seeking.done()):
+            self._seeking = self._loop.create_task(topology.swap_with_a_gateway(self._cluster))
 
     async def _try(self, at: int) -> bool:
         """A frozen parent's kernel still accepts connections, so the link counts only once it has been answered."""
@@ -127,6 +126,7 @@ class Uplink:
         if self.link and self._orphaned and at == self._at:
             return False
         self.dials += 1
+        self._seek_lone_station()
         link, allowed_s = None, self._cluster.silence_s * max(self._patience, 2)
         try:
             async with asyncio.timeout(allowed_s):

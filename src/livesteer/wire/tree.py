@@ -296,6 +296,22 @@ class Denied(Message):
     final: bool
 
 
-Upward = Hello | Beat | Roster | Report | Receipts | Answers | Want | Begin | Seal | Fetch | Finish | Bulk | Revoked | Moved | Move
+Upward = (
+    Hello
+    | Beat
+    | Roster
+    | Report
+    | Receipts
+    | Answers
+    | Want
+    | Begin
+    | Seal
+    | Fetch
+    | Finish
+    | Bulk
+    | Revoked
+    | Moved
+    | Move
+)
 Downward = Beat | Batch | Keep | Entries | Rewind | Settings | Moved
 Verdict = Granted | Page | Denied

@@ -1,0 +1,115 @@
+"""Commands for a cluster that loses machines: `replace` by hand, and `spare` and `tend` for doing so unattended."""
+
+from __future__ import annotations
+
+import asyncio
+import shutil
+import signal
+import sys
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import click
+
+from livesteer.cli import cluster as role_commands
+from livesteer.cli import launch_options as options
+from livesteer.launch import roles, system, topology
+from livesteer.launch.claims import Claims
+from livesteer.launch.restarts import Restarts, StatusWatch
+from livesteer.launch.tending import LOST_S_DEFAULT, Tender
+from livesteer.model.cluster import load_cluster, same_host
+from livesteer.model.errors import SteeringError, UsageError
+
+_LOOK_S = 0.1
+
+
+@click.command()
+@options.folder
+@click.argument("old", metavar="OLD_HOST", callback=options.one_host)
+@click.argument("new", metavar="NEW_HOST", callback=options.one_host)
+@click.option("--address", callback=options.one_host, help="NEW_HOST's, if it can't be reached by its name.")
+def replace(folder: Path, old: str, new: str, address: str | None) -> None:
+    """Move a host's gateway, log member and station to another host, while the run goes on.
+
+    If OLD_HOST is a node whose agent can't be heard, NEW_HOST takes its place in the next attempt.
+    """
+    cluster = load_cluster(folder)
+    node = cluster.find_node(old)
+    is_heard = bool(node) and node in _nodes_heard(folder)
+    if is_heard and len(topology.slots_on(cluster, old)) == 1:
+        raise UsageError(f"{old} has only an agent, which still answers; end that first")
+    click.get_current_context().with_resource(Claims()).folder(folder)
+    slots = asyncio.run(topology.replace_host(folder, old, new, not is_heard, address))
+    if any(same_host(it, new) for it in cluster.layout.spares):
+        lines = [f"{new} has taken the place of {old}. Unless `livesteer spare` is running there, start:"]
+    else:
+        lines = [f"{new} has taken the place of {old}. If {folder} isn't shared, copy it there. Start:"]
+    for kind, index in slots:
+        which = f"--node {new}" if kind == "agent" else f"--index {index}"
+        lines.append(f"  livesteer {kind:7} --supervise {which}  on {new}")
+    click.echo("\n".join(lines))
+
+
+def _nodes_heard(folder: Path) -> list[str]:
+    from livesteer.client import connect
+
+    with suppress(SteeringError), connect(folder, timeout=1.0) as run:
+        return [node.name for node in run.status().nodes if node.state == "ok"]
+    return []
+
+
+@role_commands.role_command
+@role_commands.gateway_options
+def spare(folder: Path, supervise: bool, linger: float, **given: Any) -> None:
+    """Wait until this host replaces another, and then run its roles, supervised."""
+    host, cluster = role_commands.this_node(), load_cluster(folder)
+    if not (any(same_host(it, host) for it in cluster.layout.spares) or topology.slots_on(cluster, host)):
+        raise UsageError(f"{host} is not a spare of this run; give `livesteer init` --spares, or set LIVESTEER_NODE")
+    system.prepare()
+    for number in roles.END_SIGNALS:
+        signal.signal(number, lambda *_: sys.exit())
+    for kind in topology.KINDS:
+        roles.preload(kind)
+    while not (slots := topology.slots_on(cluster, host)):
+        time.sleep(_LOOK_S)
+        with suppress(UsageError):  # The file system may be away for a moment.
+            cluster = load_cluster(folder)
+    role_commands.run_roles(slots, folder, True, linger, **given)
+
+
+@click.command(context_settings={"allow_interspersed_args": False})
+@options.folder
+@click.option("--restarts", type=click.IntRange(min=0), default=0, help="How often to start the command again.")
+@click.option(
+    "--lost-after", type=options.Number(1), default=LOST_S_DEFAULT, metavar="S", help="The silence that loses a host."
+)
+@click.argument("command", nargs=-1)
+def tend(folder: Path, restarts: int, lost_after: float, command: tuple[str, ...]) -> None:
+    """Replace lost hosts with the run's spares, and start the simulation again when it dies.
+
+    The command is a launcher that reads its hosts from DIR/hosts/agent, as in:
+    livesteer tend --restarts 3 -- mpiexec -f run/hosts/agent -n 128 python model.py
+    """
+    from livesteer.client import connect
+
+    if command and not shutil.which(command[0]):
+        raise UsageError(f"{command[0]!r} is not a program that can be run")
+    topology.require_layout(load_cluster(folder))
+    system.raise_descriptor_limit()
+
+    def say(text: str) -> None:
+        with suppress(OSError):  # A full disk must not end the run.
+            click.echo(text, err=True)
+
+    async def serve(watch: StatusWatch) -> int:
+        return await Tender(folder, watch, lost_after, say).serve(command, Restarts(restarts, say))
+
+    with StatusWatch(partial(connect, folder)) as watch:
+        code = asyncio.run(serve(watch))
+    raise click.exceptions.Exit(128 - code if code < 0 else code)
+
+
+COMMANDS = [replace, spare, tend]

@@ -1,0 +1,101 @@
+"""When a simulation is started again, on one machine or on a cluster. journal/restarts.md gives the reasons."""
+
+from __future__ import annotations
+
+import math
+import os
+import signal
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any
+
+from livesteer.launch.folder import LaunchError
+from livesteer.launch.system import WARNING_SIGNALS
+from livesteer.model.errors import SteeringError
+
+if TYPE_CHECKING:
+    from livesteer.wire.api import Status
+
+COUNT = "LIVESTEER_RESTART"  # tells the command how many starts came before this one
+SURVIVORS_S = 3.0  # for the other ranks to end by themselves, once one has died
+ASK_EVERY_S = 0.25
+_USERS_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, *WARNING_SIGNALS)
+
+
+def is_a_death(code: int) -> bool:
+    """Whether this status is neither success nor a user's signal, as the kernel or a shell reports one."""
+    return code != 0 and -code not in _USERS_SIGNALS and code - 128 not in _USERS_SIGNALS
+
+
+class Restarts:
+    def __init__(self, count_max: int, say: Callable[[str], None]) -> None:
+        self.count = 0
+        self._count_max = count_max
+        self._say = say
+        self._input_at: int | None = None
+        with suppress(OSError):  # A pipe can't be read again.
+            self._input_at = os.lseek(0, 0, os.SEEK_CUR)
+
+    @property
+    def env(self) -> dict[str, str]:
+        return {COUNT: str(self.count)}
+
+    def take(self, cause: str) -> None:
+        """Raises LaunchError if none is left."""
+        if self.count == self._count_max:
+            raise LaunchError(f"{cause}, and no restart is left of {self._count_max}")
+        self.count += 1
+        self._say(f"Restart {self.count} of {self._count_max}, since {cause}.")
+        if self._input_at is not None:
+            os.lseek(0, self._input_at, os.SEEK_SET)
+
+
+class StatusWatch:
+    """A context manager that follows the run's status on a thread, so that a frozen gateway holds nothing up."""
+
+    def __init__(self, connect: Callable[..., Any]) -> None:
+        self.status: Status | None = None  # None while no gateway answers
+        self._connect = connect
+        self._over: int | None = None  # the newest attempt that is not of the present start
+        self._dead_at = math.inf
+        self._closed = threading.Event()
+        self._heard = threading.Event()
+
+    def __enter__(self) -> StatusWatch:
+        threading.Thread(target=self._watch, name="status", daemon=True).start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._closed.set()
+
+    def expect_attempt(self) -> None:
+        """Call this just before each start."""
+        self._over = None
+        self._heard.clear()
+        self._heard.wait(4 * ASK_EVERY_S)
+        self._dead_at = math.inf
+
+    @property
+    def survivors_hang(self) -> bool:
+        return time.monotonic() > self._dead_at + SURVIVORS_S
+
+    def _watch(self) -> None:
+        while not self._closed.is_set():
+            with suppress(SteeringError), self._connect(timeout=2.0) as run:
+                while not self._closed.is_set():
+                    self._take(run.status())
+                    self._closed.wait(ASK_EVERY_S)
+            self.status = None
+            self._closed.wait(ASK_EVERY_S)
+
+    def _take(self, status: Status) -> None:
+        if (over := self._over) is None:  # A run is in its first attempt before that begins.
+            over = self._over = 0 if (status.attempt, status.state) == (1, "waiting") else status.attempt
+        if status.state == "dead" and status.attempt > over:
+            self._dead_at = min(self._dead_at, time.monotonic())
+        else:
+            self._dead_at = math.inf
+        self.status = status
+        self._heard.set()
