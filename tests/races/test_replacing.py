@@ -83,7 +83,7 @@ def test_two_replacements_at_once_both_stand():
         assert [task.result() for task in tasks] == [[("station", 0)], [("station", 1)]]
         world.run(1)
         for cluster in (load_cluster(world.folder), world.roles["agent0"].cluster, world.roles["gateway2"].cluster):
-            assert cluster.stations == ["spare0:80", "spare1:80"]
+            assert cluster.stations == ["spare0:81", "spare1:81"]
 
 
 def test_nothing_moves_unless_it_is_logged():
@@ -103,6 +103,7 @@ def test_a_role_that_starts_from_an_old_copy_of_the_folder_is_told_of_the_move(n
         user, old = world.user("ann").ready(), world.cluster
         world.kill(name)
         replace(world, "gateway0" if name == "station0" else "station0")
+        world.run(0.1)
         world.cluster, new = old, world.cluster
         world.start(name)
         world.run(BACK_S)

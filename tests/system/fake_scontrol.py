@@ -7,6 +7,8 @@ from livesteer.launch.hosts import expand_hosts
 
 if sys.argv[-1] == "config":
     print("KillWait = 30 sec")
+elif sys.argv[-2] == "hostnames":
+    print(*expand_hosts(sys.argv[-1]), sep="\n")
 else:
     for name in expand_hosts(sys.argv[-1]):
         address = os.environ["ADDRESSES"].split()[int(name.removeprefix("node-")) - 1]

@@ -9,7 +9,10 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
+import psutil
+
 import livesteer
+from livesteer.launch import family
 from livesteer.launch.process_list import started_at
 from livesteer.log import read_script
 from livesteer.model.cluster import load_cluster
@@ -114,3 +117,27 @@ def test_the_slurm_script_runs_and_resumes_a_job_with_a_stand_in_for_srun(tmp_pa
         assert list((tmp_path / "shm").iterdir()) == []
         (log,) = tmp_path.glob("run/runs/*/gateway0/*.sqlite")  # whole by itself only if the gateway ended cleanly
         assert len(read_script(shutil.copy(log, tmp_path / f"copy{job}.sqlite")).entries) == job
+
+
+def test_the_slurm_script_gives_a_lost_nodes_roles_and_ranks_to_a_spare(tmp_path, hosts):
+    """The node is the first, so it has the gateway too."""
+    env = in_a_slurm_job(tmp_path, *hosts) | {"SLURM_JOB_ID": "1", "SLURM_JOB_NODELIST": "node-[1-3]", "SPARES": "1"}
+    model = ["saltmarsh", *CHURN, "--steps", 0, "--checkpoint-dir", "saved", "--checkpoint-every", 50, "--resume"]
+    argv = ["bash", ROOT / "examples" / "steered.sbatch", *model]
+    with running(argv, tmp_path / "job.out", env=env, cwd=tmp_path) as script:
+        wait_until(lambda: "From elsewhere" in (tmp_path / "job.out").read_text() or script.poll() is not None)
+        connection = json.loads((tmp_path / "run" / "connection.json").read_text())  # which can't be read again
+        with livesteer.connect(connection, timeout=180) as run:
+            wait_for_step(run)
+            run["water"].add("inflow", 1.0).wait()
+            job = psutil.Process(script.pid).children(recursive=True)
+            on_node = [it for it in job if it.environ().get("SLURMD_NODENAME") == "node-1"]
+            for number in (signal.SIGSTOP, signal.SIGKILL):
+                family.send(on_node, number)
+            wait_until(lambda: (status := run.status()).attempt == 2 and status.state == "running", 180.0)
+            wait_for_step(run)
+            assert run["water"].min("inflow").value == run["water"].max("inflow").value == 1
+            assert {node.name: node.ranks for node in run.status().nodes} == {"node-3": [0], "node-2": [1]}
+        os.kill(ps(tmp_path / "run")["rank0"]["pid"], signal.SIGTERM)
+        assert script.wait(TIMEOUT_S) == 0
+    assert "closing without the log" not in (tmp_path / "job.out").read_text()
