@@ -341,6 +341,10 @@ int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep
 bool selection_has(const Selection *selection, const Patch *patch);
 PyObject *py_select(PyObject *module, PyObject *args);
 PyObject *py_cut(PyObject *module, PyObject *args);
+
+/* ---- writes.c ---- */
+
+PyObject *py_sweep(PyObject *module, PyObject *args);
 PyObject *py_uncover(PyObject *module, PyObject *args);
 
 /* ---- outlines.c ---- */

@@ -112,6 +112,11 @@ def cut(
 ) -> list[tuple[int, tuple[int, ...]]]:
     """Each patch that has a centre in a box, with its level and then its first and end cells along each axis."""
 
+def sweep(
+    storage: Any, rows: np.ndarray, cuts: list[tuple[int, tuple[int, ...]]], ghosts: int, action: int, value: float, /
+) -> tuple[float, float]:
+    """Reads (0), sets (1) or adds to (2) the floats that `cut` has found. A read gives their range, or NaNs."""
+
 def without_traps(function: Callable[..., Any], args: tuple[Any, ...], /) -> Any:
     """Calls a function while floating-point errors raise no signal. The solver's flags are left as they were."""
 

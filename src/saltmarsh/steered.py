@@ -107,6 +107,7 @@ class Steered:
         self.checkpoint = self._steering.checkpoint
         self._shown_patches = self._shown_gauges = 0  # the revisions that Livesteer has been given
         self._refinements: list[tuple[Region, int, int | None]] = []
+        self._has_refined = False  # at this boundary, so dt must be found again
         self._is_commanded = False  # True while any edit of a field is a stock command's.
         self._old_bed: tuple[np.ndarray, np.ndarray] | None = None  # the rows that one is writing, and their values
 
@@ -141,6 +142,7 @@ class Steered:
         self._declare_gauge_commands(model)
         steering.react("regrid", self._refine, per_step=REFINES_PER_STEP)
         steering.react("ground", self._follow_bed, per_step=sys.maxsize)
+        steering.vouch_for_writes()
         self._show()
 
     def _water_field(self, name: str) -> np.ndarray:
@@ -158,7 +160,7 @@ class Steered:
         )
 
     def _declare_water_commands(self, model: Model) -> None:
-        @self._water.command(effects=("regrid", "dt"))
+        @self._water.command(effects=("regrid",))
         def refine(
             target: livesteer.Mesh,
             region: Region,
@@ -230,6 +232,7 @@ class Steered:
     def _refine(self) -> None:
         if not self._refinements:
             return
+        self._has_refined = True
         with self._changing():
             while self._refinements:
                 self._model.deepen(*self._refinements.pop(0))
@@ -256,7 +259,8 @@ class Steered:
         self._is_commanded = False
         if effects:
             self._read_back()
-        if "dt" in effects:
+        if "dt" in effects or self._has_refined:
+            self._has_refined = False
             model.refresh_dt(noted=True)
         model.gauges.record(model.step)
         if looking and self._bounded:

@@ -332,7 +332,7 @@ def _level(job: Job, step: int) -> float:
 
 def run_program_trial(seed: int) -> Result:
     random = Random(f"program {seed}")
-    launch = Launch(Program.draw(random))
+    launch = Launch(replace(Program.draw(random), vouches=seed % 4 > 0))  # not drawn, so that a seed keeps its story
     shape = replace(
         random_shape(random),
         toy=type("Generated", (Generated,), {"launch": launch}),

@@ -123,7 +123,7 @@ class Reference:
     def _ignore(self, *_: Any) -> None:
         pass
 
-    agree = publish = release = _ignore
+    agree = publish = release = vouch_for_writes = _ignore
 
     def apply(self, step: int, time: float, last: bool) -> frozenset[str]:
         self.step = step

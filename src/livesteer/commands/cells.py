@@ -6,6 +6,7 @@ the cells within the region's bounds, and not with the patches that hold them.
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -73,11 +74,17 @@ class PatchCells:
             storage[(self.rows, *self._slices)] = cells
 
 
+def cuts(spec: ObjectSpec, layout: Layout, bounds: Sequence[float]) -> list[tuple[int, Cut]]:
+    """Each patch that has a centre in a box, with its cells there."""
+    grid = grid_of(spec)
+    return _native.cut(grid.native, layout.level, layout.lo, layout.hi, grid.box(bounds))
+
+
 def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool) -> list[PatchCells]:
     """Patches share a block only if the field is `stacked` in one array."""
-    grid, found = grid_of(spec), []
+    found = []
     filling: dict[Cut, PatchCells] = {}
-    for patch, cut in _native.cut(grid.native, layout.level, layout.lo, layout.hi, grid.box(region.bounds)):
+    for patch, cut in cuts(spec, layout, region.bounds):
         block = filling.get(cut)
         if block is None or len(block.rows) >= block.rows_max:
             found.append(block := PatchCells(spec, layout, cut, stacked))

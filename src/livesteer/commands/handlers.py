@@ -13,13 +13,16 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer.commands.cells import PatchCells, blocks, overlapping
+from livesteer import _native
+from livesteer.commands.cells import PatchCells, blocks, cuts, overlapping
 from livesteer.commands.resampling import EXTREMES, MEAN, SAMPLE, Stretched
-from livesteer.commands.values import Change, Target, add, put, shortfall_of_add
+from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 
+_READ, _SET, _ADD = range(3)  # what `_native.sweep` does
+_SWEPT = {name: np.dtype(name) for name in ("float32", "float64")}
 Ghosts = tuple[np.ndarray, np.ndarray]  # some ghost rows, and whether the region holds each one's owner
 
 
@@ -28,7 +31,7 @@ class Staged(NamedTuple):
 
     pieces: int
     shortfall: Shortfall | None
-    commit: Callable[[], None]
+    commit: Callable[[], object]
 
     @property
     def writes(self) -> bool:
@@ -45,11 +48,13 @@ def _stage_cells(
     change: Change,
     values: Callable[[PatchCells], Any],
     shortfall: Shortfall | None = None,
+    announced: bool = False,
 ) -> Staged:
     if not found:
         return UNTOUCHED._replace(shortfall=shortfall) if shortfall else UNTOUCHED
     rows = np.array([row for block in found for row in block.rows])
-    target.announce(field, rows)
+    if not announced:
+        target.announce(field, rows)
 
     def commit() -> None:
         storage = target.edit(field, rows, announced=True)
@@ -70,22 +75,40 @@ def _locate(target: Target, field: str) -> tuple[Any, Any, bool]:
     return target.layout, storage, isinstance(storage, np.ndarray)
 
 
+def _stage_number(target: Target, field: str, change: Change, value: float, region: Region) -> Staged:
+    spec = target.spec
+    layout, _, stacked = _locate(target, field)
+    dtype = _SWEPT.get(spec.fields[field].dtype) if region.is_box else None
+    if dtype is not None:
+        if not (inside := cuts(spec, layout, region.bounds)):
+            return UNTOUCHED
+        rows = layout.row.take([patch for patch, _ in inside])
+        target.announce(field, rows)
+        cells, action = (rows, inside, spec.ghosts), _SET if change is put else _ADD
+        if change is put or adds_plainly(
+            spec.fields[field], dtype, *_native.sweep(target.array(field), *cells, _READ, 0), value
+        ):
+            return Staged(
+                len(rows), None, lambda: _native.sweep(target.edit(field, rows, announced=True), *cells, action, value)
+            )
+    found, shortfall = blocks(spec, layout, region, stacked), None
+    staged = _stage_cells(target, field, found, change, lambda block: value, announced=dtype is not None)
+    if change is add and found:
+        storage = target.array(field)  # Announcing the edit may have changed it.
+        for block in found:
+            if short := shortfall_of_add(spec.fields[field], block.read(storage), value, block.mask):
+                shortfall += short
+    return staged._replace(shortfall=shortfall) if shortfall else staged
+
+
 def set_cells(target: Target, field: str, value: float, region: Region) -> Staged:
     """Set a field in a region."""
-    layout, _, stacked = _locate(target, field)
-    return _stage_cells(target, field, blocks(target.spec, layout, region, stacked), put, lambda block: value)
+    return _stage_number(target, field, put, value, region)
 
 
 def add_to_cells(target: Target, field: str, value: float, region: Region) -> Staged:
     """Add to a field in a region, stopping at the field's limits."""
-    layout, _, stacked = _locate(target, field)
-    found, shortfall = blocks(target.spec, layout, region, stacked), None
-    staged = _stage_cells(target, field, found, add, lambda block: value)
-    storage = target.array(field) if found else None  # Announcing the edit may have changed it.
-    for block in found:
-        if short := shortfall_of_add(target.spec.fields[field], block.read(storage), value, block.mask):
-            shortfall += short
-    return staged._replace(shortfall=shortfall) if shortfall else staged
+    return _stage_number(target, field, add, value, region)
 
 
 def scatter_cells(

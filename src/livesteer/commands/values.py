@@ -77,13 +77,18 @@ def _sums(cells: np.ndarray, value: float) -> np.ndarray:
     return cells.astype(object) + int(value)
 
 
+def adds_plainly(field: Field, dtype: np.dtype, least: float, most: float, value: float) -> bool:
+    """Whether any cell in this range would gain all of the value, and meet no limit."""
+    low, high = limits(field, dtype)
+    is_resolved = max(most, -least, _TINY) * _precision_of(dtype) < _ROUNDING_MAX * abs(value)
+    return bool(is_resolved and low <= least + value and most + value <= high)
+
+
 def shortfall_of_add(field: Field, cells: np.ndarray, value: float, where: Any) -> Shortfall | None:
     """What `add` would fail to add. The least and greatest of the cells usually show that it is nothing."""
     low, high = limits(field, cells.dtype)
-    least, most = cells.min().item(), cells.max().item()
     value = value if cells.dtype.kind == "f" else int(value)
-    is_resolved = max(most, -least, _TINY) * _precision_of(cells.dtype) < _ROUNDING_MAX * abs(value)
-    if not value or (is_resolved and low <= least + value and most + value <= high):
+    if not value or adds_plainly(field, cells.dtype, cells.min().item(), cells.max().item(), value):
         return None
     with np.errstate(all="ignore"):
         add(field, new := cells.copy(), value, True)

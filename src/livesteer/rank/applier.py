@@ -4,8 +4,9 @@ Whatever the library knows can go wrong is decided on all ranks before the first
 can still fail after that. A rank may lack a command's object, so no collective depends on what kind of object it is.
 
 A stock write is staged before that vote, so the same reduction decides its fate. A rank that holds nothing of its box
-just votes. In a batch of several, later writes to the same field need no vote, and their fates are compared together
-at its end.
+just votes. The vote also *clears* the field, if it has no `on_edit`: until the solver has control again, more writes to
+it need none. If the solver has vouched for its writes, a field is *trusted* for good once it has taken one. A write
+with no vote leaves its fate open (fates.py). A parameter's set ends alike on all ranks, so each knows its fate.
 
 A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
@@ -22,19 +23,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.commands import reach, stage
-from livesteer.commands.cells import blocks
+from livesteer.commands.cells import cuts
 from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
 from livesteer.model.entries import FORMAT, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
-from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of
 from livesteer.rank.binding import Bindings
 from livesteer.rank.comm import Communicator
-from livesteer.rank.failures import Failures, describe
+from livesteer.rank.failures import BrokenWord, Failures, describe
 from livesteer.rank.fates import read_vote, vote_for
 from livesteer.rank.ghosts import follow_owners
 from livesteer.rank.objects import Fielded, Mesh, Points, Steerable
@@ -45,9 +45,17 @@ from livesteer.wire import codec
 
 VETTED_FORMAT = 3  # the first whose stock commands were checked on all ranks before any wrote
 _STAGED_FORMAT = 4  # the first whose writes were staged before the vote, and could end as partial
+_BINDING, _ON_EDIT = 1, 2  # the solver's code that a write runs
+_PLAIN: dict[Any, tuple[type, ...]] = {
+    "float": (float, int),
+    "int": (float, int),
+    "bool": (bool,),
+    "str": (str,),
+}  # what a running parameter always takes
 _FORMS_MAX = 1 << 16
 _ONE_PART = struct.Struct("5d")  # its votes
 _FIT, _ABSENT, _MISSED = Result("applied"), Result("deleted"), Result("missed")
+_SET = Result("applied", True, 1)
 logger = logging.getLogger(__name__)
 Arrays = Sequence[np.ndarray]  # one for each of a command's `uploads`
 
@@ -80,9 +88,13 @@ class Applier:
         self._found: set[Hashable] = set()  # The forms of command that some rank has declared.
         self._holders: dict[str, int] = {}  # The first rank with each parameters object that some rank lacks.
         self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a stock write.
-        self._watched: set[tuple[str, Any, bool]] = (
-            set()
-        )  # The fields whose stock writes run the solver's code on some rank.
+        # The fields whose stock writes run the solver's code on some rank, with what they run.
+        self._watched: dict[Hashable, float] = {}
+        # Each of these has an object's key and a field, and gives the object's name and incarnation.
+        self._cleared: dict[Hashable, tuple[str, int]] = {}
+        self._trusted: dict[Hashable, tuple[str, int]] = {}
+        self._trusting = False  # True if this batch may rely on the solver's word.
+        self._in_group = False
         self._reacted = False  # True if a reaction has run in this group.
         self._memory = bytearray(_ONE_PART.size)
         self._votes = np.frombuffer(self._memory)
@@ -92,8 +104,11 @@ class Applier:
     def run(self, command: Command, arrays: Arrays, rules: int = FORMAT, firm: Outcome | None = None) -> Result:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
         self.rules = rules
+        self._in_group = bool(command.parts)
         self._bindings.edited.clear()
         self._by_stock.clear()
+        if command.stock and rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
+            return result
         owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < VETTED_FORMAT else []
         try:
             for owner in owners:
@@ -102,22 +117,23 @@ class Applier:
         finally:
             for owner in owners:
                 owner.old_rules = False
-        if result.fate != "failed" or not result.decided:
-            return result
-        changed = self.verdicts.gather(self._bindings.edited | self._by_stock)
-        return replace(result, changed=changed, error=end_with(result.error, _sequel(command, result, changed)))
+        return self._with_changes(command, result)
 
-    def begin_batch(self, several: bool) -> None:
-        """`several` is the same on all ranks."""
+    def begin_batch(self, several: bool, trusting: bool) -> None:
+        """Both are the same on all ranks."""
         self._several = several
-        self._writable.clear()
+        self._trusting = trusting
+        self.doubt_bindings()
 
     def doubt_bindings(self) -> None:
         """Call it on all ranks when the solver has had control."""
         self._writable.clear()
+        self._cleared.clear()
 
     def vet_action(self, parts: Sequence[Command], objection: str) -> Result | None:
-        """Why a schedule can't be kept. Collective."""
+        """Why a schedule can't be kept. `objection` is the same on all ranks. Collective."""
+        if not objection and all([self._is_everywhere(it) for it in parts]):
+            return None
         own = refusal(Cause.SCHEDULE, objection) if objection else _FIT
         findings = [
             (_undeclared(it.spec, part) or own) if (it := self.targets.get(part.key)) is not None else _ABSENT
@@ -125,12 +141,70 @@ class Applier:
         ]
         return self._vote(parts, findings)[0]
 
+    def _run_unvoted(self, command: Command, arrays: Arrays) -> Result | None:
+        """A stock command that needs no word from the other ranks. None, on all of them, if this one does."""
+        if command.surveyed or self._form_of(command) not in self._found:
+            return None
+        field = command.args.get("field")
+        place = command.key, field if type(field) is str else None
+        trusted = self._trusted.get(place) if self._trusting else None
+        known = trusted or self._cleared.get(place)
+        if known and self._incarnations.get(known[0], 0) == known[1]:
+            result = self._write_alone(command, arrays, bool(trusted))
+        elif self._sets_plain_values(command):
+            self._handle(command, arrays, None, {}, is_promised=True)
+            result = _SET
+        else:
+            return None
+        if self._bindings.bounded:
+            self._bindings.end_bounds()
+        if (error := self._on_effects(command.effects)) is None:
+            return result
+        return self._with_changes(command, self.conclude_reactions(error, result))
+
+    def _write_alone(self, command: Command, arrays: Arrays, trusted: bool) -> Result:
+        target = self.targets.get(command.key)
+        if _passes_by(target, command):
+            return _MISSED
+        found = self._find_ghosts(target, command)
+        if not (trusted and isinstance(target, Fielded)):
+            return self._handle(command, arrays, None, found, is_promised=False)
+        try:
+            staged = self._stage(target, command, arguments := self._arguments(target, command, arrays) | found)
+            if staged.writes:
+                _check_write(target, arguments, announced=True)
+                target.write(staged.commit)
+        except BaseException as failure:
+            raise BrokenWord(describe(failure)) from failure
+        return self._result_of(staged)
+
+    def _sets_plain_values(self, command: Command) -> bool:
+        if not isinstance(target := self.targets.get(command.key), Parameters) or command.blob:
+            return False
+        if not (self._is_everywhere(command) and (declared := target.spec.commands[command.name]).stock):
+            return False
+        return all([type(it) in _PLAIN.get(declared.params[name].type, ()) for name, it in command.args.items()])
+
+    def _is_everywhere(self, command: Command) -> bool:
+        """Whether a vote has found it declared, on all ranks if it is of parameters, and its object still exists."""
+        name = name_in(command.key)
+        exists = command.key == f"{name}#{self._incarnations.get(name, 0)}"
+        return exists and self._form_of(command) in self._found and command.key not in self._holders
+
+    def _with_changes(self, command: Command, result: Result) -> Result:
+        """Add what a failure has left edited. Collective."""
+        if result.fate != "failed" or not result.decided:
+            return result
+        changed = self.verdicts.gather(self._bindings.edited | self._by_stock)
+        return replace(result, changed=changed, error=end_with(result.error, _sequel(command, result, changed)))
+
     def _run_one(self, command: Command, arrays: Arrays) -> Result:
+        self._writable.clear()  # An earlier group's vote has not called `on_edit`.
         if not (command.stock and self.rules >= _STAGED_FORMAT and self._is_in_doubt(command)):
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
         target = self.targets.get(command.key)
         staged: Staged | None
-        if not self._several and self._passes_by(target, command):
+        if not self._several and self._form_of(command) in self._found and _passes_by(target, command):
             found: dict[str, Any] = {}
             finding, staged = _MISSED, UNTOUCHED
         else:
@@ -139,17 +213,15 @@ class Applier:
         refused, agreed = self._vote([command], [finding], [arrays], staged)
         if refused:
             return refused
-        if self._several:
-            self._writable.add(_field_of(command))
-        return self._perform(command, arrays, staged, agreed, found)
-
-    def _passes_by(self, target: Steerable | None, command: Command) -> bool:
-        """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
-        if not isinstance(target, Mesh) or command.name == "scatter" or "ids" in command.args:
-            return False
-        if type(box := command.args.get("region")) is not list or self._form_of(command) not in self._found:
-            return False
-        return not blocks(target.spec, target.layout, Region(tuple(box)), stacked=True)
+        name, (key, field, _) = name_in(command.key), _field_of(command)
+        known = name, self._incarnations.get(name, 0)
+        is_write = field is not None and not isinstance(target, Parameters) and key not in self._holders
+        if is_write and self._several and self._watched.get(_field_of(command)) != _ON_EDIT:
+            self._cleared[key, field] = known
+        result = self._perform(command, arrays, staged, agreed, found)
+        if is_write and result.decided and result.fate in ("applied", "partial"):
+            self._trusted[key, field] = known
+        return result
 
     def _admit(self, command: Command, arrays: Arrays, checking: bool) -> Result | None:
         """Vet one command, unless the ranks know already that it can run."""
@@ -235,11 +307,11 @@ class Applier:
         rank, cast = self._comm.rank, []
         for part, finding in zip(parts, findings, strict=True):
             target = self.targets.get(part.key)
-            unproved = watched = False
+            unproved, watched = False, 0
             if part.stock and isinstance(target, Fielded):
                 binding = target.bound.get(part.args.get("field", ""))
                 unproved = binding is not None and binding.writes_may_fail
-                watched = unproved or target.on_edit is not None
+                watched = _ON_EDIT if target.on_edit is not None else _BINDING * unproved
             may_fail = unproved and staged.writes if staged else watched
             cast += [
                 vote_for(finding.fate, rank),
@@ -273,15 +345,15 @@ class Applier:
                     refused = refusal(Cause.INPUT, reason)
             if refused:
                 return _at(parts, place, refused), None
-            self._note_vetted(part, first if lacked and of_parameters else None, bool(watched))
+            self._note_vetted(part, first if lacked and of_parameters else None, -watched)
             agreed = None if of_parameters or may_fail else fate
         return None, agreed
 
-    def _note_vetted(self, command: Command, holder: int | None, watched: bool) -> None:
+    def _note_vetted(self, command: Command, holder: int | None, watched: float) -> None:
         if len(self._found) > _FORMS_MAX:
             self._found.clear()
         self._found.add(self._form_of(command))
-        (self._watched.add if watched else self._watched.discard)(_field_of(command))
+        self._watched[_field_of(command)] = watched
         if holder is None:
             self._holders.pop(command.key, None)
         else:
@@ -322,7 +394,7 @@ class Applier:
 
     def _may_fail(self, command: Command) -> bool:
         """Whether it runs any of the solver's code, once it has been vetted. The same on all ranks."""
-        return not command.stock or _field_of(command) in self._watched
+        return not command.stock or bool(self._watched.get(_field_of(command)))
 
     def _take_back(self, undo: Undo, firm: Outcome | None) -> bool:
         """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on.
@@ -397,6 +469,10 @@ class Applier:
         """Collective, once a command's reactions have run. A failure of the command itself stays its outcome."""
         self._reacted = True
         self.doubt_bindings()
+        if self._trusting and not self._in_group:
+            if error:
+                raise BrokenWord(error) from self._failures.held
+            return result
         has_failed = result.fate == "failed" and result.decided
         own = self._failure(Cause.REACTION, error) if error else _FIT if has_failed else result
         verdict = self.verdicts.conclude(own)
@@ -469,6 +545,13 @@ class Applier:
         if command.stock and isinstance(target, Parameters) and self.rules >= VETTED_FORMAT:
             return target.conform(arguments)
         return arguments
+
+
+def _passes_by(target: Steerable | None, command: Command) -> bool:
+    """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
+    if not isinstance(target, Mesh) or command.name == "scatter" or "ids" in command.args:
+        return False
+    return type(box := command.args.get("region")) is list and not cuts(target.spec, target.layout, box)
 
 
 def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:

@@ -8,6 +8,7 @@ If a rank still lacks entries that another held a ballot ago, its agent is proba
 over the simulation's communicator.
 
 The ballot also compares how far the ranks have applied, so that nothing else has to be right for them to stay alike.
+And it decides the fates that the last batch has left open (fates.py).
 
 Only combined values steer any branch that leads to a collective, so all ranks take the same one.
 """
@@ -24,6 +25,7 @@ from livesteer.model.entries import Entry
 from livesteer.model.errors import UsageError
 from livesteer.rank import carry
 from livesteer.rank.comm import Communicator
+from livesteer.rank.fates import OPEN_MAX
 from livesteer.rank.ledger import Ledger
 from livesteer.wire import codec
 
@@ -31,7 +33,8 @@ RELAY_BYTES_MAX = 128 * 1024
 _RANKS_MAX = 1 << 20
 _PATIENCE_MAX = 256
 _RUNGS = (0, 1, 2, 3, 4, 5, 6, 8, 12, 32, 256)
-_ABSTAIN = [math.inf] * (8 + 2 * len(_RUNGS))
+_FATES_AT = 8 + 2 * len(_RUNGS)
+_ABSTAIN = [math.inf] * (_FATES_AT + OPEN_MAX)
 _decode_entries = codec.decoder(list[Entry]).decode
 
 
@@ -40,21 +43,23 @@ class Ballot:
 
     def __init__(self, ledger: Ledger, comm: Communicator) -> None:
         self._ledger, self._comm = ledger, comm
+        self._fates = ledger.fates
         self.frontier = self.highest = self._lowest = ledger.have
         self.forked = False
         self.carried = np.zeros(0)  # further words of the reduction, which are infinite but between `cast` and `count`
         self._holder = 0
-        self._behind = self._relays = self._cast_batches = 0
+        self._behind = self._relays = 0
 
     def cast(self) -> list[float]:
         ledger = self._ledger
-        have, newest, applied, self._cast_batches = ledger.have, ledger.have_short, ledger.applied, ledger.batches
+        have, newest, applied = ledger.have, ledger.have_short, ledger.applied
         votes: list[float] = [have, -(have * _RANKS_MAX + self._comm.rank), applied, -applied, newest, -newest]
         if have > self.frontier:
             for index in self._rungs_up_to(have):
                 there = ledger.short_hash_at(index)
                 votes += (there, -there)
             carry.write(self.carried, ledger.after(self.frontier, self.carried.nbytes))
+        votes += _ABSTAIN[len(votes) : _FATES_AT] + self._fates.cast()
         return votes + _ABSTAIN[len(votes) :]
 
     def count(self, votes: Sequence[float]) -> bool:
@@ -64,7 +69,8 @@ class Ballot:
                 f"some ranks have applied {votes[2]:.0f} commands and others {-votes[3]:.0f}; "
                 "call agree, apply and react alike on all of them"
             )
-        lowest, self._ledger.batches_everywhere = int(votes[0]), self._cast_batches
+        self._fates.count(votes[_FATES_AT:])
+        lowest = int(votes[0])
         highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
         known = self.frontier
         entries = carry.read(self.carried, known, self._ledger.hash_at(known)) if lowest < highest else []

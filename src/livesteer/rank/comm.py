@@ -27,7 +27,7 @@ def _keep(started: list[tuple[Any, np.ndarray]]) -> list[Any]:
 class Communicator(Protocol):
     """One may also offer `start_minimum(values)`, returning a request with MPI's `Test` and `Wait`.
 
-    Only if its `overlaps` is true are several under way at once, or is one waited for in `checkpoint`. If it is
+    Only if its `overlaps` is true are several under way at once. If it is
     `independent`, as MPI is, several may be under way too, and a rank may wait for one while others only test it.
     """
 

@@ -45,7 +45,7 @@ from livesteer.rank.applier import VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.binding import Bindings
 from livesteer.rank.comm import Communicator, Counting
 from livesteer.rank.ending import Sealer, cannot_pass
-from livesteer.rank.failures import Failures, describe
+from livesteer.rank.failures import BrokenWord, Failures, describe
 from livesteer.rank.fates import Fates, shared
 from livesteer.rank.ledger import Ledger, decode_command
 from livesteer.rank.model_times import ModelTimes
@@ -81,7 +81,9 @@ class Commands:
         self._comm, self._attempt = Counting(comm), opening.attempt
         self._forks_seen = script.attempt
         self._payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
-        self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold)
+        known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # format 1's are only roughly known
+        self._fates = Fates(comm, writer.control.receipts if writer else None, known)
+        self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold, self._fates)
         mailbox = writer.mailbox if writer else None
         self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self._payloads, mailbox)
         self.failures = Failures(self._comm)
@@ -89,8 +91,6 @@ class Commands:
         self._bindings, self.agree = bindings, self._applier.verdicts.agree
         self.targets, self.values_elsewhere = self._applier.targets, self._applier.values_elsewhere
         self._uncounted, self._of_format_1 = comm, script.of_format_1
-        known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # format 1's are only roughly known
-        self._fates = Fates(comm, writer.control.receipts if writer else None, known)
         dropped = resumed.schedules.keys() & script.skipped
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self._times = ModelTimes(comm)
@@ -113,6 +113,8 @@ class Commands:
         self.applying = self.batch_full = self._closing = self._outlived = False
         self._draining = False  # the log has been sealed, and no batch stops short of its end
         self._published = False  # at this boundary
+        self._vouched = False  # The solver has called `vouch_for_writes`.
+        self._alike: list[float | None] = []  # The least of the ranks' model times, once this batch has needed them.
         self._actions = 0
         self._lapped_at = 0.0
         self.pace = Pace()
@@ -132,12 +134,12 @@ class Commands:
     def may_use_objects(self) -> bool:
         """Whether what is expected may read or write the solver's arrays. Nothing says what the next step will be."""
         schedules = self._schedules
-        return bool(self._repeats.steps or schedules.any_for_fields or (schedules.waiting and self._reactions))
+        return bool(self._repeats.steps or schedules.for_fields or (schedules.waiting and self._reactions))
 
     @property
     def busy(self) -> bool:
         """Whether the next boundary needs `apply` even if no entry is due. Ranks may differ in this."""
-        return bool(self.expecting or self._astray or self._effects or self._fates.unwritten or self._fates.under_way)
+        return bool(self.expecting or self._astray or self._effects or self._fates.unwritten)
 
     @property
     def step(self) -> int:
@@ -166,7 +168,11 @@ class Commands:
 
     def react(self, effect: str, reaction: Callable[[], None], per_step: int) -> None:
         self._reactions[effect] = reaction, per_step
-        self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.items())), 0)
+        self._note_habits()
+
+    def vouch(self) -> None:
+        self._vouched = True
+        self._note_habits()
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
@@ -184,11 +190,8 @@ class Commands:
         """
         if self._astray or self._step > self._repeats.closing_step:
             self._go_astray(self._astray or cannot_pass(self._repeats.next_closing()))
-        fates = self._fates
-        if fates.unwritten:
-            fates.write(None)
-        if fates.under_way:
-            fates.settle(self.ledger.batches_everywhere)
+        if self._fates.unwritten:
+            self._fates.write(None)
         self._compare_times()
         self.untimed_call |= self._time is None  # Another rank may have given none.
         if self._has_next(last) or self._due_actions():
@@ -244,12 +247,13 @@ class Commands:
         if why := self._astray or self.failures.spoiled:
             raise UsageError(why)
         ledger = self.ledger
+        # The ranks meet even if no fate is open, so that a solver which calls this on only some finds out at once.
+        self._fates.settle(meet=self._vouched and not self._closing)
         if self._sealer.is_taken_over():
             raise UsageError(
                 "another job has taken the run over, and their commands may differ, so this one's checkpoint "
                 "must not replace the other's; end this job"
             )
-        self._fates.settle(ledger.batches)
         return codec.encode(
             Progress(
                 self.resumed.run_id,
@@ -291,7 +295,7 @@ class Commands:
         ledger, steps = self.ledger, self._repeats.steps
         self._revise_actions(self._step + 1)
         self._times.finish()
-        self._fates.settle(ledger.batches)
+        self._fates.settle()
         self._fates.write(self._time)
         if (steps or (self._sealer.sealed and ledger.pending)) and self._comm.rank == 0:
             logger.warning(
@@ -303,6 +307,10 @@ class Commands:
     def finish(self) -> None:
         """After `close`, once the agents have been told: wait until the log has the outcomes."""
         self._sealer.finish(self._fates.outcomes())
+
+    def _note_habits(self) -> None:
+        turns = sorted((name, it[1]) for name, it in self._reactions.items())
+        self.habits = crc_hqx(codec.encode(turns), self._vouched)
 
     def _drain(self) -> None:
         self._draining = True
@@ -377,11 +385,18 @@ class Commands:
         ledger.batches += 1
         self.changes += 1
         self._reacted.clear()
-        self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps))
+        self._alike = []
+        trusting = self._vouched and not (self._repeats.steps or self._repeats.acted_step >= self._step)
+        self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps), trusting)
         self.applying, self.batch_full = True, False
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
-            self._fates.compare(ledger.batches, at_once=bool(self._repeated))
+            self._fates.end_batch(may_wait=trusting and not self._repeated)
+        except BrokenWord as broken:
+            self._go_astray(
+                f"command {self.index} has failed on rank {self._comm.rank} ({broken}), though the solver has called "
+                "vouch_for_writes. Other ranks have gone on, so end the job, mend the cause and resume it"
+            )
         finally:
             self.applying, self._acting = False, 0
         if self._repeated:
@@ -562,7 +577,7 @@ class Commands:
 
     def _schedule(self, index: int, schedule: Command, saved: Outcome | None) -> Result:
         if "at_time" in schedule.args:
-            self._time_before, self._time = self._times.least((self._time_before, self._time))
+            self._time_before, self._time = self._least_times()[:2]
             self.untimed_call |= self._time is None
         schedule = self._for_present_objects(schedule, saved, self._rules_of(index, schedule))
         if self._repeats.binds(saved):
@@ -574,12 +589,23 @@ class Commands:
             reason = "an action can be scheduled for a model time only if the simulation calls apply(step, time)"
             return refusal(Cause.SCHEDULE, f"{reason}; schedule it for a step instead")
         (action,) = schedule.parts
-        overload = self._schedules.overload(schedule, self._first, self._before, self._step, self.pace)
+        first, before = None, self._before
+        if "at_time" in schedule.args or self.timed:  # All ranks must come to the same answer.
+            time_before, _, first_step, first_time = self._least_times()
+            first, before = Moment(int(first_step or 0), first_time), Moment(before.step, time_before)
+        overload = self._schedules.overload(schedule, first, before, self._step, self.pace)
         if refused := self._applier.vet_action(action.parts or (action,), overload):
             return refused
         self._schedules.add(index, schedule)
         self._note_action(index, Result("scheduled", True))
         return Result("applied", True)
+
+    def _least_times(self) -> list[float | None]:
+        """Of the last boundary and this one, and then the step and time of the first. Collective, once in a batch."""
+        if not self._alike:
+            first = self._first[:2] if self._first else (None, None)
+            self._alike = [*self._times.least((self._time_before, self._time)), *self._times.least(first)]
+        return self._alike
 
     def _cancel(self, index: int) -> Result:
         saved, resumed = self._repeats.actions.pop(index, None), self.resumed

@@ -1,18 +1,17 @@
 """The ranks decide each command's fate together, so that any one of them, or a checkpoint, can tell it.
 
-Most are decided as they run (applier.py). The rest, which are stock writes that needed no vote, take one reduction
-for each batch. That can't be left to the next ballot, since a rank may take a checkpoint before
-then, alone. So it is started at once, and where the communicator allows, it is finished only when it can hold nobody
-up, or a checkpoint needs it. Until then a receipt speaks only for its own rank, and says so.
+Most are decided as they run (applier.py). The rest are stock writes that needed no vote, and stay *open*: the receipt
+speaks only for its own rank, and says so. A gateway that hears every node needs no more than that.
 
-Under MPI it blocks. MPI moves a reduction on only inside its own calls, and the other ranks may be outside them,
-waiting for that very checkpoint.
+A checkpoint needs them all decided. One rank may take that alone, so as a rule they are compared as their batch ends.
+A solver that has vouched for its writes takes checkpoints on all ranks, and its open fates ride the next ballot.
 """
 
 from __future__ import annotations
 
 from collections import deque
-from typing import Any, NamedTuple
+from collections.abc import Sequence
+from math import inf
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,6 +21,7 @@ from livesteer.model.entries import FATES, Cause, Fate, Outcome
 from livesteer.rank.comm import Communicator
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
+OPEN_MAX = 32  # So many fates fit in a ballot. More than that share a reduction of their own.
 _RANKS_MAX = 1 << 20
 
 
@@ -35,22 +35,14 @@ def read_vote(vote: float) -> tuple[Fate, int]:
     return FATES[place], rank
 
 
-class _Comparison(NamedTuple):
-    batch: int
-    receipts: list[Receipt]
-    votes: np.ndarray
-    request: Any
-
-
 class Fates:
     """`known` are a checkpoint's outcomes, which later checkpoints pass on."""
 
     def __init__(self, comm: Communicator, rings: ReceiptRings | None, known: list[Outcome]) -> None:
         self.unwritten: list[Receipt] = []  # which wait for the model time
-        self.under_way: deque[_Comparison] = deque()
         self._comm, self._rings = comm, rings
-        self._start = getattr(comm, "start_minimum", None) if getattr(comm, "overlaps", False) else None
-        self._undecided: list[Receipt] = []
+        self._open: list[Receipt] = []
+        self._cast: list[Receipt] = []  # those that are in the ballot that is under way
         self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
         self._revisions: list[Receipt] = []  # all of this attempt's, since nothing limits how many the log may lack
         for outcome in known:
@@ -60,34 +52,29 @@ class Fates:
         self.unwritten.append(receipt)
         (self._revisions if receipt.revises else self._kept[receipt.series]).append(receipt)
         if not receipt.decided:
-            self._undecided.append(receipt)
+            self._open.append(receipt)
 
-    def compare(self, batch: int, at_once: bool = False) -> bool:
-        """Collective, after a batch. True if the ranks had to meet, as they do if the fates are needed `at_once`."""
-        own, self._undecided, rank = self._undecided, [], self._comm.rank
-        if not own:
-            return False
-        votes = np.array([vote_for(it.fate, rank) for it in own], np.float64)
-        if self._start and not at_once:
-            self.under_way.append(_Comparison(batch, own, votes, self._start(votes)))
-            return False
-        self._comm.minimum(votes)
-        _decide(own, votes)
-        return True
+    def end_batch(self, may_wait: bool) -> None:
+        """Collective."""
+        if len(self._open) > OPEN_MAX * may_wait:
+            self.settle()
 
-    def settle(self, batch: int) -> None:
-        """Take in what has been compared. It waits for other ranks only for the batches up to this one."""
-        while self.under_way:
-            first = self.under_way[0]
-            if first.batch <= batch:
-                first.request.Wait()
-            elif not first.request.Test():
-                return
-            self.under_way.popleft()
-            _decide(first.receipts, first.votes)
-            if self._rings:
-                for receipt in first.receipts:
-                    self._rings.amend(receipt)
+    def settle(self, meet: bool = False) -> None:
+        """Decide all that are open. Collective, unless there are none and the ranks needn't `meet`."""
+        receipts = self._cast + self._open
+        self._cast, self._open = [], []
+        if receipts or meet:
+            self._comm.minimum(votes := np.array(self._votes(receipts) or [inf], np.float64))
+            self._decide(receipts, votes.tolist())
+
+    def cast(self) -> list[float]:
+        """For the ballot that follows a batch. There are at most OPEN_MAX."""
+        self._cast, self._open = self._open, []
+        return self._votes(self._cast)
+
+    def count(self, votes: Sequence[float]) -> None:
+        self._decide(self._cast, votes)
+        self._cast = []
 
     def write(self, time: float | None) -> None:
         """Let the agent read the receipts that are new."""
@@ -102,13 +89,17 @@ class Fates:
         """The newest, as all ranks know them once they are settled: revisions, then of actions, then of entries."""
         return [shared(it) for it in (*self._revisions, *self._kept[ACTIONS], *self._kept[ENTRIES])]
 
+    def _votes(self, receipts: list[Receipt]) -> list[float]:
+        return [vote_for(it.fate, self._comm.rank) for it in receipts]
 
-def _decide(receipts: list[Receipt], votes: np.ndarray) -> None:
-    for receipt, vote in zip(receipts, votes.tolist(), strict=True):
-        (receipt.fate, rank), receipt.decided = read_vote(vote), True
-        if receipt.fate == "failed":
-            receipt.raised = (*receipt.raised, rank)
-            receipt.cause = Cause.HANDLER
+    def _decide(self, receipts: list[Receipt], votes: Sequence[float]) -> None:
+        for receipt, vote in zip(receipts, votes, strict=False):
+            (receipt.fate, rank), receipt.decided = read_vote(vote), True
+            if receipt.fate == "failed":
+                receipt.raised = (*receipt.raised, rank)
+                receipt.cause = Cause.HANDLER
+            if self._rings:
+                self._rings.amend(receipt)
 
 
 def shared(it: Receipt | Outcome) -> Outcome:

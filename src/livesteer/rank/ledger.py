@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 
 from livesteer.model.entries import BACKLOG_MAX, CANCEL, Blob, Command, Entry, chain, short_hash
+from livesteer.rank.comm import Alone
+from livesteer.rank.fates import Fates
 from livesteer.wire import codec
 
 HELD_BYTES_MAX = 32 << 20
@@ -25,13 +27,15 @@ class Ledger:
     Bodies are decoded as they are applied. Decoded a step sooner, they would have left the cache by then.
     """
 
-    def __init__(self, index: int, digest: bytes, hold_blobs: Callable[[int, list[Blob]], bool]) -> None:
+    def __init__(
+        self, index: int, digest: bytes, hold_blobs: Callable[[int, list[Blob]], bool], fates: Fates | None = None
+    ) -> None:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
         self.have_short = short_hash(digest)
         self.pending: deque[Entry] = deque()
         self.batches = 0  # that this rank has applied in this attempt
-        self.batches_everywhere = 0  # that a ballot has shown every rank to have applied
+        self.fates = fates or Fates(Alone(), None, [])  # of the entries that have applied
         self._hold_blobs = hold_blobs
         self._bytes = 0
 

@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import math
+from bisect import bisect_left, insort
 from operator import itemgetter
 from typing import NamedTuple
+
+import numpy as np
 
 from livesteer.budget.controller import RECENT_S, TARGET
 from livesteer.model.entries import SCHEDULES_MAX, Command
@@ -56,8 +59,16 @@ def _sets_parameters(action: Command) -> bool:
 
 class Schedules:
     def __init__(self, waiting: dict[int, Command]) -> None:
-        self.waiting = dict(waiting)  # by index
-        self._find_next()
+        self.waiting: dict[int, Command] = {}  # by index
+        # Each one's moment and index, in order.
+        self._by_step: list[tuple[float, int]] = []
+        self._by_time: list[tuple[float, int]] = []
+        self._cost_us = 0
+        self.for_fields = 0  # how many do more than set parameters
+        self.next_time = math.inf
+        self.timed = False  # some wait for a model time
+        for index, schedule in waiting.items():
+            self.add(index, schedule)
 
     def objection(self, schedule: Command, before: Moment) -> str:
         """Why it can't be kept, if `before` was the last boundary."""
@@ -86,7 +97,14 @@ class Schedules:
                 return float(number_s * (it.args["at_step"] - step))
             return float(time_s * (it.args["at_time"] - before.time))
 
-        planned = [it for it in (*self.waiting.values(), schedule) if time_s or "at_step" in it.args]
+        if not (time_s or "at_step" in schedule.args):
+            return ""
+        # No debt lasts for longer than it takes to pay for them all.
+        span_s = due_s(schedule) + np.array([-1, 1]) * (self._cost_us / 1e6 + cost_s) / income
+        planned = self._between(self._by_step, *(step + span_s / number_s))
+        if time_s:
+            planned += self._between(self._by_time, *(before.time + span_s / time_s))
+        planned.append(schedule)
         debt_s, largest_s, last_s, involved = 0.0, 0.0, -math.inf, False
         for at_s, it in sorted([(due_s(it), it) for it in planned], key=itemgetter(0)):
             if (debt_s := debt_s - (at_s - last_s) * income) <= 0:
@@ -108,27 +126,37 @@ class Schedules:
 
     def add(self, index: int, schedule: Command) -> None:
         self.waiting[index] = schedule
-        self._find_next()
+        queue, moment = self._place(schedule)
+        insort(queue, (moment, index))
+        self._count(schedule, 1)
 
     def remove(self, index: int) -> Command | None:
-        schedule = self.waiting.pop(index, None)
-        self._find_next()
+        if schedule := self.waiting.pop(index, None):
+            queue, moment = self._place(schedule)
+            del queue[bisect_left(queue, (moment, index))]
+            self._count(schedule, -1)
         return schedule
 
     def due(self, now: Moment) -> list[int]:
         """Those for a step and then those for a time, each the earliest first, and equal ones in the log's order."""
-        if now.step < self._next_step and (now.time is None or now.time + now.slack < self.next_time):
-            return []
-        return sorted((index for index, it in self.waiting.items() if now.reaches(it)), key=self._order)
+        time = -math.inf if now.time is None else now.time + now.slack
+        near = self._by_step[: bisect_left(self._by_step, (now.step, math.inf))]
+        near += self._by_time[: bisect_left(self._by_time, (time, math.inf))]
+        return [index for _, index in near if now.reaches(self.waiting[index])]
 
-    def _order(self, index: int) -> tuple[float, float, int]:
-        args = self.waiting[index].args
-        return args.get("at_step", math.inf), args.get("at_time", math.inf), index
+    def _place(self, schedule: Command) -> tuple[list[tuple[float, int]], float]:
+        args = schedule.args
+        return (self._by_step, args["at_step"]) if "at_step" in args else (self._by_time, args["at_time"])
 
-    def _find_next(self) -> None:
-        moments = [self._order(index) for index in self.waiting]
-        self._next_step = min([it[0] for it in moments], default=math.inf)
-        self.next_time = min([it[1] for it in moments], default=math.inf)
-        self._cost_us = sum([it.parts[0].cost_us for it in self.waiting.values()])
-        self.any_for_fields = not all([_sets_parameters(it.parts[0]) for it in self.waiting.values()])
-        self.timed = self.next_time < math.inf  # some wait for a model time
+    def _between(self, queue: list[tuple[float, int]], start: float, end: float) -> list[Command]:
+        return [
+            self.waiting[index]
+            for _, index in queue[bisect_left(queue, (start, 0)) : bisect_left(queue, (end, math.inf))]
+        ]
+
+    def _count(self, schedule: Command, change: int) -> None:
+        (action,) = schedule.parts
+        self._cost_us += change * action.cost_us
+        self.for_fields += change * (not _sets_parameters(action))
+        self.timed = bool(self._by_time)
+        self.next_time = self._by_time[0][0] if self.timed else math.inf

@@ -104,7 +104,7 @@ class Steerable:
         """The same, as clients may see it."""
         return self.part()
 
-    def write(self, commit: Callable[[], None]) -> None:
+    def write(self, commit: Callable[[], object]) -> None:
         """Carry out a stock write that has been staged."""
         with np.errstate(all="ignore"):
             self._handling(lambda _: commit())(self)

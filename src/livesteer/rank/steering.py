@@ -207,6 +207,14 @@ class Steering:
 
         self._commands.react(effect, reacting, per_step)
 
+    def vouch_for_writes(self) -> None:
+        """Spare stock writes and reactions their reductions, by promising two things. Call it on all ranks.
+
+        A field that has once taken a write can always take one, and neither `on_edit` nor a reaction raises. Otherwise
+        `apply` raises on that rank, and the job must be resumed. And all ranks call `checkpoint` together.
+        """
+        self._commands.vouch()
+
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
         """Borrow an array that can be published with no copy.
 

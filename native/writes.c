@@ -1,0 +1,97 @@
+/* The plain case of a stock write: one number, set or added in a box of floats. commands/values.py has the rules. */
+#include "kernels.h"
+
+enum { READ, SET, ADD };
+
+typedef struct {
+    int action;
+    double value, least, most;
+    bool unordered;
+} Sweep;
+
+#define SWEEP_LINE(type)                                                                                               \
+    INLINE void sweep_##type(Sweep *sweep, char *at, Py_ssize_t count, Py_ssize_t stride) {                            \
+        Sweep own = *sweep;                                                                                            \
+        for (; count > 0; count--, at += stride) {                                                                     \
+            type cell = LOAD(type, at);                                                                                \
+            if (own.action == READ) {                                                                                  \
+                own.least = cell < own.least ? cell : own.least;                                                       \
+                own.most = cell > own.most ? cell : own.most;                                                          \
+                own.unordered |= cell != cell;                                                                         \
+            } else {                                                                                                   \
+                cell = own.action == SET ? own.value : cell + own.value;                                               \
+                memcpy(at, &cell, sizeof cell);                                                                        \
+            }                                                                                                          \
+        }                                                                                                              \
+        *sweep = own;                                                                                                  \
+    }
+
+SWEEP_LINE(double)
+SWEEP_LINE(float)
+
+static int misfit(void) {
+    PyErr_SetString(PyExc_IndexError, "a field's array does not fit its patches");
+    return -1;
+}
+
+/* `row` is negative if the array is a single patch. `cut` has the first cell and the end along each axis, x first. */
+static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const long long *cut, int dim, int ghosts) {
+    const Py_buffer *view = &array->view;
+    if (array->kind > F4 || view->ndim != dim + (row >= 0) || row >= view->shape[0]) return misfit();
+    if (view->readonly && sweep->action != READ) return usage_error("a field's array is read-only");
+    char *corner = (char *)view->buf + most(row, 0) * view->strides[0];
+    Py_ssize_t count[3] = {1, 1, 1}, stride[3] = {0};
+    for (int axis = 0; axis < dim; axis++) {
+        long long first = cut[2 * axis] + ghosts, end = cut[2 * axis + 1] + ghosts;
+        if (first < 0 || end > view->shape[view->ndim - 1 - axis]) return misfit();
+        count[axis] = end - first, stride[axis] = view->strides[view->ndim - 1 - axis];
+        corner += first * stride[axis];
+    }
+    for (Py_ssize_t z = 0; z < count[2]; z++)
+        for (Py_ssize_t y = 0; y < count[1]; y++) {
+            char *line = corner + z * stride[2] + y * stride[1];
+            if (array->kind == F8)
+                sweep_double(sweep, line, count[0], stride[0]);
+            else
+                sweep_float(sweep, line, count[0], stride[0]);
+        }
+    return 0;
+}
+
+static int sweep_patches(Sweep *sweep, PyObject *storage, Array *array, const Array *rows, PyObject *cuts, int ghosts) {
+    bool stacked = PyObject_CheckBuffer(storage);
+    if (stacked && array_open(array, storage)) return -1;
+    for (Py_ssize_t at = 0; at < rows->view.shape[0]; at++) {
+        int64_t row = LOAD(int64_t, (char *)rows->view.buf + at * rows->view.strides[0]);
+        long long patch, level, cut[6];
+        PyObject *cells, *item = PyList_GetItem(cuts, at);
+        if (!item || !PyArg_ParseTuple(item, "LO!", &patch, &PyTuple_Type, &cells) ||
+            !PyArg_ParseTuple(cells, "LLLLL|LL", &level, cut, cut + 1, cut + 2, cut + 3, cut + 4, cut + 5))
+            return -1;
+        if (row < 0) return misfit();
+        if (!stacked) {
+            PyBuffer_Release(&array->view);
+            PyObject *own = PySequence_GetItem(storage, row);
+            int failed = !own || array_open(array, own);
+            Py_XDECREF(own);
+            if (failed) return -1;
+        }
+        if (sweep_patch(sweep, array, stacked ? row : -1, cut, (PyTuple_Size(cells) - 1) / 2, ghosts)) return -1;
+    }
+    return 0;
+}
+
+/* It changes the solver's state, so it is not shielded from the solver's rounding. */
+PyObject *py_sweep(PyObject *module, PyObject *args) {
+    PyObject *storage, *given, *cuts;
+    Sweep sweep = {.least = INFINITY, .most = -INFINITY};
+    Array rows = {0}, array = {0};
+    int ghosts;
+    if (!PyArg_ParseTuple(args, "OOO!iid", &storage, &given, &PyList_Type, &cuts, &ghosts, &sweep.action, &sweep.value) ||
+        array_open_as(&rows, given, I8, 1, PyList_Size(cuts)))
+        return NULL;
+    int failed = sweep_patches(&sweep, storage, &array, &rows, cuts, ghosts);
+    PyBuffer_Release(&rows.view), PyBuffer_Release(&array.view);
+    if (sweep.unordered) sweep.least = sweep.most = NAN;
+    return failed ? NULL : Py_BuildValue("dd", sweep.least, sweep.most);
+}

@@ -1,0 +1,164 @@
+"""Where the solver has vouched for its writes, they take no reduction, and their fates ride the next ballot."""
+
+from __future__ import annotations
+
+import asyncio
+from contextlib import contextmanager
+
+import pytest
+
+from livesteer import Param
+from livesteer.model.entries import Progress
+from livesteer.rank.commands import Commands
+from livesteer.rank.fates import OPEN_MAX
+from livesteer.wire import codec
+from tests.races.support import restart_ranks, steer
+from tests.races.test_stock_writes import Flats, add
+from tests.simulator.seams import watch
+
+WHOLE = (0, 0, 8, 2)
+# Only the last rank holds any of these.
+WRITES = {"applied": (1, (6, 0, 7, 2)), "partial": (50, (7, 0, 8, 2)), "missed": (1, (7, 0, 7.1, 0.1))}
+
+
+class Vouching(Flats):
+    may_stop = True
+
+    def declare(self):
+        super().declare()
+        self.knobs = self.steering.parameters("knobs", effects=("turned",), gain=Param(1.0))
+        self.steering.react("turned", lambda: 1 / self.knobs["gain"], per_step=100)
+        self.steering.vouch_for_writes()
+
+
+class Unhooked(Flats):
+    def declare(self):
+        super().declare()
+        self.steering._commands.targets["mud#0"].on_edit = None
+
+
+@pytest.fixture
+def trusted(boot):
+    def start(**shape):
+        world = boot(**{"toy": Vouching} | shape)
+        user = world.user("ann").ready()
+        add(user, 1, WHOLE)
+        return world, user
+
+    return start
+
+
+@contextmanager
+def collectives(world):
+    """Gives a list of how many each batch has taken."""
+    rank, counts = world.job.ranks[0], []
+
+    def before(commands, *_):
+        if commands is rank.steering._commands:
+            counts.append(-rank.comm.calls)
+
+    def after(commands, *_):
+        if commands is rank.steering._commands:
+            counts[-1] += rank.comm.calls
+
+    with watch(Commands, "_run_batch", before=before, after=after):
+        yield counts
+
+
+def hold_and_send(world, user, statuses):
+    """Returns the tickets, and the function that lets the ranks apply them together."""
+    thaw = world.freeze("rank0")
+
+    async def send(run):
+        return await asyncio.gather(*[run["mud"].add("depth", WRITES[it][0], region=WRITES[it][1]) for it in statuses])
+
+    tickets = user.call(send)
+    world.run(0.1)
+    return tickets, thaw
+
+
+def statuses_of(user, tickets):
+    return [user.call(lambda run, it=it: it.wait()).status for it in tickets]
+
+
+@pytest.mark.parametrize("reduces", [True, False])
+def test_writes_parameters_and_reactions_take_no_collective(trusted, reduces):
+    world, user = trusted(reduces=reduces, like_mpi=True)
+    steer(user, "knobs", "set", gain=2.0)
+    with collectives(world) as counts:
+        assert [add(user, *it).status for it in WRITES.values()] == list(WRITES)
+        assert steer(user, "knobs", "set", gain=3.0).status == "applied"
+    assert counts == [0] * 4
+    assert world.job.ranks[-1].host["depth"].tolist() == [[2, 50]] * 2
+
+
+def test_with_no_promise_a_batch_takes_two_reductions_however_long_it_is(trusted):
+    world, user = trusted(toy=Unhooked)
+    tickets, thaw = hold_and_send(world, user, [*WRITES] * 4)
+    with collectives(world) as counts:
+        thaw()
+        assert statuses_of(user, tickets) == [*WRITES] * 4
+    assert len(counts) <= 3 and max(counts) == 2
+
+
+def test_with_no_promise_each_write_of_a_batch_is_rejected_whole_if_on_edit_raises(trusted, monkeypatch):
+    world, user = trusted(toy=Flats)
+    monkeypatch.setattr(Flats, "refusing", 1)
+    tickets, thaw = hold_and_send(world, user, ["applied"] * 8)
+    tickets.append(user.call(lambda run: run["mud"].add("depth", 1, region=WHOLE)))
+    thaw()
+    assert statuses_of(user, tickets) == ["applied"] * 8 + ["rejected"]
+    assert (world.job.ranks[0].host["depth"] == 1).all()
+
+
+@pytest.mark.parametrize("reduces", [True, False])
+@pytest.mark.parametrize("rounds", [1, OPEN_MAX])
+def test_fates_are_right_while_the_node_that_writes_is_silent(trusted, reduces, rounds):
+    world, user = trusted(reduces=reduces)
+    tickets, thaw = hold_and_send(world, user, [*WRITES] * rounds)
+    world.kill("agent2")
+    thaw()
+    assert statuses_of(user, tickets) == [*WRITES] * rounds
+    assert user.call(lambda run: tickets[0].wait()).pieces is None
+
+
+def test_a_checkpoint_before_the_next_ballot_has_the_fates(trusted):
+    world, user = trusted(checkpoint_every=1)
+    _, thaw = hold_and_send(world, user, WRITES)
+    world.kill("gateway0")
+    thaw()
+    world.run(1)
+    saved = [codec.decoder(Progress).decode(it.steering) for it in world.job.checkpoints]
+    assert saved[-1].index == 4
+    for progress in saved:
+        assert [it.status for it in progress.outcomes] == ["applied", *WRITES][: progress.index]
+
+
+def test_a_field_that_has_never_taken_a_write_still_rejects_it(boot, monkeypatch):
+    monkeypatch.setattr(Flats, "refusing", 1)
+    world = boot(toy=Vouching)
+    user = world.user("ann").ready()
+    assert add(user, *WRITES["missed"]).status == "missed"
+    assert [add(user, 1, WHOLE).status for _ in range(2)] == ["rejected"] * 2
+
+
+def test_a_broken_promise_stops_the_job_with_nothing_saved_and_a_resume_writes_it_all(trusted, monkeypatch):
+    world, user = trusted(checkpoint_every=1)
+    monkeypatch.setattr(Flats, "refusing", 1)
+    ticket = user.call(lambda run: run["mud"].add("depth", 5, region=WHOLE))
+    world.run(3)
+    assert "command 2 has failed on rank 1 (RuntimeError: the device is busy)" in world.job.refusal
+    assert [it.outcome for it in user.call(lambda run: run.history())][1:] == [None]
+    assert codec.decoder(Progress).decode(world.job.checkpoints[-1].steering).index == 1
+    monkeypatch.setattr(Flats, "refusing", -1)
+    restart_ranks(world)
+    assert statuses_of(user, [ticket]) == ["applied"]
+    assert all((it.host["depth"] == 6).all() for it in world.job.ranks)
+
+
+def test_a_reaction_that_raises_breaks_the_promise_too(trusted):
+    world, user = trusted()
+    user.call(lambda run: run["knobs"].set(gain=0.0))
+    world.run(2)
+    assert "the reaction to 'turned' raised ZeroDivisionError" in world.job.refusal
+    assert [it.outcome for it in user.call(lambda run: run.history())][1:] == [None]
