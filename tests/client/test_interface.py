@@ -14,7 +14,6 @@ import pytest
 
 import livesteer
 from livesteer import BadRequest, Incomplete, Region, Unauthorized, Unavailable
-from livesteer.client import follow
 from livesteer.front import tokens
 from livesteer.wire import api
 from tests.front.fake import serving_in_thread
@@ -125,8 +124,7 @@ def test_a_window_converts_to_xarray(served, run):
     assert array.x.values.tolist() == [4.5, 5.5, 6.5, 7.5] and array.sel(x=7.5, y=3) == 7
 
 
-def test_a_subscription_skips_survives_a_restart_and_ends_with_the_run(served, run, monkeypatch):
-    monkeypatch.setattr(follow, "POLL_S", 0.2)
+def test_a_subscription_skips_survives_a_restart_and_ends_with_the_run(served, run):
     world, seen = served.world, []
     future = iter([(1, 5, False), (1, 22, False), (2, 3, False), (2, 4, True)])
     for reply in run["water"].subscribe("echo", every=5):
@@ -135,8 +133,7 @@ def test_a_subscription_skips_survives_a_restart_and_ends_with_the_run(served, r
     assert seen == [(1, 0, 0), (1, 5, 0), (1, 22, 2), (2, 3, 0), (2, 4, 0)]
 
 
-def test_a_subscriber_hears_of_a_lost_node_and_its_return_while_the_step_is_stuck(served, run, monkeypatch):
-    monkeypatch.setattr(follow, "POLL_S", 0.2)
+def test_a_subscriber_hears_of_a_lost_node_and_its_return_while_the_step_is_stuck(served, run):
     updates = run["water"].subscribe("echo", allow_partial=True)
     for served.world.missing in ([], [api.Gap("node1", [2], "silent")], []):
         reply = next(updates)

@@ -31,10 +31,10 @@ async def test_a_subscription_that_is_dropped_stops_asking(tmp_path):
     async with serving(tmp_path) as served, livesteer.aio.connect(served.urls, served.token, timeout=60) as run:
         updates = run["water"].subscribe("echo")
         await anext(updates)
-        await until(lambda: run.session._calls, 10)
+        assert served.gateway.subscriptions.topics
         del updates
         gc.collect()
-        await until(lambda: not run.session._calls, 5)
+        await until(lambda: not served.gateway.subscriptions.topics, 5)
 
 
 @pytest.mark.parametrize("call", ["query_all", "command_all", "schedule"])

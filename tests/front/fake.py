@@ -17,13 +17,14 @@ from livesteer.front import tokens
 from livesteer.front.connections import Limits
 from livesteer.front.server import Front
 from livesteer.gateway import Caller
+from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.log import CommandLog, Refused, Submission
 from livesteer.log.memory import MemoryDisk, MemoryStore
 from livesteer.model.cluster import Cluster, split_address
 from livesteer.model.entries import Command, Outcome
 from livesteer.model.errors import BadRequest, SteeringError, Unauthorized, Unavailable
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param, ViewSpec
-from livesteer.wire import api, codec
+from livesteer.wire import api, codec, tree
 
 FIELD, REGION = Param(type="field", required=True), Param(type="region")
 WATER = ObjectSpec(
@@ -51,11 +52,27 @@ class World:
         self.missing: list[api.Gap] = []
 
 
+class FakeRunState:
+    """The world, as a gateway's subscriptions look at it."""
+
+    is_whole = dead = stuck = False
+    is_current = regular = mark = True
+    stepped_at = 0.0
+    attempt = property(lambda self: self._world.attempt)
+    step = property(lambda self: self._world.step)
+    heard = property(lambda self: 15 - sum(1 << rank for gap in self._world.missing for rank in gap.ranks))
+    vitals = property(lambda self: tree.Vitals(ended=self._world.ended))
+
+    def __init__(self, world: World) -> None:
+        self._world, self.specs, self.keys = world, {}, {}
+
+
 class FakeGateway:
     def __init__(self, world: World, log: CommandLog) -> None:
         self.world, self.log, self.cluster = world, log, Cluster(world.run_id, "", [], [], [])
         self.counters: Counter[str] = Counter()
-        self.fit, self.run_state = True, SimpleNamespace(specs={}, keys={}, is_whole=False, is_current=False)
+        self.fit, self.run_state = True, FakeRunState(world)
+        self.subscriptions = Subscriptions(self.run_state, self.handle, self.counters)
         self.requests: list = []
         self.callers: list[Caller] = []
         self.intercept = lambda request, respond: False  # returns True to take a request over

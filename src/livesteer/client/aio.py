@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import os
+import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -76,14 +77,12 @@ class Object(Declared):
         """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
         given = compound.view_args(self, view, args, named, timeout)
 
-        def ask(step_min: int, timeout_s: float) -> Awaitable[api.Reply]:
-            query = api.Query(0, self.spec.name, view, given, step_min=step_min, key=self._key)
-            return self.session.request(query, timeout_s)
+        request = api.Subscribe(0, self.spec.name, view, given, self._key, every=every, interval_s=0.0)
 
         def wrap(answer: api.Reply, skipped: int) -> Reply:
             return whole(Reply(answer, self.spec, view, given, skipped), allow_partial)
 
-        return Subscription(Follower(ask, every, seconds(timeout, self.run.timeout), status=self.run.status), wrap)
+        return Subscription(Follower(self.session, request, seconds(timeout, self.run.timeout), self.run.status), wrap)
 
     async def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
@@ -95,10 +94,11 @@ class Object(Declared):
 
 
 class Subscription:
-    """An asynchronous iterator of replies. It holds nothing at the gateway, and can go on after an error."""
+    """An asynchronous iterator of replies. It can go on after an error, and ends when it is closed or dropped."""
 
     def __init__(self, follower: Follower, wrap: Callable[[api.Reply, int], Reply]) -> None:
         self._follower, self._wrap = follower, wrap
+        weakref.finalize(self, follower.close_soon).atexit = False
 
     def __aiter__(self) -> Subscription:
         return self
@@ -108,6 +108,9 @@ class Subscription:
         if update is None:
             raise StopAsyncIteration
         return self._wrap(*update)
+
+    async def aclose(self) -> None:
+        self._follower.close()
 
 
 class Run:

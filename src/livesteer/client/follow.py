@@ -1,173 +1,219 @@
-"""A subscription, as a series of long polls. The next is sent only when the subscriber asks, so nothing queues up.
+"""A client's side of its subscriptions. A gateway pushes the updates, and this keeps the newest until it is asked for.
 
-A gateway may be gone soon after its run has ended. So a slow subscriber leaves one poll there, for the last step.
+A subscription opens as any request does, so it gets the session's failovers and deadlines. Its answer is the first
+update, or an Ack if there is nothing new. Every kind of trouble has one cure, which is to open it again after the last
+update that was given. That is done when the client moves to another gateway, when a failure is pushed, and when the
+update at hand may be out of date.
+
+A subscriber that stays away is sent only the run's last step, since the gateway may be gone soon after that.
 """
 
 from __future__ import annotations
 
 import asyncio
-import weakref
+from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from typing import TYPE_CHECKING, Any
 
-from livesteer.model.errors import BadRequest, Ended, Overloaded, SteeringError, Unavailable
-from livesteer.wire import api
+from msgspec.structs import replace
 
-POLL_S = 2.0
-PAUSE_S = 0.25  # the least time between polls that bring nothing; a dead run refuses them at once
-AWAY_S, LAST_POLL_S, _NEVER = 0.1, 10.0, 1 << 62
+from livesteer.model.errors import Ended, Overloaded, Unavailable
+from livesteer.wire import api, updates
+from livesteer.wire.link import Link
 
-Ask = Callable[[int, float], Awaitable[api.Reply]]  # (step_min, timeout_s)
+if TYPE_CHECKING:
+    from livesteer.client.session import Session
+
+PAUSE_S, PAUSE_S_MAX = 0.25, 2.0  # between tries to open
+AWAY_S = 0.5
+QUIET_S = 1.25  # A gateway that has pushed nothing for so long is asked whether it is there.
+_FRESH_S, _WAITING_MAX = 0.1, 8  # Updates that come in a bunch are all given, unless the first has waited longer.
 
 
 class Follower:
     def __init__(
-        self,
-        ask: Ask,
-        every: int,
-        timeout_s: float,
-        repeat_last: bool = False,
-        status: Callable[[], Awaitable[api.Status]] | None = None,
+        self, session: Session, request: api.Subscribe, timeout_s: float, status: Callable[[], Awaitable[api.Status]]
     ) -> None:
-        """With `repeat_last`, the run's end makes an update even if its last step has been given already.
-
-        With `status`, a run that lives but has no step to show as new as the last update is waited for.
-        """
-        if isinstance(every, bool) or not isinstance(every, int) or not 1 <= every <= 1 << 40:
-            raise BadRequest(f"every must be a whole number of steps, at least 1, not {every!r}")
-        self._ask, self._every, self._timeout_s, self._status = ask, every, timeout_s, status
-        self._last: tuple[int, int, int, int] | None = None  # attempt, step, ordinal and index
-        self._missing: set[int] = set()  # the ranks that the last update lacked
-        self._repeat_last = repeat_last
-        self._before: tuple[tuple[int, int, int, int] | None, set[int]] = None, set()
-        self.ended = False
-        self._away: asyncio.TimerHandle | None = None
-        self._ending: asyncio.Task[api.Reply | None] | None = None
+        updates.check_every(request.every)
+        self.link: Link | None = None  # on which it is open
+        self._session = session
+        self._request = request
+        self._timeout_s = timeout_s
+        self._status = status
+        self._id = 0
+        self._last: api.Shown | None = None
+        self._waiting: deque[tuple[api.Reply, float]] = deque(maxlen=_WAITING_MAX)  # with when each came
+        self._woken: asyncio.Future[None] | None = None
+        self._left_at = 0.0  # when it last gave an update
+        self._is_asked = False  # for the next
+        self._is_current = False  # What the gateway sends can be given as it is.
+        self._has_listened = True  # The loop has run since `_left_at`, so nothing has grown old in the socket.
+        self._is_over = False
 
     async def next(self) -> tuple[api.Reply, int] | None:
         """The next update and the number skipped before it, or None after the run's last step.
 
-        Waits for as long as the run answers, however slow its steps. May be called again after an error.
-        Ranks that go missing or come back make an update too, even while the step is stuck.
+        It waits for as long as the run answers, however slow its steps, and may be called again after an error.
         """
-        if self._away:
-            self._away.cancel()
-        update = await self._next()
-        if self.ended:
-            self.close()
-        elif not self._ending:
-            self._away = asyncio.get_running_loop().call_later(AWAY_S, _if_alive, weakref.WeakMethod(self._await_end))
-        return update
+        session, loop, every = self._session, self._session.loop, self._request.every
+        if self._is_asked:
+            raise RuntimeError("another task is already waiting for this subscription's next update")
+        if not self._has_listened and loop.time() > self._left_at + _FRESH_S:
+            self._is_current = False
+        seen, self._is_asked = session.seen, True
+        try:
+            while not self._is_over:
+                reply = self._take(seen)
+                if reply is None and self._is_current:
+                    self._woken = loop.create_future()
+                    await self._woken
+                elif reply := reply or await self._open():
+                    shown, last = updates.shown_by(reply), self._last
+                    if reply.ended:
+                        self.close()
+                    if updates.is_news(shown, last, every) and not (
+                        reply.ended and replace(shown, ended=False) == last
+                    ):
+                        self._last = shown
+                        session.note(reply.attempt, reply.step)
+                        return reply, updates.skipped(shown, last, every)
+            return None
+        finally:
+            if self._is_over:
+                self._leave()
+            self._is_asked = self._has_listened = False
+            self._left_at = loop.time()
+            loop.call_soon(self._note_listening)
+
+    def receive(self, response: Any) -> None:
+        now, waiting = self._session.loop.time(), self._waiting
+        if type(response) is api.Failure:
+            return self.lose()
+        if type(response) is not api.Reply:
+            return
+        if waiting and now > waiting[0][1] + _FRESH_S:
+            waiting.clear()
+            if self._is_current and self.link and now > self._left_at + AWAY_S and not response.ended:
+                self._is_current = False
+                after = updates.shown_by(response)
+                self.link.send(replace(self._request, id=self._id, every=updates.EVERY_MAX, after=after))
+        waiting.append((response, now))
+        if response.ended:
+            self._session.note(response.attempt, response.step)
+        self._wake()
+
+    def opened(self, link: Link, id: int) -> None:
+        self.link, self._id, self._is_current = link, id, True
+
+    def lose(self) -> None:
+        """It has to be opened again."""
+        self._is_current = False
+        self._wake()
 
     def close(self) -> None:
-        if self._away:
-            self._away.cancel()
-        if self._ending:
-            self._ending.cancel()
+        self._is_over = True
+        self._leave()
+        self._wake()
 
-    async def rest(self, seconds: float) -> None:
-        """Sleep, but not past the run's end."""
-        await asyncio.sleep(min(seconds, 2 * AWAY_S))
-        if (seconds := seconds - 2 * AWAY_S) > 0:
-            until = asyncio.get_running_loop().time() + seconds
-            if self._ending:
-                await asyncio.wait([self._ending], timeout=seconds)
-            if not self._last_step():
-                await asyncio.sleep(until - asyncio.get_running_loop().time())
+    def close_soon(self) -> None:
+        """From any thread."""
+        with suppress(RuntimeError):  # The loop has closed.
+            self._session.loop.call_soon_threadsafe(self.close)
 
-    def _await_end(self) -> None:
-        loop = asyncio.get_running_loop()
-        self._ending = loop.create_task(_last_step(self._ask, self._timeout_s))
-        weakref.finalize(self, _cancel, loop, self._ending).atexit = False
+    def _take(self, seen: api.Seen) -> api.Reply | None:
+        """An update that has been pushed, if it is no older than what the client had seen when it asked."""
+        waiting = self._waiting
+        if not waiting:
+            return None
+        if not self._is_current or self._session.loop.time() > waiting[0][1] + _FRESH_S:
+            reply = waiting[-1][0]
+            waiting.clear()
+        else:
+            reply = waiting.popleft()[0]
+        is_old = (reply.attempt, reply.step) < (seen.attempt, seen.step) or reply.index < seen.index
+        # Another gateway may reach the ranks that this one has just lost.
+        if is_old or (reply.missing and not (self._last and self._last.missing)):
+            self._is_current = False
+            return None
+        return reply if self._is_current or reply.ended else None
 
-    def _last_step(self) -> api.Reply | None:
-        ending = self._ending
-        return ending.result() if ending and ending.done() and not ending.cancelled() else None
-
-    async def _next(self) -> tuple[api.Reply, int] | None:
-        clock = asyncio.get_running_loop().time
-        while not self.ended:
-            again_at = clock() + PAUSE_S
-            try:
-                reply = self._last_step() or await self._poll()
-            except Overloaded as error:
-                await asyncio.sleep(min(error.retry_after, POLL_S))
-                continue
-            except Ended:
-                if self._repeat_last or not self._last:
-                    raise
-                self.ended = True
-                break
-            except Unavailable:
-                if not await self._may_go_on():
-                    raise
-                await asyncio.sleep(again_at - clock())
-                continue
-            self.ended = reply.ended
-            attempt, step, ordinal, index = self._last or (None, 0, 0, 0)
-            steps = reply.step - step
-            missing = {rank for gap in reply.missing for rank in gap.ranks}
-            due = steps >= self._every or (reply.ended and (steps > 0 or reply.index > index or self._repeat_last))
-            if due or reply.attempt != attempt or missing != self._missing:
-                self._before = self._last, self._missing
-                self._last, self._missing = (reply.attempt, reply.step, reply.ordinal, reply.index), missing
-                return reply, _skipped(steps, reply.ordinal - ordinal, self._every) if reply.attempt == attempt else 0
-            if not self.ended:
-                await asyncio.sleep(again_at - clock())
+    async def _open(self) -> api.Reply | None:
+        session = self._session
+        again_at = session.loop.time() + PAUSE_S
+        self._leave()
+        try:
+            answer = await session.request(replace(self._request, after=self._last), self._timeout_s, self)
+            return answer if type(answer) is api.Reply else None
+        except asyncio.CancelledError:  # Its answer may have come, and be lost.
+            self.lose()
+            raise
+        except Overloaded as error:
+            if not self._last:  # Only a limit refuses it; a gateway that is merely busy keeps it waiting.
+                raise
+            await asyncio.sleep(min(error.retry_after, PAUSE_S_MAX))
+        except Ended:
+            if not self._last:
+                raise
+            self.close()
+        except Unavailable:
+            if not await self._may_go_on():
+                raise
+            await asyncio.sleep(again_at - session.loop.time())
         return None
 
     async def _may_go_on(self) -> bool:
-        if not (self._last and self._status):
+        if not self._last:
             return False
         status = await self._status()
-        return status.state in ("running", "stalled") or (status.state == "waiting" and status.attempt > self._last[0])
+        is_resuming = status.state == "waiting" and status.attempt > self._last.attempt
+        return is_resuming or status.state in ("running", "stalled")
 
-    def take_back(self) -> None:
-        """The last update could not be delivered, so it counts as skipped."""
-        (self._last, self._missing), self.ended = self._before, False
+    def _leave(self) -> None:
+        self._waiting.clear()
+        self._is_current = False
+        if self.link:
+            self._session.followers.remove(self.link, self._id)
+        self.link = None
 
-    async def _poll(self) -> api.Reply:
-        if self._last is not None:
-            with suppress(Unavailable):
-                reply = await self._ask(self._last[1] + self._every, POLL_S)
-                if not reply.missing:
-                    return reply
-        # Only a plain query can tell a slow step from a lost or restarted run, and a lost node from a step that came
-        # just as the poll ran out.
-        return self._last_step() or await self._ask(-1, self._timeout_s)
+    def _wake(self) -> None:
+        if self._woken and not self._woken.done():
+            self._woken.set_result(None)
 
-
-def _skipped(steps: int, published: int, every: int) -> int:
-    """Step numbers rose by `steps` over so many published steps, which are taken to be evenly spaced."""
-    if steps <= 0 or published <= 0:
-        return 0
-    published_per_update = -(-every * published // steps)
-    return max(0, published // published_per_update - 1)
+    def _note_listening(self) -> None:
+        self._has_listened = True
 
 
-async def _last_step(ask: Ask, timeout_s: float) -> api.Reply | None:
-    """A poll for a step that never comes is answered when the run ends. Errors are left to the other polls."""
-    clock = asyncio.get_running_loop().time
-    while True:
-        again_at = clock() + POLL_S
-        try:
-            reply = await ask(_NEVER, LAST_POLL_S)
-            if reply.ended:
-                return await ask(-1, timeout_s) if reply.missing else reply
-        except Ended:
-            return None
-        except (Unavailable, Overloaded):
-            pass
-        except SteeringError:
-            return None
-        await asyncio.sleep(again_at - clock())
+class Followers:
+    """A session's open subscriptions. While updates come, they send nothing, so a crowd costs a gateway no reads."""
 
+    def __init__(self, session: Session) -> None:
+        self.by_id: dict[int, Follower] = {}
+        self._session = session
+        self._timer: asyncio.TimerHandle | None = None
 
-def _if_alive(method: weakref.WeakMethod[Callable[[], None]]) -> None:
-    if alive := method():
-        alive()
+    def add(self, link: Link, id: int, follower: Follower) -> None:
+        self.by_id[id] = follower
+        follower.opened(link, id)
+        self._timer = self._timer or self._session.loop.call_later(QUIET_S, self._check)
 
+    def remove(self, link: Link, id: int) -> None:
+        self.by_id.pop(id, None)
+        link.send(api.Unsubscribe(id))
 
-def _cancel(loop: asyncio.AbstractEventLoop, task: asyncio.Task[api.Reply | None]) -> None:
-    with suppress(RuntimeError):  # the loop has closed
-        loop.call_soon_threadsafe(task.cancel)
+    def moved(self) -> None:
+        for follower in self.by_id.values():
+            if follower.link is not self._session.gateways.link:
+                follower.lose()
+
+    def _check(self) -> None:
+        """A request makes the session watch its gateway, and leave one that is silent."""
+        session, self._timer = self._session, None
+        self.moved()
+        if self.by_id and not session.closed:
+            link, now = session.gateways.link, session.loop.time()
+            quiet_s = now - link.heard_at if link else 0.0
+            is_overdue = quiet_s > 0.9 * QUIET_S
+            self._timer = session.loop.call_later(QUIET_S - quiet_s * (not is_overdue), self._check)
+            if is_overdue:
+                session.request(api.Ping(0), QUIET_S).add_done_callback(lambda it: it.cancelled() or it.exception())

@@ -20,6 +20,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.client.follow import Follower, Followers
 from livesteer.client.gateways import SEEK_S, Gateways
 from livesteer.client.pipeline import PendingCommand, Pipeline, Upload
 from livesteer.client.places import Place
@@ -84,6 +85,18 @@ class PendingRequest:
         self.partial: Any = None  # a reply that lacks some ranks, while another gateway may do better
 
 
+class Opening(PendingRequest):
+    """A request for a subscription. Each copy of it opens one, and all but the one that has answered are ended."""
+
+    __slots__ = ("answered_on", "follower", "sent_on")
+
+    def __init__(self, follower: Follower, *request: Any) -> None:
+        super().__init__(*request)
+        self.follower = follower
+        self.sent_on: dict[Link, None] = {}
+        self.answered_on: Link | None = None
+
+
 class Session:
     def __init__(self, places: list[Place], token: str, random: Random) -> None:
         self.places, self.token, self.random = places, token, random
@@ -93,6 +106,7 @@ class Session:
         self.closed = False
         self.gateways = Gateways(places, token, random, self._receive, self._moved, self._fail_all)
         self.pipeline = Pipeline(self.gateways, self.ids, random)
+        self.followers = Followers(self)
         self._calls: dict[int, PendingRequest] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._ticked_at = 0.0
@@ -113,7 +127,7 @@ class Session:
     async def log_in(self, timeout_s: float) -> None:
         await self.request(None, timeout_s)
 
-    def request(self, message: Any, timeout_s: float) -> asyncio.Future[Any]:
+    def request(self, message: Any, timeout_s: float, follower: Follower | None = None) -> asyncio.Future[Any]:
         """Send anything but a Submit. The message's id, timeout and Seen are filled in, and a Failure is raised."""
         self.check_open()
         if len(self._calls) >= CALLS_MAX:
@@ -128,7 +142,8 @@ class Session:
             if now < self._retry_at and (error := self._held_back(now, now < earlier + FLOOD_S)):
                 loop.call_soon(_settle, future, error)  # so that a loop which asks again at once lets others run
                 return future
-        call = self._calls[id] = PendingRequest(message, future, now, timeout_s)
+        asked = message, future, now, timeout_s
+        call = self._calls[id] = Opening(follower, *asked) if follower else PendingRequest(*asked)
         self._send(id, call, now)
         self.watch()
         return future
@@ -181,6 +196,7 @@ class Session:
         if self._timer is not None:
             self._timer.cancel()
         self.gateways.close()
+        self.followers.moved()
         self._fail_all(Unavailable("the connection was closed"))
 
     def _send(self, id: int, call: PendingRequest, now: float) -> None:
@@ -196,6 +212,8 @@ class Session:
             message.timeout_s = 1e-3 if left_s < 1e-3 else left_s if left_s < api.TIMEOUT_S_MAX else api.TIMEOUT_S_MAX
         if is_query:
             message.seen = self.seen
+        elif isinstance(call, Opening):
+            message.seen, call.sent_on[link] = self.seen, None
         call.links.append(link)
         link.send(message)
         if not (is_query and message.step_min >= 0):
@@ -205,12 +223,16 @@ class Session:
     def _receive(self, link: Link, response: Any) -> None:
         id, kind = response.id, type(response)
         if id not in self._calls:
-            return self.pipeline.receive(link, response)
+            if follower := self.followers.by_id.get(id):
+                return follower.receive(response) if link is follower.link else None
+            return link.send(response) if kind is api.Echo else self.pipeline.receive(link, response)
         if kind is api.Failure:
             return self._failed(link, id, self._calls[id], response.error())
+        if type(call := self._calls[id]) is Opening:
+            call.answered_on = link
         replies = (response,) if kind is api.Reply else response.replies if kind is api.Replies else ()
         for reply in replies:
-            if reply.missing and self._may_do_better(link, self._calls[id], response):
+            if reply.missing and self._may_do_better(link, call, response):
                 return
         self._finish(id, response)
 
@@ -249,7 +271,16 @@ class Session:
         if call.partial and isinstance(answer, Unavailable | Overloaded):
             answer = call.partial
         self.seen = self.seen.after(answer)
+        if type(call) is Opening:
+            self._finish_opening(id, call, not (isinstance(answer, SteeringError) or call.future.done()))
         _settle(call.future, answer)
+
+    def _finish_opening(self, id: int, call: Opening, is_wanted: bool) -> None:
+        for link in call.sent_on:
+            if is_wanted and link is call.answered_on:
+                self.followers.add(link, id, call.follower)
+            else:
+                link.send(api.Unsubscribe(id))
 
     def _note_refusal(self, error: Overloaded, now: float) -> None:
         self._refusal, self._retry_at = str(error), now + error.retry_after
@@ -259,6 +290,7 @@ class Session:
     def _moved(self) -> None:
         now = self.loop.time()
         self.pipeline.rewind()
+        self.followers.moved()
         for id, call in list(self._calls.items()):
             if self._copies >= 1 and self.gateways.is_in_doubt(call.trusts):
                 self._copies, call.trusts = self._copies - 1, None
@@ -268,6 +300,7 @@ class Session:
         for id in list(self._calls):
             self._finish(id, type(error)(str(error)))
         self.pipeline.abandon(error)
+        self.followers.moved()
 
     def _tick(self) -> None:
         self._timer = None
@@ -285,7 +318,7 @@ class Session:
         slow: dict[Link, None] = {}
         for id, call in list(self._calls.items()):
             if call.future.done():
-                del self._calls[id]
+                self._finish(id, None)
             elif now >= call.deadline:
                 late = Unavailable(f"no answer in {call.timeout_s:g} s ({self.gateways.trouble()})")
                 self._finish(id, call.error or late)

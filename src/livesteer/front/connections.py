@@ -33,7 +33,7 @@ IN_THE_CLEAR = (
     "a token is not taken in the clear from another machine; use https://, also from a proxy, or forward a port to "
     "localhost. If you have just sent one, it has crossed the network: revoke it"
 )
-_UNCOUNTED_BYTES = 4 << 10  # each way, on each connection
+UNCOUNTED_BYTES = 4 << 10  # each way, on each connection
 _QUEUED_BYTES = 200  # what a message takes in the queue, beside its own
 
 Inner = asyncio.Protocol | Link
@@ -49,7 +49,7 @@ class Limits(Struct):
     stall_when_short_s: float = 1.0  # instead, while others are being refused for want of memory
     request_bytes_max: int = 8 << 20
     unanswered_max: int = 1024  # on one connection
-    subscriptions_max: int = 32  # on one WebSocket
+    subscriptions_max: int = 1024  # on one connection
     memory_bytes_max: int = memory.BYTES_MAX
     sweep_s: float = 0.25
 
@@ -62,6 +62,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self.permit: Permit | None = None
         self.caller: Any = None
         self.conversation: Any = None  # for HTTP, which would otherwise have nowhere to keep one between requests
+        self.outlet: Any = None  # once it has subscribed
         self.body_memory = ExitStack()  # for HTTP too: what its present request's body has reserved
         self.on_revoked: Callable[[], None] = self.drop
         self.on_moves: Callable[[api.Moves], None] | None = None
@@ -76,13 +77,13 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self._held = 0  # of `memory`, where the gateway also reserves replies
         self._unread = self._unread_held = 0
         self._queue: deque[tuple[tuple[Any, ...] | None, int]] = deque()  # unsent; None once the transport has it
-        self._paused = self._closing = self._lost = self._metered = False
+        self.is_paused = self._closing = self._lost = self._metered = False
         self._received = self._written = 0
         self._progress = (0, 0, 0)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.transport.set_write_buffer_limits(_UNCOUNTED_BYTES, 0)
+        self.transport.set_write_buffer_limits(UNCOUNTED_BYTES, 0)
         self.is_tls = transport.get_extra_info("sslcontext") is not None
         peer = transport.get_extra_info("peername")  # empty for a Unix socket
         self.is_private = (
@@ -105,7 +106,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         elif self._metered:
             self._unread += len(data)
         self._inner.data_received(data)
-        if (more := self._unread - self._unread_held) > _UNCOUNTED_BYTES:
+        if (more := self._unread - self._unread_held) > UNCOUNTED_BYTES:
             if self.reserve(more):
                 self._unread_held += more
             else:
@@ -122,17 +123,18 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         return self._inner.eof_received() if self._inner else None
 
     def pause_writing(self) -> None:
-        self._paused = True
+        self.is_paused = True
         if self._inner and self.drained.is_set():
             self.drained.clear()
             self._inner.pause_writing()
 
     def resume_writing(self) -> None:
-        self._paused = False
+        self.is_paused = False
         self.all.loop.call_soon(self._resume)  # not from within the transport's own write
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.all.leave(self)
+        self.outlet = None
         self._queue.clear()
         self.release(self._held)
         self.command_memory.release(self.command_memory.held)
@@ -176,10 +178,10 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         if self._closing or self.transport.is_closing():
             return
         pieces = list_of_data if type(list_of_data) is tuple else tuple(list_of_data)
-        if self._queue or self._paused:
+        if self._queue or self.is_paused:
             return self._keep(pieces, sum(map(len, pieces)) + _QUEUED_BYTES)
         self.transport.writelines(pieces)
-        if self._paused:
+        if self.is_paused:
             self._keep(None, sum(map(len, pieces)))
 
     def close(self) -> None:
@@ -215,10 +217,10 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def stalled_s(self, now: float) -> float:
         """How long the peer has kept bytes waiting here, without reading any or sending the rest."""
-        if not (self._paused or self._unread_held or self.prepaid):
+        if not (self.is_paused or self._unread_held or self.prepaid):
             self.moved_at = now
             return 0.0
-        progress = self._written, self.transport.get_write_buffer_size(), 0 if self._paused else self._received
+        progress = self._written, self.transport.get_write_buffer_size(), 0 if self.is_paused else self._received
         if progress != self._progress:
             self._progress, self.moved_at = progress, now
         return now - self.moved_at
@@ -231,7 +233,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def _flush(self) -> None:
         queue = self._queue
-        while queue and not self._paused and not self.transport.is_closing():
+        while queue and not self.is_paused and not self.transport.is_closing():
             pieces, size = queue[0]
             if pieces is None:
                 self.release(queue.popleft()[1])
@@ -241,13 +243,15 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def _resume(self) -> None:
         self._flush()
-        if self._paused or self._lost or self.drained.is_set():
+        if self.is_paused or self._lost or self.drained.is_set():
             return
         self.drained.set()
         if self._closing:
             self.transport.close()
         elif self._inner:
             self._inner.resume_writing()
+            if self.outlet:
+                self.outlet.catch_up()
 
 
 class Connections:
@@ -261,6 +265,7 @@ class Connections:
         self.gateway, self.keyring, self.limits, self.choose = gateway, Keyring(folder), limits, choose
         self.memory = memory.Memory(limits.memory_bytes_max)
         self.command_memory = memory.Memory(memory.COMMAND_BYTES)
+        self.subscription_memory = memory.Memory()  # for their requests, which last
         self.loop = asyncio.get_running_loop()
         self.clock = self.loop.time
         self.sessions = Sessions(lambda: self.clock())
@@ -283,6 +288,8 @@ class Connections:
         self._strangers.pop(connection, None)
         if connection.caller is not None:
             connection.caller.gone = True
+        if connection.outlet:
+            connection.outlet.close()
 
     def admit(self, connection: Connection, secret: str) -> Caller:
         """The Caller for a token, ticket or session key. The connection is dropped if that token is revoked."""
@@ -345,6 +352,8 @@ class Connections:
         # A peer that won't take its farewell is a stranger past its time, and goes at the next sweep.
         connection.permit, connection.opened_at, connection.caller.gone = None, -math.inf, True
         self._strangers[connection] = None
+        if connection.outlet:
+            connection.outlet.close()
         connection.on_revoked()
 
     def drop(self, connection: Connection, reason: str) -> None:

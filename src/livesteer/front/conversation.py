@@ -2,14 +2,18 @@
 
 from __future__ import annotations
 
+import struct
 from collections.abc import Callable
 from functools import partial
 from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.front.connections import NO_ROOM, Connection
+from livesteer.front.outlet import Outlet
 from livesteer.front.sessions import AskTicket, NewTicket
+from livesteer.gateway.topics import Subscriber, Update
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized
 from livesteer.wire import api, codec, link, sizes
 
@@ -27,6 +31,8 @@ _OF_COMMANDS = frozenset((api.Submit, api.Await))
 _ASKED_AGAIN_FREELY = frozenset((api.Reply, api.Replies, api.Records, api.Status, api.Catalogue))
 _REQUEST_BYTES = 2048  # what the gateway keeps for any request
 _QUERY_BYTES_MAX = 12 << 20  # so that the largest query leaves room for its own reply
+_ID = struct.Struct(">Bq")  # MessagePack's widest form of an integer
+_ANY_ID = -(1 << 62)  # which this takes
 _QUERY_GROWTH = 8  # a polygon's lists and floats take this many times the bytes in which they came
 
 
@@ -135,6 +141,15 @@ class Exchange(Conversation):
         """The pieces to write, and their bytes."""
         raise NotImplementedError
 
+    def encode_update(self, subscriber: Subscriber, update: Update) -> tuple[tuple[Any, ...], int]:
+        raise NotImplementedError
+
+    def send_echo(self) -> bool:
+        raise NotImplementedError
+
+    def subscription_ended(self) -> None:
+        """The connection goes on."""
+
     def hang_up(self) -> None:
         """Close, once what was sent has gone."""
         raise NotImplementedError
@@ -148,8 +163,17 @@ class Exchange(Conversation):
             self._log_in(request)
         elif kind is api.Ping:
             self.send(request)
-        else:
+        elif not isinstance(request, api.Subscribing):
             self.ask(request, size, self.send)
+        elif self.connection.permit and not self.connection.caller.gone:
+            outlet = self.connection.outlet or Outlet(self.connection, self)
+            if isinstance(request, api.Echo):
+                outlet.echoed()
+            elif isinstance(request, api.Unsubscribe):
+                outlet.cancel(request.id)
+            else:
+                request.seen = self.added_to(request.seen)
+                outlet.subscribe(request, held_bytes(size))
 
     def send(self, response: Any) -> None:
         try:
@@ -191,6 +215,20 @@ class Native(Exchange):
         self.link = link.Link(_DECODER, self._on_message, _let_go, accepted=True)
         self.link.decode = _decode_bounded
         self.link.farewell = lambda reason: api.Failure.of(0, BadRequest(reason))
+
+    def encode_update(self, subscriber: Subscriber, update: Update) -> tuple[tuple[Any, ...], int]:
+        """Subscribers' frames differ only in the id."""
+        if not (encoded := update.encodings.get(Native)):
+            (first, *others), size = link.frame_response(replace(update.response, id=_ANY_ID))
+            before, _, after = bytes(first).partition(_ID.pack(0xD3, _ANY_ID))
+            encoded = update.encodings[Native] = before, (after, *others), size
+            update.size += size
+        before, rest, size = encoded
+        return (before + _ID.pack(0xD3, subscriber.request.id), *rest), size
+
+    def send_echo(self) -> bool:
+        self.send(api.Echo(-1))
+        return True
 
     def hang_up(self) -> None:
         self.link.close(flush=True)

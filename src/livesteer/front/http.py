@@ -28,11 +28,12 @@ from livesteer.client.display import shortfall
 from livesteer.front import text, websocket
 from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection, Connections
 from livesteer.front.conversation import Conversation
+from livesteer.front.lines import Lines
 from livesteer.gateway import Caller
 from livesteer.model.entries import CANCEL, GROUP, SCHEDULE, SCHEDULES_MAX
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.model.spec import Param
-from livesteer.wire import api
+from livesteer.wire import api, updates
 
 STATIC = Path(__file__).parent.parent / "console" / "static"
 OBJECT = "/api/objects/{object:[^/]+}"  # by default, a name with a brace would not match
@@ -99,6 +100,11 @@ class ViewOptions(ReadOptions):
     step_min: Count | None = None
 
 
+class UpdateOptions(SeenOptions):
+    every: Annotated[int, Meta(ge=1, le=updates.EVERY_MAX)] = 1
+    interval_s: Annotated[float, Meta(ge=0, le=86400)] = 0.0
+
+
 class CommandOptions(SeenOptions):
     wait: bool = False
     client: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.-]{1,64}$")] | None = None
@@ -127,6 +133,8 @@ def make_app(connections: Connections) -> web.Application:
             web.get("/api/history", _history),
             web.get(view, _view),
             web.post(view, _view),
+            web.get(view + "/updates", _updates, allow_head=False),
+            web.post(view + "/updates", _updates),
             web.post("/api/query_all", _query_all),
             web.post(OBJECT + "/commands/{name:[^/]+}", _command),
             web.post("/api/command_all", _command_all),
@@ -267,6 +275,20 @@ async def _view(request: web.Request) -> web.StreamResponse:
     options, args = await _call(request, ViewOptions, _params(request, "views"))
     query = api.Query(0, request.match_info["object"], request.match_info["name"], args, *_freshness(options))
     return await _replies(request, await _ask(request, query, options), options)
+
+
+async def _updates(request: web.Request) -> web.StreamResponse:
+    """A plain query comes first, so that a mistake gets its usual status."""
+    options, args = await _call(request, UpdateOptions, _params(request, "views"))
+    asked = request.match_info["object"], request.match_info["name"], args
+    answer = await _ask(request, api.Query(0, *asked, options.timeout, options.newest_seen), options)
+    if isinstance(answer, api.Failure):
+        return _failure(answer)
+    del answer
+    conversation = conversation_of(request)
+    subscribe = api.Subscribe(0, *asked, every=options.every, interval_s=options.interval_s, timeout_s=options.timeout)
+    subscribe.seen = conversation.added_to(options.newest_seen)
+    return await Lines(conversation, request).serve(subscribe)
 
 
 async def _query_all(request: web.Request) -> web.StreamResponse:

@@ -20,6 +20,8 @@ from livesteer.wire import api
 ALIGNMENT = 8
 SLICE_ITEMS = 8192  # about half a millisecond of encoding
 _GAP = b"\0"  # which JSON holds only as an escape
+_STAMP = b'{"id":%-20d,"skipped":%-20d,'  # Its width is fixed, so that what follows is the same for every subscriber.
+_STAMP_BYTES = len(_STAMP % (0, 0))
 
 
 def plain(value: Any, on_array: Callable[[np.ndarray], Any]) -> Any:
@@ -80,7 +82,18 @@ def to_json_slices(value: Any) -> tuple[Iterator[bytes], int]:
     return slices(*msgspec.json.encode(plain(value, defer)).split(_GAP)), sum(array.nbytes for array in large)
 
 
-def to_frame(value: Any, float32: bool = False) -> tuple[list[Any], bool]:
+def stamp(id: int, skipped: int) -> bytes:
+    """The start of an update's JSON, which is all that differs between its subscribers."""
+    return _STAMP % (id, min(skipped, 1 << 63))
+
+
+def to_update_frame(message: api.Message, float32: bool) -> tuple[bytes, list[Any], bool]:
+    """As `to_frame`, but the bytes that go before a `stamp`, and then the pieces that go after it."""
+    (head, *arrays), binary = to_frame(fields(message), float32, stamp(0, 0))
+    return head[: 4 * binary], [head[4 * binary + _STAMP_BYTES :], *arrays], binary
+
+
+def to_frame(value: Any, float32: bool = False, opening: bytes = b"{") -> tuple[list[Any], bool]:
     """A message's pieces, and whether it is binary: a length, JSON that points to the arrays, then their bytes."""
     buffers: list[Any] = []
     size = 0
@@ -95,7 +108,7 @@ def to_frame(value: Any, float32: bool = False) -> tuple[list[Any], bool]:
         size += array.nbytes + padding
         return {"$array": dtype.name, "shape": array.shape, "offset": offset}
 
-    head = msgspec.json.encode(plain(value, place))
+    head = opening + msgspec.json.encode(plain(value, place))[1:]
     if not buffers:
         return [head], False
     head += b" " * (-(4 + len(head)) % ALIGNMENT)

@@ -25,6 +25,7 @@ _IMPORT_S = 0.1  # The first call of a simulation's own view may take this long 
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
 _EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
 _RETRY_S_MAX = 30.0  # The budget may be raised meanwhile.
+_SUBSCRIBERS = object()
 _TOO_MUCH = "more is being asked than can be served"
 
 
@@ -69,7 +70,7 @@ class Admission:
         )
         job.is_retry = flight.tries == 1 and (flight.bill.job.tier is Tier.DEAR or flight.bill.job.is_retry)
         flight.held_up |= flight.tries > 0 and now > flight.let_in_at + _OLD_S
-        if flight.held_up or flight.path or flight.request.step_min >= 0:
+        if flight.held_up or flight.path or caller.is_patient or flight.request.step_min >= 0:
             job.least_tier = Tier.PATIENT
         flight.bill = Bill(job, size)
         return self.weigh(flight, mark)
@@ -97,6 +98,9 @@ class Admission:
         """Take what it needs of all three, or else nothing."""
         bill, from_frame = flight.bill, mark.serial > 0
         job, window, scheduler = bill.job, self._windows[flight.slow], self.scheduler
+        person = job.user
+        if flight.caller.is_patient and not flight.slow:  # However many they are, they fill one user's share of it.
+            user = person = _SUBSCRIBERS
         if job.tier is Tier.UNTIMED:
             return Turn.WAIT
         if job.tier is Tier.DEAR and job.user in self._dear_bills:
@@ -115,7 +119,7 @@ class Admission:
         flight.work_s = job.cost_s
         if from_frame:
             size = self._sizes.get(job.kind, bill.guessed_bytes)
-            share = window.take(user, job.user, job.cost_s, bill.guessed_bytes if size is None else size, now)
+            share = window.take(user, person, job.cost_s, bill.guessed_bytes if size is None else size, now)
             bill.share = window, user, share
         return Turn.GO
 

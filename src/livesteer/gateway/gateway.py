@@ -23,6 +23,7 @@ from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
+from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
 from livesteer.gateway.topology import Mover
@@ -55,6 +56,7 @@ class Gateway:
         self.run_state = RunState(self.children, cluster)
         self.tallies = Tallies(self.children, self.index)
         self.queries = Queries(cluster, self.run_state, self.tallies, self.counters)
+        self.subscriptions = Subscriptions(self.run_state, self.handle, self.counters)
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
         self._confirmed, self._budgets = Confirmed(log, self.run_state), Budgets(log, cluster.budget_id)
         self.gathers = Gathers(cluster, self.run_state, self.queries, self.tallies, self._confirmed, self.counters)
@@ -73,6 +75,7 @@ class Gateway:
 
     async def close(self) -> None:
         self.children.close()
+        self.subscriptions.shut()
         self.queries.close()
         self.recorder.close()
         self._blob_server.close()
@@ -153,7 +156,7 @@ class Gateway:
             child.link.send(self._settings)
         if renewed := self.run_state.take_rosters():
             self.tallies.renew(renewed)
-        self.queries.run_state_changed()
+        self._run_state_changed()
         self.recorder.roster_changed()
 
     def reported(self, child: Child) -> None:
@@ -162,7 +165,7 @@ class Gateway:
         after = self.run_state.vitals
         if after.staged:
             self.tallies.follow(after.staged[self.index])
-        self.queries.run_state_changed()
+        self._run_state_changed()
         if after.progress != before.progress or not shown:
             self.recorder.poke()
 
@@ -173,11 +176,15 @@ class Gateway:
             news = mark and allowance and current and run_state.take_boundary(mark, allowance)
             self.tallies.take(child, message)
             if news:
-                self.queries.run_state_changed()
+                self._run_state_changed()
         elif isinstance(message, tree.Want):
             self._feed.want(child.link, message.after)
         elif isinstance(message, Receipts):
             self.recorder.take(message)
+
+    def _run_state_changed(self) -> None:
+        self.queries.run_state_changed()
+        self.subscriptions.run_state_changed()
 
     def _called(self, link: Link, request: Any) -> None:
         if isinstance(request, tree.Bulk):

@@ -72,7 +72,7 @@ class Seen(Struct, frozen=True, array_like=True):
 
 
 class Query(Message):
-    """Answered by Reply. With `step_min` it waits for that step, which is how subscriptions poll.
+    """Answered by Reply. With `step_min` it waits for that step.
 
     With `last_kept`, a hung or dead run answers from its last kept step, even if that is older than `seen`.
     """
@@ -102,6 +102,55 @@ class QueryAll(Message):
     seen: Seen = Seen()
     step_min: int = -1
     last_kept: bool = False
+
+
+class Shown(Struct, frozen=True, array_like=True, gc=False):
+    """Where a subscription's update is from, as in its Reply."""
+
+    attempt: int = 0
+    step: int = -1
+    ordinal: int = 0
+    index: int = 0
+    missing: tuple[int, ...] = ()  # ranks
+    ended: bool = False
+
+
+class Standing(Message, kw_only=True):
+    """A query that is answered at each due step, until a reply is `ended`, a Failure is `final`, or it is cancelled.
+
+    It replaces any that the connection has with the same id. One that goes on `after` an update is first answered by
+    an Ack, if there is nothing new yet.
+    """
+
+    every: int = 1
+    interval_s: Annotated[float, Meta(ge=0, le=86400)] = 0.05  # the least time between updates
+    timeout_s: float = 10.0
+    seen: Seen = Seen()
+    after: Shown | None = None
+    float32: bool = False  # over a WebSocket
+
+
+class Subscribe(Standing):
+    """Each update is a Reply."""
+
+    object: str
+    view: str
+    args: dict[str, Any] = {}
+    key: str = ""
+
+
+class SubscribeAll(Standing):
+    """Each update is a Replies."""
+
+    questions: Annotated[list[Question], Meta(min_length=1, max_length=QUESTIONS_MAX)]
+
+
+class Unsubscribe(Message, tag="Cancel"):
+    """Ends the subscription with this id. It has no answer."""
+
+
+class Echo(Message):
+    """From a gateway, and sent straight back, so that it can tell how far behind its updates a client is."""
 
 
 class Gap(Struct, frozen=True):
@@ -322,5 +371,8 @@ class Failure(Message):
         return {kind.code: kind for kind in kinds}.get(self.code, errors.Unavailable)(self.message)
 
 
-Request = Login | Ping | Query | QueryAll | Submit | Await | Describe | History | Inspect | SetBudget
-Response = Session | Moves | Ping | Reply | Replies | Ack | Outdated | Done | Catalogue | Records | Status | Failure
+Subscribing = Subscribe | SubscribeAll | Unsubscribe | Echo
+Request = Subscribing | Login | Ping | Query | QueryAll | Submit | Await | Describe | History | Inspect | SetBudget
+Response = (
+    Echo | Session | Moves | Ping | Reply | Replies | Ack | Outdated | Done | Catalogue | Records | Status | Failure
+)

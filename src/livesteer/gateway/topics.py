@@ -1,0 +1,140 @@
+"""Who subscribes to what.
+
+A topic is some views with their arguments. It is evaluated once for all of its subscribers. Those who want it equally
+often form a cadence, and get the same steps.
+
+Nothing is queued for a subscriber. One that can't take an update is owed one, and gets the newest when it can.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Hashable
+from typing import Any, Protocol
+
+from livesteer.gateway.caller import Caller
+from livesteer.wire import api, updates
+
+
+class Update:
+    """One evaluation of a topic. Fronts keep its `encodings` here, so that each is made once."""
+
+    __slots__ = ("encodings", "made_at", "response", "shown", "size")
+
+    def __init__(self, response: api.Reply | api.Replies, now: float) -> None:
+        self.response = response
+        self.shown = updates.shown_by(response)
+        self.made_at = now
+        self.encodings: dict[Hashable, Any] = {}
+        self.size = 0  # of those
+
+
+class Sink(Protocol):
+    """A client's connection, as its subscriptions see it."""
+
+    def push(self, subscriber: Subscriber, update: Update) -> bool:
+        """False if it can't be sent now. The sink then calls `Subscriptions.catch_up` when it can."""
+
+    def tell(self, response: api.Ack | api.Failure) -> None: ...
+
+    def forget(self, subscriber: Subscriber) -> None: ...
+
+
+class Subscriber:
+    __slots__ = ("cadence", "caller", "is_closed", "is_owed", "last", "request", "sink")
+
+    def __init__(self, caller: Caller, request: api.Subscribe | api.SubscribeAll, sink: Sink) -> None:
+        self.caller = caller
+        self.request = request
+        self.sink = sink
+        self.last = request.after
+        self.cadence: Cadence | None = None  # from its first answer on
+        self.is_owed = False
+        self.is_closed = False
+
+    def offer(self, update: Update, is_due: bool) -> None:
+        """An update that is not due is sent only if it tells of more than a later step."""
+        request, shown = self.request, update.shown
+        every = request.every if is_due or self.is_owed else updates.EVERY_MAX
+        if not self.is_closed and shown.index >= request.seen.index and updates.is_news(shown, self.last, every):
+            self.is_owed = not self.sink.push(self, update)
+            if not self.is_owed:
+                self.last = shown
+
+
+class Cadence:
+    """Its next update is the first from `due_step` on, and is not sent before `free_at`."""
+
+    __slots__ = ("due_step", "every", "free_at", "interval_s", "last", "subscribers", "topic")
+
+    def __init__(self, topic: Topic, every: int, interval_s: float, last: api.Shown, now: float) -> None:
+        self.topic = topic
+        self.every = every
+        self.interval_s = interval_s
+        self.subscribers: dict[Subscriber, None] = {}
+        self._advance(last, now)
+
+    @property
+    def is_wanted(self) -> bool:
+        """Whether anybody could take another update."""
+        return not all(it.is_owed for it in self.subscribers)
+
+    def offer(self, update: Update, now: float, to_all: bool) -> None:
+        is_due = updates.is_news(update.shown, self.last, self.every if now >= self.free_at else updates.EVERY_MAX)
+        if is_due:
+            self._advance(update.shown, now)
+        if is_due or to_all:
+            for subscriber in list(self.subscribers):
+                subscriber.offer(update, is_due)
+
+    def _advance(self, shown: api.Shown, now: float) -> None:
+        self.last = shown
+        self.due_step = shown.step + self.every
+        self.free_at = now + self.interval_s
+
+
+class Topic:
+    def __init__(self, name: bytes, questions: list[api.Question], is_single: bool) -> None:
+        self.name = name
+        self.questions = questions
+        self.is_single = is_single  # Its updates are a Reply, and not Replies.
+        self.cadences: dict[tuple[int, float], Cadence] = {}
+        self.newest = api.Shown()
+        self.latest: Update | None = None  # kept for a moment, for those who can't take it at once
+        self.timeout_s = 0.0  # the longest that a subscriber has allowed
+        self.asking: object = None  # the query that is under way for it
+        self.is_in_doubt = False  # Something may have changed without a step, so it is to be asked for as it is now.
+        self.rests_until = -math.inf  # after a failure
+
+    @property
+    def subscribers(self) -> list[Subscriber]:
+        return [it for cadence in self.cadences.values() for it in cadence.subscribers]
+
+    @property
+    def payer(self) -> str:
+        """The user whose budget it is charged to: the earliest of those who want it most often."""
+        return next(iter(self.cadences[min(self.cadences)].subscribers)).caller.user
+
+    def take(self, update: Update, now: float, to_all: bool) -> None:
+        """`to_all` also offers it to subscribers for whom no step is due."""
+        shown, before = update.shown, self.newest
+        if (shown.attempt, shown.step) >= (before.attempt, before.step):
+            self.newest = shown
+            self.latest = update
+            for cadence in list(self.cadences.values()):
+                cadence.offer(update, now, to_all)
+
+
+def questions_of(request: api.Subscribe | api.SubscribeAll) -> list[api.Question]:
+    if isinstance(request, api.SubscribeAll):
+        return request.questions
+    return [api.Question(request.object, request.view, request.args, request.key)]
+
+
+def query_for(
+    questions: list[api.Question], is_single: bool, timeout_s: float, seen: api.Seen, step_min: int = -1
+) -> api.Query | api.QueryAll:
+    if not is_single:
+        return api.QueryAll(0, questions, timeout_s, seen, step_min)
+    (only,) = questions
+    return api.Query(0, only.object, only.view, only.args, timeout_s, seen, step_min, key=only.key)

@@ -1,0 +1,112 @@
+"""Subscriptions through the real roles: sharing, exact steps, and what becomes of them when a role dies."""
+
+import asyncio
+from itertools import pairwise
+
+import pytest
+
+from livesteer import BadRequest
+from livesteer.wire import api
+from tests.races.support import outcome
+
+LANES = ["", "boundary"]
+
+
+def watching(user, view="sum", pause_s=0.0, **options):
+    """The list that its replies will be put in."""
+    replies = []
+
+    async def follow():
+        async for reply in user.run["row"].subscribe(view, field="level", **options):
+            replies.append(reply)
+            await asyncio.sleep(pause_s)
+
+    user.process.create_task(follow())
+    return replies
+
+
+def gaps(replies):
+    return [new.step - old.step for old, new in pairwise(replies)]
+
+
+@pytest.mark.parametrize("lane", LANES)
+@pytest.mark.parametrize("every", [1, 4])
+def test_a_view_is_evaluated_once_at_each_due_step_for_all_who_want_it(boot, lane, every):
+    world, seen = boot(lane=lane), []
+    for number in range(6):
+        seen.append(watching(world.user(f"user{number}").ready(), every=every))
+        world.run(0.07)
+    world.run(3)
+    counters, first = world.roles["gateway0"].counters, world.job.step
+    before = counters["topics_evaluated"]
+    world.run(4)
+    later = [[it for it in replies if first < it.step < first + 70] for replies in seen]
+    assert all([[(it.step, it.value) for it in some] == [(it.step, it.value) for it in later[0]] for some in later])
+    assert set(gaps(later[0])) == {every} and len(later[0]) >= 68 // every
+    assert counters["topics_evaluated"] - before <= (world.job.step - first) / every + 1
+    assert all([min(gaps(replies)) >= every for replies in seen])
+
+
+@pytest.mark.parametrize("lane", LANES)
+@pytest.mark.parametrize("harm", ["kill", "freeze"])
+@pytest.mark.parametrize("role", ["gateway", "station0", "agent1"])
+def test_a_subscription_outlasts_a_role_and_counts_exactly_what_it_missed(boot, lane, harm, role):
+    world = boot(lane=lane, gateways=3)
+    user = world.user("ann").ready()
+    replies = watching(user, allow_partial=True)
+    world.run(3)
+    if role == "gateway":
+        role = next(name for name, it in world.roles.items() if name.startswith(role) and it.subscriptions.topics)
+    mend = world.freeze(role) if harm == "freeze" else world.kill(role)
+    world.run(6)
+    assert replies[-1].step > world.job.step - 10 and replies[-1].complete == (role != "agent1")
+    mend() if mend else world.start(role)
+    world.run(8)
+    assert replies[-1].step > world.job.step - 3 and set(gaps(replies[-40:])) == {1} and replies[-1].complete
+    assert [it.skipped for it in replies[1:]] == [max(gap - 1, 0) for gap in gaps(replies)]
+    assert sum([len(it.subscriptions.topics) for name, it in world.roles.items() if name.startswith("gateway")]) == 1
+
+
+@pytest.mark.parametrize("lane", LANES)
+def test_the_next_update_shows_a_command_that_the_client_has_seen_applied(boot, lane):
+    world = boot(lane=lane)
+    user = world.user("ann").ready()
+
+    async def subscribe(run):
+        await anext(updates := run["row"].subscribe("sum", field="level", every=20))
+        return updates
+
+    updates = user.call(subscribe)
+    world.run(1.1)
+    applied = outcome(world, user.send())
+    assert user.call(lambda run: anext(updates)).index >= applied.index
+
+
+@pytest.mark.parametrize("claim", [{"seen": api.Seen(1, 10**6)}, {"after": api.Shown(1, 10**6, 10**6)}])
+def test_a_subscribers_false_claim_holds_up_nobody_who_shares_its_view(boot, claim):
+    world = boot()
+    liar, other = world.user("ann").ready(), world.user("bob").ready()
+    request = api.Subscribe(99, "row", "sum", {"field": "level"}, interval_s=0.0, **claim)
+    liar.process.call_soon(liar.run.session.gateways.link.send, request)
+    world.run(0.5)
+    replies = watching(other)
+    world.run(2)
+    assert len(replies) > 35 and len(world.roles["gateway0"].subscriptions.topics) == 1
+
+
+def test_a_subscriber_that_stays_away_costs_nothing_and_then_gets_the_newest_step(boot):
+    world = boot()
+    replies, counters = watching(world.user("ann").ready(), pause_s=10), world.roles["gateway0"].counters
+    world.run(2)
+    before = counters["topics_evaluated"]
+    world.run(7)
+    assert counters["topics_evaluated"] == before
+    world.until(lambda: replies[1:], "there is no second update")
+    assert replies[1].step >= world.job.step - 2 and replies[1].skipped == gaps(replies)[0] - 1
+
+
+def test_a_mistaken_subscription_is_refused_and_leaves_nothing(boot):
+    world = boot()
+    with pytest.raises(BadRequest, match="depth"):
+        world.user("ann").ready().call(lambda run: anext(run["row"].subscribe("sum", field="depth")))
+    assert not world.roles["gateway0"].subscriptions.topics
