@@ -3,37 +3,38 @@
 from __future__ import annotations
 
 import asyncio
+import time
 from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
 
+import livesteer.aio
 from livesteer.agent.reports import Reporter
-from livesteer.client.follow import Follower
 from livesteer.gateway import status
 from livesteer.gateway.recorder import Recorder
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.wire import api
+from tests.front.fake import serving
 from tests.races.support import outcome
 from tests.simulator.loop import Violation
 from tests.simulator.seams import watch
 from tests.simulator.toy import Toy
 
 
-async def test_a_subscription_pauses_if_every_poll_is_settled_at_once():
-    polls = []
+async def test_a_subscription_pauses_if_every_query_for_it_is_settled_at_once(tmp_path):
+    def refuse(request, respond):
+        if waits := getattr(request, "step_min", -1) >= 0:
+            respond(api.Failure.of(request.id, Unavailable("a rank has died")))
+        return waits
 
-    async def ask(step_min, timeout_s):
-        polls.append(step_min)
-        assert len(polls) < 10
-        if step_min >= 0:
-            raise Unavailable("a rank has died")
-        return api.Reply(1, 1, 7, 0.0, 0, {"value": None})
-
-    follower = Follower(ask, 1, 5.0)
-    await follower.next()
-    with pytest.raises(TimeoutError):
-        await asyncio.wait_for(follower.next(), 0.3)
+    async with serving(tmp_path) as served, livesteer.aio.connect(served.urls, served.token) as run:
+        served.gateway.intercept, began = refuse, time.monotonic()
+        updates = run["water"].subscribe("echo")
+        await anext(updates)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(anext(updates), 0.3)
+        assert served.gateway.counters["Query"] < 10 * (time.monotonic() - began) / 0.3
 
 
 class SlowToStart(Toy):
@@ -42,7 +43,7 @@ class SlowToStart(Toy):
         super().declare()
 
 
-def test_a_subscription_to_a_dead_run_polls_slowly_and_goes_on_after_a_resume(boot):
+def test_a_subscription_to_a_dead_run_asks_nothing_and_goes_on_after_a_resume(boot):
     world, steps = boot(toy=SlowToStart), []
     user, counters = world.user("ann").ready(), world.roles["gateway0"].counters
 
@@ -56,7 +57,7 @@ def test_a_subscription_to_a_dead_run_polls_slowly_and_goes_on_after_a_resume(bo
     world.run(5)
     before = counters["queries_answered"]
     world.run(5)
-    assert 0 < counters["queries_answered"] - before <= 25
+    assert counters["queries_answered"] == before
     world.launch(world.job.checkpoints[-1])
     world.until(lambda: steps[-1] == 2, "the subscription has not gone on", 30)
 
