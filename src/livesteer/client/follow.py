@@ -14,20 +14,17 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from msgspec.structs import replace
 
+from livesteer.client.session import Session
 from livesteer.model.errors import Ended, Overloaded, Unavailable
 from livesteer.wire import api, updates
 from livesteer.wire.link import Link
 
-if TYPE_CHECKING:
-    from livesteer.client.session import Session
-
 PAUSE_S, PAUSE_S_MAX = 0.25, 2.0  # between tries to open
 AWAY_S = 0.5
-QUIET_S = 1.25  # A gateway that has pushed nothing for so long is asked whether it is there.
 _FRESH_S, _WAITING_MAX = 0.1, 8  # Updates that come in a bunch are all given, unless the first has waited longer.
 
 
@@ -107,7 +104,6 @@ class Follower:
         self.link, self._id, self._is_current = link, id, True
 
     def lose(self) -> None:
-        """It has to be opened again."""
         self._is_current = False
         self._wake()
 
@@ -182,38 +178,3 @@ class Follower:
 
     def _note_listening(self) -> None:
         self._has_listened = True
-
-
-class Followers:
-    """A session's open subscriptions. While updates come, they send nothing, so a crowd costs a gateway no reads."""
-
-    def __init__(self, session: Session) -> None:
-        self.by_id: dict[int, Follower] = {}
-        self._session = session
-        self._timer: asyncio.TimerHandle | None = None
-
-    def add(self, link: Link, id: int, follower: Follower) -> None:
-        self.by_id[id] = follower
-        follower.opened(link, id)
-        self._timer = self._timer or self._session.loop.call_later(QUIET_S, self._check)
-
-    def remove(self, link: Link, id: int) -> None:
-        self.by_id.pop(id, None)
-        link.send(api.Unsubscribe(id))
-
-    def moved(self) -> None:
-        for follower in self.by_id.values():
-            if follower.link is not self._session.gateways.link:
-                follower.lose()
-
-    def _check(self) -> None:
-        """A request makes the session watch its gateway, and leave one that is silent."""
-        session, self._timer = self._session, None
-        self.moved()
-        if self.by_id and not session.closed:
-            link, now = session.gateways.link, session.loop.time()
-            quiet_s = now - link.heard_at if link else 0.0
-            is_overdue = quiet_s > 0.9 * QUIET_S
-            self._timer = session.loop.call_later(QUIET_S - quiet_s * (not is_overdue), self._check)
-            if is_overdue:
-                session.request(api.Ping(0), QUIET_S).add_done_callback(lambda it: it.cancelled() or it.exception())

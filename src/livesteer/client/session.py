@@ -20,7 +20,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.client.follow import Follower, Followers
+from livesteer.client.followers import Followers, Receiver
 from livesteer.client.gateways import SEEK_S, Gateways
 from livesteer.client.pipeline import PendingCommand, Pipeline, Upload
 from livesteer.client.places import Place
@@ -90,7 +90,7 @@ class Opening(PendingRequest):
 
     __slots__ = ("answered_on", "follower", "sent_on")
 
-    def __init__(self, follower: Follower, *request: Any) -> None:
+    def __init__(self, follower: Receiver, *request: Any) -> None:
         super().__init__(*request)
         self.follower = follower
         self.sent_on: dict[Link, None] = {}
@@ -106,7 +106,7 @@ class Session:
         self.closed = False
         self.gateways = Gateways(places, token, random, self._receive, self._moved, self._fail_all)
         self.pipeline = Pipeline(self.gateways, self.ids, random)
-        self.followers = Followers(self)
+        self.followers = Followers(self.gateways, self._ping)
         self._calls: dict[int, PendingRequest] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._ticked_at = 0.0
@@ -127,7 +127,7 @@ class Session:
     async def log_in(self, timeout_s: float) -> None:
         await self.request(None, timeout_s)
 
-    def request(self, message: Any, timeout_s: float, follower: Follower | None = None) -> asyncio.Future[Any]:
+    def request(self, message: Any, timeout_s: float, follower: Receiver | None = None) -> asyncio.Future[Any]:
         """Send anything but a Submit. The message's id, timeout and Seen are filled in, and a Failure is raised."""
         self.check_open()
         if len(self._calls) >= CALLS_MAX:
@@ -198,6 +198,10 @@ class Session:
         self.gateways.close()
         self.followers.moved()
         self._fail_all(Unavailable("the connection was closed"))
+
+    def _ping(self, timeout_s: float) -> None:
+        if not self._calls:
+            self.request(api.Ping(0), timeout_s).add_done_callback(asyncio.Future.exception)
 
     def _send(self, id: int, call: PendingRequest, now: float) -> None:
         link, message = self.gateways.link, call.message
