@@ -35,7 +35,7 @@ SCHEDULES = 1000
 _CONNECTING_S, _RESTING_S = 3.0, 4.0
 
 
-def _box(run: Any, draw: random.Random, share: float) -> tuple[float, ...]:
+def box(run: Any, draw: random.Random, share: float) -> tuple[float, ...]:
     x0, y0, x1, y1 = run["water"].spec.domain
     x, y = draw.uniform(0, 1 - share), draw.uniform(0, 1 - share)
     wide, high = x1 - x0, y1 - y0
@@ -43,21 +43,21 @@ def _box(run: Any, draw: random.Random, share: float) -> tuple[float, ...]:
 
 
 def _window(run: Any, draw: random.Random) -> Awaitable[Any]:
-    return run["water"].window("age", region=_box(run, draw, 0.3), shape=(200, 320))
+    return run["water"].window("age", region=box(run, draw, 0.3), shape=(200, 320))
 
 
 def _huge_window(run: Any, draw: random.Random) -> Awaitable[Any]:
-    return run["water"].window("speed", region=_box(run, draw, 0.99), shape=(1000, 2000))
+    return run["water"].window("speed", region=box(run, draw, 0.99), shape=(1000, 2000))
 
 
 def _write(run: Any, draw: random.Random) -> Awaitable[Any]:
-    return run["water"].add("inflow", draw.random(), region=_box(run, draw, 0.05))
+    return run["water"].add("inflow", draw.random(), region=box(run, draw, 0.05))
 
 
 def _small_query(run: Any, draw: random.Random) -> Awaitable[Any]:
     if draw.random() < 0.5:
-        return run["water"].probe("age", at=_box(run, draw, 0.01)[:2])
-    return run["water"].window("age", region=_box(run, draw, 0.05), shape=(32, 32))
+        return run["water"].probe("age", at=box(run, draw, 0.01)[:2])
+    return run["water"].window("age", region=box(run, draw, 0.05), shape=(32, 32))
 
 
 @dataclass(frozen=True)
@@ -117,7 +117,7 @@ def _be_greedy(case: str, *where: Any) -> str:
     return asyncio.run(_press(CASES[case], *where))
 
 
-async def _be_modest(urls: list[str], own_tokens: list[str], begin: float, end: float) -> tuple[Any, Any, float]:
+async def be_modest(urls: list[str], own_tokens: list[str], begin: float, end: float) -> tuple[Any, Any, float]:
     """Returns the waits of queries and of acks, and the status's overhead at the end. A refusal is an infinite wait."""
     waits: dict[Any, list[float]] = {_small_query: [], _write: []}
     draw = random.Random(fresh_seed())
@@ -173,8 +173,8 @@ def fairness(cases: tuple[str, ...], tuned: bool, seconds: float, **size: Any) -
 
         with confined(spare[:1]), ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
             pool.submit(os.sched_setaffinity, 0, spare[1:] or spare).result()
-            asyncio.run(_be_modest(urls, modest, *span(_RESTING_S)))
-            queries, acks, overhead = asyncio.run(_be_modest(urls, modest, *span(seconds)))
+            asyncio.run(be_modest(urls, modest, *span(_RESTING_S)))
+            queries, acks, overhead = asyncio.run(be_modest(urls, modest, *span(seconds)))
             calm_s = np.quantile(queries, 0.99, method="inverted_cdf")
             with cluster.connect() as run:
                 click.echo(f"{1e3 * run.status().step_s:.0f} ms steps, {run.status().lane} lane")
@@ -182,7 +182,7 @@ def fairness(cases: tuple[str, ...], tuned: bool, seconds: float, **size: Any) -
             for case in cases or CASES:
                 during = span(seconds)
                 other = pool.submit(_be_greedy, case, urls, greedy, *during)
-                click.echo(_row(case, *asyncio.run(_be_modest(urls, modest, *during)), calm_s, other.result()))
+                click.echo(_row(case, *asyncio.run(be_modest(urls, modest, *during)), calm_s, other.result()))
 
 
 if __name__ == "__main__":
