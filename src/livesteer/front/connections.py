@@ -42,7 +42,7 @@ logger = logging.getLogger(__name__)
 
 
 class Limits(Struct):
-    connections_max: int = 2048  # or three quarters of the process's descriptors
+    connections_max: int = 12_000  # or three quarters of the process's descriptors
     strangers_max: int = 256  # connections that have shown no token yet; the oldest makes way
     login_s: float = 10.0
     stall_s: float = 30.0  # for a peer that reads nothing, or sends only part of a request

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -27,7 +27,7 @@ from livesteer.wire import api, codec, updates
 SWEEP_S = 0.02
 _RETRY_S, _RETRY_S_MAX = 0.5, 2.0
 _AHEAD_STEPS = 2  # A query is made so long before its step, and waits for it in the gateway.
-_ASKS_IN_A_PASS = 16  # Other clients are served between passes.
+_ASKS_IN_A_PASS, _OFFERS_IN_A_PASS = 8, 12  # Other clients are served between passes of the loop.
 _LATEST_S, _LATEST_BYTES_MAX = 2.0, 16 << 20
 _RECENT_S = 0.1
 
@@ -42,6 +42,8 @@ class Subscriptions:
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._cadences: dict[Cadence, None] = {}
+        self._offers: OrderedDict[Subscriber, tuple[Update, bool]] = OrderedDict()  # still to be made, and if it is due
+        self._offerer: asyncio.Handle | None = None
         self._memory = Memory()  # for answers on their way, apart from what queries use
         self._callers: WeakValueDictionary[str, Caller] = WeakValueDictionary()
         self._condition = self._present_condition()
@@ -200,7 +202,7 @@ class Subscriptions:
             latest = topic.latest
             is_held = latest and latest.shown.step >= cadence.due_step  # It came before its interval was over.
             if latest and is_held and max(now, cadence.free_at) < latest.made_at + max(step_s, _RECENT_S):
-                cadence.offer(latest, now, to_all=False)
+                self._spread(cadence, latest, to_all=False)
             elif not topic.asking and now >= topic.rests_until and cadence.is_wanted:
                 due[topic] = min(max(cadence.due_step, 0), due.get(topic, 1 << 62))
         return due
@@ -225,11 +227,34 @@ class Subscriptions:
         if not is_plain and any([self._run_state.heard >> rank & 1 for rank in update.shown.missing]):
             topic.is_in_doubt = True  # Its step may have come just as its time ran out.
             return
-        self._counters["topics_evaluated"] += 1
-        topic.take(update, now, to_all=is_plain)
         if update.shown.ended:
             topic.rests_until = now + _RETRY_S
-            for subscriber in topic.subscribers:
+        self._publish(topic, update, to_all=is_plain)
+
+    def _publish(self, topic: Topic, update: Update, to_all: bool) -> None:
+        """`to_all` also offers it to subscribers for whom no step is due."""
+        self._counters["topics_evaluated"] += 1
+        if topic.takes(update):
+            for cadence in topic.cadences.values():
+                self._spread(cadence, update, to_all)
+
+    def _spread(self, cadence: Cadence, update: Update, to_all: bool) -> None:
+        """A subscriber that has yet to be offered the last update keeps its place, and gets this one instead."""
+        is_due, offers = cadence.takes(update.shown, self._loop.time()), self._offers
+        if is_due:
+            offers.update(dict.fromkeys(cadence.subscribers, (update, True)))
+        elif to_all:
+            offers.update({it: (update, it in offers and offers[it][1]) for it in cadence.subscribers})
+        if offers and not self._offerer:
+            self._offerer = self._loop.call_soon(self._make_offers)
+
+    def _make_offers(self) -> None:
+        offers = self._offers
+        self._offerer = self._loop.call_soon(self._make_offers) if len(offers) > _OFFERS_IN_A_PASS else None
+        for _ in range(min(len(offers), _OFFERS_IN_A_PASS)):
+            subscriber, (update, is_due) = offers.popitem(last=False)
+            subscriber.offer(update, is_due)
+            if update.shown.ended:
                 self._close_if_done(subscriber)
 
     def _failed(self, topic: Topic, failure: api.Failure, is_plain: bool, condition: tuple[object, ...]) -> None:

@@ -79,13 +79,11 @@ class Cadence:
         """Whether anybody could take another update."""
         return not all(it.is_owed for it in self.subscribers)
 
-    def offer(self, update: Update, now: float, to_all: bool) -> None:
-        is_due = updates.is_news(update.shown, self.last, self.every if now >= self.free_at else updates.EVERY_MAX)
-        if is_due:
-            self._advance(update.shown, now)
-        if is_due or to_all:
-            for subscriber in list(self.subscribers):
-                subscriber.offer(update, is_due)
+    def takes(self, shown: api.Shown, now: float) -> bool:
+        """Whether this is its next update."""
+        if is_due := updates.is_news(shown, self.last, self.every if now >= self.free_at else updates.EVERY_MAX):
+            self._advance(shown, now)
+        return is_due
 
     def _advance(self, shown: api.Shown, now: float) -> None:
         self.last = shown
@@ -115,14 +113,13 @@ class Topic:
         """The user whose budget it is charged to: the earliest of those who want it most often."""
         return next(iter(self.cadences[min(self.cadences)].subscribers)).caller.user
 
-    def take(self, update: Update, now: float, to_all: bool) -> None:
-        """`to_all` also offers it to subscribers for whom no step is due."""
+    def takes(self, update: Update) -> bool:
+        """False if a later step has overtaken it."""
         shown, before = update.shown, self.newest
-        if (shown.attempt, shown.step) >= (before.attempt, before.step):
+        if is_newest := (shown.attempt, shown.step) >= (before.attempt, before.step):
             self.newest = shown
             self.latest = update
-            for cadence in list(self.cadences.values()):
-                cadence.offer(update, now, to_all)
+        return is_newest
 
 
 def questions_of(request: api.Subscribe | api.SubscribeAll) -> list[api.Question]:
