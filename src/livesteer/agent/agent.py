@@ -169,7 +169,7 @@ class Agent:
             self._show_budget()
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
-        answers = [] if ranks.holds_answers(in_full) else self._take_answers()
+        answers = ranks.take_answers()
         if link := self._uplink.link:
             reported = self._reporter.report(self._uplink, in_full)  # first, or outcomes would wait behind megabytes
             for message in answers:
@@ -182,11 +182,6 @@ class Agent:
             self.meter.charge()
         else:
             self.meter.charge_reports()
-
-    def _take_answers(self) -> list[tree.Answers]:
-        if (core := self._ranks.take_idle_core()) is not None:
-            self.meter.move_to(core)
-        return self._ranks.take_answers()
 
     def _want(self) -> None:
         stager, frames = self._stager, self.frames

@@ -87,12 +87,6 @@ class Meter:
             shared.cores[kind] += cost_s
         return cost_s
 
-    def move_to(self, core: int) -> None:
-        """Its ranks have finished their step."""
-        if self._slack:
-            self.charge()
-            self._slack.begin_on(core)
-
     def charge_reports(self) -> None:
         """For work that no query has caused."""
         self.charge(REPORTS)

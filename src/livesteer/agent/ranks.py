@@ -26,7 +26,6 @@ class NodeRanks:
         self.board: Board | None = None
         self.outboxes: dict[int, Outbox] = {}  # by rank
         self.attempt = 0
-        self._held = 0  # the boundary whose answers were being held at the last survey
         self._folder, self._gateways = folder, gateways
         self._catalogue, self._catalogue_word = Catalogue(), 0
 
@@ -89,21 +88,6 @@ class NodeRanks:
                     files[(self._folder / f"objects-{self.attempt}-{rank}").read_bytes()] = None
             self._catalogue = newest(list(map(_decode_catalogue, files))) if files else self._catalogue
         return self._catalogue
-
-    def holds_answers(self, surveying: bool) -> bool:
-        """Whether the ranks want their answers left until a core is idle. None is left from one survey to the next."""
-        if not self.board or not (boundary := self.board.ints[board.HELD]):
-            return False
-        if surveying:
-            before, self._held = self._held, boundary
-            return boundary != before
-        return True
-
-    def take_idle_core(self) -> int | None:
-        if not self.board or not (word := self.board.ints[board.IDLE_CORE]):
-            return None
-        self.board.ints[board.IDLE_CORE] = 0
-        return word - 1
 
     def take_answers(self) -> list[tree.Answers]:
         """What the ranks have left, put together where it is from one boundary and for the same batches."""

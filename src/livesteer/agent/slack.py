@@ -28,13 +28,6 @@ class Slack:
         least_s = min(by_core.values(), default=0.0)
         self._slack_s, self._step_s = {core: by_core.get(core, least_s) for core in self._slack_s}, step_s
 
-    def begin_on(self, core: int) -> None:
-        """Move to a core that has just fallen idle. It is the first to, so it has more slack than any usually has."""
-        if core in self._slack_s:
-            self._step_ends_at = monotonic() + self._step_s / 2
-            self._left_s = self._slack_s | {core: max(self._slack_s.values()) + _VISIT_S}
-            move([core])
-
     def use(self, core: int, cpu_s: float) -> None:
         """Count the calling thread's time on this core, and move it on if that is due."""
         if (now := monotonic()) >= self._step_ends_at:

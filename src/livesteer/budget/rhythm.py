@@ -32,7 +32,6 @@ _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
 _RELAXED = 0.65  # the pressure under which there is room for a frame at every step again
-_STRAINED, _LIGHT = 0.95, 0.4  # the pressures at which sending moves into the ranks' slack, and out of it
 _STARVED_RATE = 0.25  # times the budget: at this rate answers are FRESH_S apart, and further as it falls
 _STARVED_GAP_S_MAX = 0.15
 _SKIPPED_MAX = 200
@@ -55,7 +54,7 @@ class Rhythm:
         self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.frugal = False  # steering is at its target, so frames are only just fresh
-        self.sends_in_slack = False  # answers wait in their nodes until a core is idle, at the end of the next step
+        self.sends_in_slack = False
         self.overdrawn = False  # commands have taken far more than their rate
         self._handed_over = False  # the agents take too much of the ranks' cores
         self._thinned = False  # frames are at least two steps apart, however long those are
@@ -84,7 +83,6 @@ class Rhythm:
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
         self._choose_lane(reading, controller)
-        self._plan_sending(reading, controller)
         self._plan_frames(reading, controller.recent, allowance.budget, step_s)
         for_copies = max(allowance.background_rate - controller.recent.background, allowance.background_rate / 2)
         self._plan_copies(reading, allowance.budget, for_copies)
@@ -123,14 +121,6 @@ class Rhythm:
         fetching_s = min(reading.fetch_s / (_frames_share(reading) * allowance.budget), _SPAN_S_MAX)
         starved_s = min(FRESH_S * _STARVED_RATE * allowance.budget / allowance.rate, _STARVED_GAP_S_MAX)
         self.answer_steps = max(math.ceil(fetching_s / step_s), int(starved_s / step_s), 1)
-
-    def _plan_sending(self, reading: Reading, controller: Controller) -> None:
-        """Where an agent's sending takes the ranks' cores, replies come a step later before any is refused."""
-        if self.sends_in_slack:
-            needed = controller.pressure > _LIGHT
-        else:
-            needed = controller.pressure > _STRAINED and 2 * controller.recent.agents > controller.recent.answers
-        self.sends_in_slack = needed and reading.in_step and not (self.regular or self.skipped_steps)
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
