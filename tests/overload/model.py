@@ -66,7 +66,7 @@ class Model:
         cluster = Cluster("run", "", [GatewayPlace("", "")], ["station"], ["node"])
         with self._process.current():
             self.run_state = run_state = RunState(children, cluster)
-            self._tallies = Tallies(children, 0)
+            self._tallies = Tallies(children, 0, link.send)
             self.queries = Queries(cluster, run_state, self._tallies, self.counters)
             run_state.attempt = run_state.everyone = run_state.heard = run_state.published = 1
             run_state.specs = {"it": ObjectSpec("it", "mesh", views={"view": ViewSpec(PATH)})}
@@ -133,7 +133,7 @@ class Model:
             rates = dict.fromkeys(("budget", "rate", "background_rate"), self.rate)
             run_state.allowance = Rates(self._step // 3 + 1, clock_s=self._step * STEP_S, **rates)
         run_state.mark = run_state.lasting = tree.Mark(self._step, self._step, 0.0, 0)
-        run_state.step, run_state.stepped_at, run_state.answered_at = self._step, self.now, self.now
+        run_state.step, run_state.stepped_at = self._step, self.now
         staged, self._staged = self._staged, []
         for _, answers in [self._answer(it, tree.Mark(tree.BOUNDARY, self._step, 0.0, 0)) for it in staged]:
             self._land(answers)

@@ -34,6 +34,8 @@ from livesteer.wire.receipts import Rewind
 _SURVEY_S_MIN, _SURVEY_S_MAX = 1.0, 16.0  # a solver starts its threads early, so cores are surveyed ever more rarely
 _NOTE_S = 0.05  # on a spare core, batches are charged for this often, or at the next look at the ranks
 _SLOW_THREADS = 4
+_WRITE_BYTES = 512 << 10  # So many take many packets anyway.
+_TICK_S_MIN = 0.2
 _STALLED_TICK_S = 0.1  # ranks that go on again may have nothing to ring for
 logger = logging.getLogger(__name__)
 
@@ -46,6 +48,7 @@ class Agent:
         self._asked = 0  # in the latest Want, whose answers start there or later
         self._placed: tuple[int, bytes] = (0, b"")
         self._budget = 0.0
+        self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
         self._noted_at, self._unnoted = -math.inf, False
         self._survey_at, self._survey_s = 0.0, _SURVEY_S_MIN
 
@@ -131,9 +134,13 @@ class Agent:
     def _follow_boundary(self) -> None:
         if self._reporter.stall:
             self._reporter.watch(self._loop.time(), self._bulk.problem)
-        self._look()
+        if self._loop.time() < self._ticks_from:
+            return self._look()
+        self._timer.cancel()  # This saves a wake, and a message.
+        self._tick()
 
     def _tick(self) -> None:
+        self._ticks_from = self._loop.time() + max(self.cluster.silence_s - 2 * self._ranks.state().step_s, _TICK_S_MIN)
         try:
             self._survey()
         finally:
@@ -169,19 +176,34 @@ class Agent:
             self._show_budget()
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
-        answers = ranks.take_answers()
-        if link := self._uplink.link:
-            reported = self._reporter.report(self._uplink, in_full)  # first, or outcomes would wait behind megabytes
-            for message in answers:
-                self.meter.charge()  # which may move the agent, so that no one core pays for all of them
-                send_up(link, message)
-            if not reported:
-                return self._look(in_full)
-        self._want()
-        if answers:
+        answers, link = ranks.take_answers(), self._uplink.link
+        reported = True
+        if link:
+            reported = self._speak(link, answers, in_full)
+        else:
+            self._want()
+        if not reported:
+            self._look(in_full)
+        elif answers:
             self.meter.charge()
         else:
             self.meter.charge_reports()
+
+    def _speak(self, link: Link, answers: list[tree.Answers], in_full: bool) -> bool:
+        """Say all in one write, unless it is large. False if the report needs another look."""
+        link.corked = True
+        try:
+            reported = self._reporter.report(self._uplink, in_full)  # first, or outcomes would wait behind megabytes
+            self._want()
+            for message in answers:
+                if link.posted_bytes >= _WRITE_BYTES:
+                    link.flush()
+                    self.meter.charge()  # which may move the agent, so that no one core pays for all of them
+                send_up(link, message)
+        finally:
+            link.corked = False
+            link.flush()
+        return reported
 
     def _want(self) -> None:
         stager, frames = self._stager, self.frames

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+from collections import defaultdict
+from functools import lru_cache
 from pathlib import Path
 from time import monotonic
 
@@ -19,6 +21,11 @@ from livesteer.wire import codec, tree
 _decode_catalogue = codec.decoder(Catalogue).decode
 _SHORT_S = 1.0
 _FRAMELESS_S = 10.0
+
+
+@lru_cache(8)
+def _packed(ranks: tuple[int, ...]) -> bytes:
+    return bits.pack(bits.of(ranks))
 
 
 class NodeRanks:
@@ -91,23 +98,24 @@ class NodeRanks:
 
     def take_answers(self) -> list[tree.Answers]:
         """What the ranks have left, put together where it is from one boundary and for the same batches."""
-        groups: dict[tuple[int, ...], tuple[float, int, list[int], list[memoryview]]] = {}
+        groups: dict[outbox.Label, list[tuple[int, memoryview]]] = defaultdict(list)
         taken = []
         for rank, box in self.outboxes.items():
-            if box.ints[outbox.TAKEN] != box.ints[outbox.WRITTEN] and (left := box.read()):
-                taken.append((box, len(left)))
-                for label, data in left:
-                    _, _, ranks, buffers = groups.setdefault((*label[:6], label[7]), (label[6], label[8], [], []))
-                    ranks.append(rank)
-                    buffers.append(data)
-        allowance, messages = self.state().allowance if groups else None, []
-        for (gateway, *numbers, step, index), (time, ordinal, ranks, buffers) in groups.items():
+            if box.ints[outbox.TAKEN] != box.ints[outbox.WRITTEN]:
+                taken.append((box, len(labelled := box.read())))
+                for label, data in labelled:
+                    groups[label].append((rank, data))
+        if not groups:
+            return []
+        allowance, messages = self.state().allowance, []
+        for (gateway, *numbers, step, time, index, ordinal), left in groups.items():
+            ranks, buffers = zip(*left, strict=True)
             asked, answered = (numbers[0], numbers[1]), (numbers[2], numbers[3])
-            mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), bits.pack(bits.of(ranks))
+            mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), _packed(ranks)
             records = [memoryview(batches.join(batches.fit(buffers)))]
             messages.append(
                 tree.Answers(gateway, self.attempt, tree.BOUNDARY, asked, answered, members, records, mark, allowance)
             )
         for box, count in taken:
             box.take(count)
-        return in_portions(messages, self.board) if messages and self.board else messages
+        return in_portions(messages, self.board) if self.board else messages

@@ -108,8 +108,8 @@ class Reporter:
             and words[control.NEWEST] == self.reported
             and words[control.APPLIED] == before.applied
             and words[control.ENDED] == before.ended
-            and self._roster[1:3] == (self.stall, self._problem)
-            and self._roster[3] is self._ranks.catalogue()
+            and self._roster[1:4] == (self.stall, self._problem, self._dead)
+            and self._roster[4] is self._ranks.catalogue()
             and self._ranks.state().regular_from == before.regular_from
             and not self.receipts.has_more()
         )

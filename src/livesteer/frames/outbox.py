@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import mmap
 import os
+import struct
 from pathlib import Path
 from typing import Any
 
@@ -24,8 +25,8 @@ TAKEN, PLACE, CORES, SHARERS, WRITTEN, SLACK_US, CORE = range(7)
 SPARE = 7  # The agent sets it to 1 if it has a core of its own.
 # The gateway; the batches that the boundary was to answer; those that this rank did; the step, time, index and ordinal.
 Label = tuple[int, int, int, int, int, int, float, int, int]
-_LABEL_WORDS, _TIME = 11, 6  # the last two say where the answers are
-_HEAD_BYTES = 64 + 8 * _LABELS * _LABEL_WORDS
+_LABEL = struct.Struct("6qd4q")  # the last two say where the answers are
+_HEAD_BYTES = 64 + _LABELS * _LABEL.size
 
 
 class Outbox:
@@ -39,10 +40,7 @@ class Outbox:
         except (OSError, ValueError):
             self._file.close()
             raise
-        self.ints, floats = self.memory[:64].cast("q"), self.memory[64:_HEAD_BYTES].cast("d")
-        words = self.memory[64:_HEAD_BYTES].cast("q")
-        self._labels = [words[at : at + _LABEL_WORDS] for at in range(0, len(words), _LABEL_WORDS)]
-        self._times = floats[_TIME::_LABEL_WORDS]
+        self.ints = self.memory[:64].cast("q")
 
     def grow(self, size: int) -> memoryview | None:
         """For the rank: the new `memory`, of at least this size. None if there can't be so much."""
@@ -60,11 +58,10 @@ class Outbox:
         numbers = range(self.ints[TAKEN], self.ints[WRITTEN])
         fence()
         for number in numbers:
-            words: Any = self._labels[number % _LABELS].tolist()
-            words[_TIME] = self._times[number % _LABELS]
+            words = _LABEL.unpack_from(self.memory, 64 + number % _LABELS * _LABEL.size)
             if words[-1] > len(self.memory):
                 self._map(os.fstat(self._file.fileno()).st_size, allocate=False)
-            found.append((tuple(words[:-2]), self.memory[words[-2] : words[-1]]))
+            found.append((words[:-2], self.memory[words[-2] : words[-1]]))
         return found
 
     def take(self, count: int) -> None:

@@ -13,6 +13,7 @@ from collections.abc import Callable
 
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.run_state import RunState
+from livesteer.wire import tree
 
 AGENTS, RANKS = LANES = (0, 1)
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN = 2e-5, 0.01, 0.001
@@ -20,9 +21,9 @@ _SHARED_GAP_S, _GAP_S_MAX = 0.004, 0.125
 _FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 4  # in a step
 # By lane, for each quarter of shortage. Queries for the agents hold their share of the window meanwhile.
 _SHORT_GAPS_S = ((0.0, 0.0125, 0.025, 0.025, 0.025), (0.0, 0.05, 0.35, 0.6, 0.6))
+_BATCH_BYTES = 1 << 20
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
 _BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
-_EARLY = 0.55  # of the shortest recent step: no boundary is expected so soon after the last, so nothing is sent
 
 
 class Boarding:
@@ -35,6 +36,14 @@ class Boarding:
         self._sent_at = [-math.inf for _ in LANES]
         self._held_until = [math.inf for _ in LANES]
         self._timers: list[asyncio.Handle | None] = [None for _ in LANES]
+        self._boundary = (0, 0)  # the attempt and ordinal of the next
+        self._departures: list[float] = []
+        self._awaited_at = 0.0  # the latest moment for which a batch for the ranks has been held
+
+    @property
+    def aim(self) -> int:
+        """For a batch that is leaving for the ranks."""
+        return self._boundary[1] if self._departures[:1] == [self._awaited_at] else 0
 
     @property
     def any_waiting(self) -> bool:
@@ -52,6 +61,17 @@ class Boarding:
             if timer := self._timers[lane]:
                 timer.cancel()
             self._time_batch(lane)
+
+    def follow(self, departures: tree.Departures) -> None:
+        """Each station has its own timetable. All gateways keep to the earliest, and so send together."""
+        boundary, now = (departures.attempt, departures.ordinal), self._loop.time()
+        times = [now + it for it in departures.waits_s]
+        if boundary > self._boundary or (boundary == self._boundary and times < self._departures):
+            self._boundary = boundary
+            self._departures = times
+            if timer := self._timers[RANKS]:
+                timer.cancel()
+                self._time_batch(RANKS)
 
     def close(self) -> None:
         for timer in filter(None, self._timers):
@@ -77,11 +97,13 @@ class Boarding:
         return gap_s if gap_s >= _GAP_S_MIN else 0.0
 
     def _boundary_due_at(self) -> float:
-        """Any time before the boundary is as good, so a batch for the ranks waits for company."""
-        run_state = self._run_state
-        step_s = run_state.vitals.step_s
-        gap_s = max(min(max(step_s / _BOUNDARY_BATCHES, _SHARED_GAP_S), _GAP_S_MAX), step_s / _BOUNDARY_BATCHES_MAX)
-        return max(self._sent_at[RANKS] + gap_s, run_state.answered_at + _EARLY * min(run_state.shortest_s, step_s))
+        """The first departure that has not been used. With none, batches are spread over the step."""
+        sent_at, step_s = self._sent_at[RANKS], self._run_state.vitals.step_s
+        for at in self._departures:
+            if at > sent_at + _GAP_S_MIN / 2:
+                return at
+        gap_s = min(max(step_s / _BOUNDARY_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
+        return sent_at + max(gap_s, step_s / _BOUNDARY_BATCHES_MAX)
 
     def _time_batch(self, lane: int) -> None:
         due_at = self._boundary_due_at() if lane == RANKS else self._sent_at[AGENTS] + self._frame_gap_s()
@@ -90,6 +112,8 @@ class Boarding:
             self._timers[lane] = self._loop.call_soon(self._send_batch, lane)
         else:
             self._timers[lane] = self._loop.call_at(due_at, self._time_batch, lane)
+            if lane == RANKS:
+                self._awaited_at = due_at
 
     def _send_batch(self, lane: int) -> None:
         flights, now = self._flights[lane], self._loop.time()
@@ -100,4 +124,10 @@ class Boarding:
             gap_s = self._frame_gap_s()
             now = min(max(self._sent_at[AGENTS] + gap_s, now - _SAVED_TURNS * gap_s), now)
         self._sent_at[lane] = now
-        self._send(lane, flights)
+        if lane == AGENTS:
+            return self._send(lane, flights)
+        # Large answers are cut by batch, so that the oldest queries need not wait for the bytes of all the others.
+        count = min(int(sum([it.bill.guessed_bytes for it in flights]) / _BATCH_BYTES) + 1, _BOUNDARY_BATCHES)
+        for number in range(count):
+            self._send(lane, flights[number * len(flights) // count : (number + 1) * len(flights) // count])
+        self._awaited_at = 0.0

@@ -17,6 +17,7 @@ from msgspec import Raw
 from msgspec.structs import replace
 
 from livesteer.gateway.admission import Admission
+from livesteer.gateway.boarding import Boarding
 from livesteer.gateway.flight import Flight, Item
 from livesteer.gateway.lanes import Lanes
 from livesteer.gateway.run_state import RunState
@@ -48,6 +49,7 @@ class Fate(Enum):
 
 class Owner(Protocol):
     admission: Admission
+    boarding: Boarding
 
     def respond(self, flight: Flight, response: api.Response) -> None: ...
 
@@ -89,7 +91,7 @@ class Flights:
         room, cost_s, pin = self._tallies.room_on_boards() if serial < 0 else 0, 0.0, False
         for flight in flights:
             pin = pin or flight.losses > 0
-            if flight.name in leaders and not flight.rounds and self._joins_batch(flight):
+            if flight.name in leaders and not flight.rounds and self._joins_batch(flight, mark):
                 continue
             packed = b""
             for item in flight.items:
@@ -114,12 +116,14 @@ class Flights:
             batch = tree.Batch(self._run_state.attempt, serial, b"".join(questions), short=self._admission.is_short)
             if serial > 0:
                 batch.cost_s, batch.pin = cost_s, pin or cost_s > _PIN_S
+            else:
+                batch.aim = self._owner.boarding.aim
             self._send(sent, mark, batch, answers, covers)
 
-    def _joins_batch(self, flight: Flight) -> bool:
-        """Follow an equal query, if that is in the batch which is being made."""
+    def _joins_batch(self, flight: Flight, mark: tree.Mark) -> bool:
+        """Follow an equal query, if that is in the batch which is being made, or in one that has just left."""
         leader = self._leaders[flight.name]
-        if joins := not leader.tally and len(leader.followers) < FOLLOWERS_MAX:
+        if joins := bool(self.leader(flight, mark)) if leader.tally else len(leader.followers) < FOLLOWERS_MAX:
             self.follow(flight, leader)
         return joins
 

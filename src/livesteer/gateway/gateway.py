@@ -31,6 +31,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
 from livesteer.tree.children import Child, Children
+from livesteer.tree.convoy import Convoy
 from livesteer.wire import api, tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Receipts
@@ -54,7 +55,8 @@ class Gateway:
         cluster, log, self._loop = self.cluster, self.log, asyncio.get_running_loop()
         self.children = Children(cluster, self, self._called)
         self.run_state = RunState(self.children, cluster)
-        self.tallies = Tallies(self.children, self.index)
+        self._convoy = Convoy(self.children, lambda departures: self.queries.boarding.follow(departures))
+        self.tallies = Tallies(self.children, self.index, self._convoy.add)
         self.queries = Queries(cluster, self.run_state, self.tallies, self.counters)
         self.subscriptions = Subscriptions(self.run_state, self.handle, self.counters)
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
@@ -76,6 +78,7 @@ class Gateway:
     async def close(self) -> None:
         self.children.close()
         self.subscriptions.shut()
+        self._convoy.close()
         self.queries.close()
         self.recorder.close()
         self._blob_server.close()
@@ -172,11 +175,15 @@ class Gateway:
     def received(self, child: Child, message: Any) -> None:
         if type(message) is tree.Answers:
             mark, allowance, run_state = message.mark, message.allowance, self.run_state
+            if not run_state.has_stations:
+                self._convoy.hear(message)
             current = message.attempt == run_state.attempt
             news = mark and allowance and current and run_state.take_boundary(mark, allowance)
             self.tallies.take(child, message)
             if news:
                 self._run_state_changed()
+        elif type(message) is tree.Departures:
+            self.queries.boarding.follow(message)
         elif isinstance(message, tree.Want):
             self._feed.want(child.link, message.after)
         elif isinstance(message, Receipts):

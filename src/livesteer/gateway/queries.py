@@ -45,7 +45,7 @@ class Queries:
         self._lines = self.admission.lines
         self._lanes = Lanes(run_state)
         self._flights = Flights(run_state, tallies, self._lanes, counters, self)
-        self._boarding = Boarding(run_state, self._nodes, self._send_batch)
+        self.boarding = Boarding(run_state, self._nodes, self._send_batch)
         self._parked: list[Flight] = []
         self._sweeper: asyncio.Handle | None = None
         self._pumper: asyncio.Handle | None = None
@@ -66,7 +66,7 @@ class Queries:
         flight = Flight(caller, request, respond, now, deadline, path)
         if not (mark := self._place(flight, now, False)):
             return
-        if self._flights.open or mark is NEXT_BOUNDARY or not self._boarding.is_prompt:
+        if self._flights.open or mark is NEXT_BOUNDARY or not self.boarding.is_prompt:
             return self._board(flight, mark)
         self._flights.launch([flight], mark)
         self._keep_sweeping()
@@ -102,7 +102,7 @@ class Queries:
         self._unpark()
 
     def close(self) -> None:
-        self._boarding.close()
+        self.boarding.close()
         for timer in filter(None, (self._sweeper, self._pumper)):
             timer.cancel()
 
@@ -234,7 +234,7 @@ class Queries:
         lane = RANKS if mark is NEXT_BOUNDARY else AGENTS
         wakes_ranks_cores = lane == RANKS or self._run_state.vitals.shared
         hurried = flight.rounds or flight.tries or not wakes_ranks_cores
-        self._boarding.add(lane, flight, 0.0 if hurried else self.admission.scheduler.shortage(flight.bill.job))
+        self.boarding.add(lane, flight, 0.0 if hurried else self.admission.scheduler.shortage(flight.bill.job))
         self._keep_sweeping()
 
     def _send_batch(self, lane: int, boarding: list[Flight]) -> None:
@@ -260,7 +260,7 @@ class Queries:
         try:
             self._look_after_all()
         finally:
-            if self._parked or self._flights.open or self._lines.size or self._boarding.any_waiting:
+            if self._parked or self._flights.open or self._lines.size or self.boarding.any_waiting:
                 self._keep_sweeping()
 
     def _look_after_all(self) -> None:

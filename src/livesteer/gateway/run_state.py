@@ -20,7 +20,6 @@ from livesteer.wire import api, codec, tree
 
 _decode_spec = codec.decoder(ObjectSpec).decode
 _SETTLING_SILENCES, _GRACE_SILENCES = 30, 3
-_FORGETTING = 1.05
 _VIEWS_KEPT = 1024
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
@@ -58,7 +57,6 @@ class RunState:
         self.step, self.time, self.applied = -1, 0.0, 0
         self.allowance = Allowance()
         self.period_s = 0.0  # between the last two allowances
-        self.shortest_s, self._answered_step = 0.0, -1  # of the steps between recent answers from the ranks
         self.overlapping: set[str] = set()  # the keys of meshes whose patches had more area than the domain
         self._weighed_step = -1  # The last at which every node reported its meshes' areas.
         self._overlap_reports: dict[str, str] = {}  # By key. They last for the attempt, as the replies in doubt do.
@@ -66,7 +64,7 @@ class RunState:
         self.regular = False  # frames are fresh, so the agents answer
         self._stalls: set[str] = set()
         self.stuck = self.dead = False  # no step finishes; and a rank has died, so none will
-        self.stepped_at = self.allowance_at = self.mark_at = self.lasting_at = self.answered_at = self._clock()
+        self.stepped_at = self.allowance_at = self.mark_at = self.lasting_at = self._clock()
 
     @property
     def members(self) -> list[tree.Member]:
@@ -266,12 +264,8 @@ class RunState:
 
     def take_boundary(self, mark: tree.Mark, allowance: Allowance) -> bool:
         """Answers from the ranks show how the run stands too. True if they are of a step that is news."""
-        now, news = self._clock(), mark.step > self.step or allowance.period > self.allowance.period
-        if mark.step > self._answered_step:
-            step_s = (now - self.answered_at) / (mark.step - self._answered_step)
-            self.shortest_s = min(step_s, max(self.shortest_s * _FORGETTING, step_s / 4))
-            self.answered_at, self._answered_step = now, mark.step
-        self._take_step(mark.step, mark.time, allowance, now)
+        news = mark.step > self.step or allowance.period > self.allowance.period
+        self._take_step(mark.step, mark.time, allowance, self._clock())
         return news
 
     def watch(self, now: float) -> None:

@@ -54,10 +54,11 @@ class Tallies:
     They begin at the time of day, which may have been put back. So questions' numbers begin at random.
     """
 
-    def __init__(self, children: Children, gateway: int) -> None:
+    def __init__(self, children: Children, gateway: int, send_to_ranks: Callable[[tree.Batch], None]) -> None:
         self.question_numbers = itertools.count(int(secrets.token_hex(7), 16))
         self.watched: dict[int, Callable[[int, float], None]] = {}  # by question
         self._children, self._gateway = children, gateway
+        self._send_to_ranks = send_to_ranks
         self._loop = asyncio.get_running_loop()
         self._open: dict[int, Tally] = {}
         self._at_boundary: dict[int, Tally] = {}
@@ -80,10 +81,12 @@ class Tallies:
         if batch.serial == tree.BOUNDARY:
             tallies, number = self._at_boundary, self._boundary_number + 1
             batch.number = self._boundary_number = number
+            self._send_to_ranks(batch)
+            skipped, found = 0, dict[str, int]()
         else:
             tallies, number = self._open, self._number + 1
             batch.number = self._number = number
-        _, skipped, found = fanout.send(self._children, batch, covers)
+            _, skipped, found = fanout.send(self._children, batch, covers)
         now, size = self._loop.time(), len(batch.questions)
         tally = tallies[number] = Tally(
             number, batch.attempt, batch.serial, mark, on_news, answers, now, size, flights, skipped, found

@@ -6,6 +6,7 @@ agent, and one that has frozen is sent little.
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 from livesteer.model.entries import BACKLOG_MAX, Entry
@@ -25,7 +26,8 @@ class _Want(NamedTuple):
 class Feed:
     """Every gateway is asked, since the one that commits an entry has it first, and any of them may be frozen."""
 
-    def __init__(self) -> None:
+    def __init__(self, take_along: Callable[[Link, tree.Entries], None] = lambda link, it: link.send(it)) -> None:
+        self._take_along = take_along
         self._cache: dict[int, Entry] = {}  # oldest arrival first
         self._bytes = 0
         self._wants: dict[Link, _Want] = {}  # of agents
@@ -61,7 +63,9 @@ class Feed:
                 batches[after] = self._following(after)
             entries, size = batches[after]
             more = len(entries) < room and size < room_bytes
-            if entries:
+            if entries and more:
+                self._take_along(agent, tree.Entries(after, entries, more))
+            elif entries:
                 agent.send(tree.Entries(after, entries, more))
             if not more:
                 continue

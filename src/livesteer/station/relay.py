@@ -11,9 +11,9 @@ import asyncio
 from collections.abc import Callable
 
 from livesteer.model import bits
-from livesteer.station.convoy import Convoy
 from livesteer.tree import fanout
 from livesteer.tree.children import Child, Children
+from livesteer.tree.convoy import Convoy
 from livesteer.views import batch as batches
 from livesteer.wire import tree
 from livesteer.wire.link import Link
@@ -38,10 +38,10 @@ class Collection:
 class Relay:
     """`before_answers` is called before any go up."""
 
-    def __init__(self, children: Children, before_answers: Callable[[], None]) -> None:
+    def __init__(self, children: Children, convoy: Convoy, before_answers: Callable[[], None]) -> None:
         self._children, self._before_answers = children, before_answers
         self._loop = asyncio.get_running_loop()
-        self._convoy = Convoy(children)
+        self._convoy = convoy
         self._gateways: dict[int, Link] = {}
         self._open: dict[_Key, Collection] = {}
         self._holding: dict[_Key, Collection] = {}
@@ -65,6 +65,7 @@ class Relay:
             self._send(collection)
 
     def take(self, child: Child, answers: tree.Answers) -> None:
+        self._convoy.hear(answers)
         key = (answers.gateway, answers.serial, answers.asked[1])
         collection = self._open.get(key)
         if collection is None:

@@ -16,6 +16,7 @@ from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
 from livesteer.tree import topology
 from livesteer.tree.children import Child, Children, total_areas
+from livesteer.tree.convoy import Convoy
 from livesteer.tree.outcomes import ReceiptRelay
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import tree
@@ -27,7 +28,6 @@ class Station:
     def __init__(self, cluster: Cluster, index: int, listen: str | None = None) -> None:
         self._cluster, self._index, self._listen = cluster, index, listen
         self._children = Children(cluster, self, partial(topology.answer, cluster), self._orphaned)
-        self._feed = Feed()
         self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
         self._roster = tree.Roster(0, 0, [], Catalogue())
@@ -40,7 +40,9 @@ class Station:
     async def start(self) -> None:
         cluster, self._loop = self._cluster, asyncio.get_running_loop()
         self._linked_at = self._loop.time() + cluster.silence_s
-        self._relay = Relay(self._children, self._speak_first)
+        convoy = Convoy(self._children, self._tell)
+        self._feed = Feed(convoy.take_along)
+        self._relay = Relay(self._children, convoy, self._speak_first)
         await self._children.listen(cluster.all_stations[self._index], self._listen)
         name, hear = f"station{self._index}", (self._opened, self._from_gateway, self._feed.forget)
         self._uplinks = [Uplink(cluster, name, [place.tree], *hear, striped=True) for place in cluster.gateways]

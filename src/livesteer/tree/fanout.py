@@ -1,8 +1,7 @@
 """Sends a batch of questions to the children that may have something to add. Stations and gateways both use it.
 
 Asking a child is always right. One is skipped only on its own summary of the very frame in question, and its ranks
-then count as ruled out. Nobody knows where the patches will be at the next boundary, so a batch for the ranks goes
-to every child.
+then count as ruled out.
 """
 
 from __future__ import annotations

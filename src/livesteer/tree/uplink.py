@@ -172,7 +172,7 @@ class Uplink:
         if self._due_at - now < self._cluster.heartbeat_s * 1.5 and self._watch and not link.closed:
             self._watch.cancel()
             self._check(link, now)
-        if kind is not tree.Batch and now - link.sent_at > self._cluster.heartbeat_s / 2:
+        if kind is tree.Beat and now - link.sent_at > self._cluster.heartbeat_s / 2:
             link.send(tree.Beat())
 
     def _take_beat(self, beat: tree.Beat, now: float) -> None:

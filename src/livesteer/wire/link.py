@@ -135,6 +135,9 @@ class Link(asyncio.BufferedProtocol):
         self.closed = False
         self.message_bytes = 0  # of the message being handled
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
+        self.corked = False  # `send` only posts
+        self.posted_bytes = 0
+        self._posted: list[Any] = []
         self._loop = asyncio.get_running_loop()
         self.heard_at = self.sent_at = self._loop.time()
         self.decode: Callable[[Any], Any] = decoder.decode
@@ -234,6 +237,12 @@ class Link(asyncio.BufferedProtocol):
 
     def send(self, message: Any, apart: Sequence[Any] = ()) -> None:
         """Never waits, and does nothing once closed. `apart` is from `set_apart`, and must not change afterwards."""
+        self.post(message, apart)
+        if not self.corked:
+            self.flush()
+
+    def post(self, message: Any, apart: Sequence[Any] = ()) -> None:
+        """The same, but it waits for the next `send` or `flush`, so that the peer is woken once for all."""
         if not self._can_send():
             return
         data = bytearray(4)
@@ -243,21 +252,31 @@ class Link(asyncio.BufferedProtocol):
         else:
             pieces, size = (data,), len(data)
             _put_length(data, 0, size - 4)
-        self.sent_at = self._loop.time()
         self.sent_messages += 1
-        self.sent_bytes += size
-        if self.send_large and size >= _STRIPED_BYTES_MIN:
-            self.send_large(pieces, size)
+        if not self.send_large or size < _STRIPED_BYTES_MIN:
+            self._posted += pieces
+            self.posted_bytes += size
         else:
-            self.transport.writelines(pieces)
-
-    def send_framed(self, frames: bytes, count: int) -> None:
-        """The same for so many small messages from `frame`, end to end. They wake the peer once."""
-        if self._can_send():
+            self.flush()
             self.sent_at = self._loop.time()
-            self.sent_messages += count
-            self.sent_bytes += len(frames)
-            self.transport.write(frames)
+            self.sent_bytes += size
+            self.send_large(pieces, size)
+
+    def post_framed(self, data: bytearray) -> None:
+        """As `post`, for a small message from `frame`."""
+        self._posted.append(data)
+        self.posted_bytes += len(data)
+        self.sent_messages += 1
+
+    def flush(self) -> None:
+        pieces, size = self._posted, self.posted_bytes
+        if pieces:
+            self._posted = []
+            self.posted_bytes = 0
+            if self._can_send():
+                self.sent_at = self._loop.time()
+                self.sent_bytes += size
+                self.transport.writelines(pieces)
 
     def _can_send(self) -> bool:
         if self.closed or self.transport.is_closing():

@@ -158,6 +158,18 @@ class Batch(Message, gc=False):
     wanted_s: float = 0.0  # if it is one query that may be slow: how long its answer is waited for
     mark: Mark | None = None  # of the frame
     short: bool = False  # its gateway has lately held requests back for want of rate
+    aim: int = 0  # the ordinal of the boundary for which it has left on time
+
+
+class Departures(Message):
+    """From the agents' parent: how long from now gateways should wait to send batches for this boundary.
+
+    After the last of those moments, or if there are none, its time is unknown.
+    """
+
+    attempt: int
+    ordinal: int
+    waits_s: list[float]
 
 
 class Answers(Message, gc=False):
@@ -303,6 +315,7 @@ Upward = (
     | Report
     | Receipts
     | Answers
+    | Departures
     | Want
     | Begin
     | Seal

@@ -1,0 +1,69 @@
+"""Says when gateways should send their batches, so that one message reaches the nodes just before each boundary.
+
+Steps are timed from the first answer of one boundary to the first of the next. A departure is a *lead* before the
+shortest of the recent ones would end. The lead covers the way up, the way down and the ballot, none of which can be
+seen from here, so it grows whenever a batch misses its boundary and shrinks slowly otherwise.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+
+from livesteer.wire import tree
+
+_STEPS_KEPT, _STEPS_MIN = 48, 3
+_LEAD_STEPS, _LEAD_S = 0.08, 0.002  # The least lead is their sum.
+_GROWTH, _SHRINKING = 1.5, 0.999  # At worst, one batch in 400 then misses.
+_RAGGED = 0.25  # If most steps are longer than the shortest by this part, a second departure is worth its message.
+_OVERDUE = 0.9
+
+
+class Timetable:
+    def __init__(self) -> None:
+        self._attempt = 0
+        self._ordinal = 0
+        self._heard_at = 0.0
+        self._steps_s: deque[float] = deque(maxlen=_STEPS_KEPT)
+        self._leads = 3.0  # times the least
+        self._aimed: dict[int, tree.Batch] = {}  # by gateway
+
+    def note_sent(self, batch: tree.Batch) -> None:
+        if batch.aim:
+            self._aimed[batch.gateway] = batch
+
+    def hear(self, answers: tree.Answers, mark: tree.Mark, now: float) -> tree.Departures | None:
+        """Returns what gateways are to be told, if these are the first answers of a boundary."""
+        if answers.attempt < self._attempt:
+            return None
+        if answers.attempt > self._attempt:
+            self._attempt = answers.attempt
+            self._ordinal = 0
+            self._steps_s.clear()
+            self._aimed.clear()
+        if self._shows_a_miss(answers, mark):
+            self._leads = min(self._leads * _GROWTH, 1 / _LEAD_STEPS)
+            self._aimed.clear()
+        if (steps := mark.ordinal - self._ordinal) <= 0:
+            return None
+        if self._ordinal:
+            self._steps_s.append((now - self._heard_at) / steps)
+        self._ordinal = mark.ordinal
+        self._heard_at = now
+        self._leads = max(self._leads * _SHRINKING, 1.0)
+        is_steady = steps == 1 and len(self._steps_s) >= _STEPS_MIN
+        return tree.Departures(self._attempt, mark.ordinal + 1, self._waits_s() if is_steady else [])
+
+    def _shows_a_miss(self, answers: tree.Answers, mark: tree.Mark) -> bool:
+        batch = self._aimed.get(answers.gateway)
+        if not batch or not answers.asked[0] <= batch.number <= answers.asked[1]:
+            return False
+        return mark.ordinal > batch.aim or answers.answered[1] < batch.number
+
+    def _waits_s(self) -> list[float]:
+        steps_s = sorted(self._steps_s)
+        shortest_s, quick_s = steps_s[0], steps_s[len(steps_s) // 4]
+        lead_s = self._leads * (_LEAD_STEPS * quick_s + _LEAD_S)
+        waits_s = [max(shortest_s - lead_s, 0.0)]
+        if quick_s - lead_s - waits_s[0] > _RAGGED * quick_s:
+            waits_s.append(quick_s - lead_s)
+        return [*waits_s, waits_s[-1] + _OVERDUE * quick_s]

@@ -1,0 +1,53 @@
+"""In the boundary lane a node gets one message in a step and sends one, whatever the number of nodes and gateways.
+
+A message is one write to a socket, since that is what wakes the other end.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+
+import pytest
+
+from tests.simulator.network import End
+from tests.simulator.seams import watch
+from tests.simulator.traffic import Stream, Team, probe
+from tests.simulator.world import Shape, World
+
+STEP_S = 0.1
+
+
+def nudge(run, _):
+    return run["row"].add("level", 0.0, region=(0, 0, 1, 1))
+
+
+def messages_a_step(world: World, steps: int) -> tuple[float, float]:
+    """The most that any agent gets, and the most that any sends."""
+    down, up = Counter(), Counter()
+
+    def note(end: End, _: object) -> None:
+        down[end.peer.host] += 1
+        up[end.host] += 1
+
+    last = world.job.step + steps
+    with watch(End, "write", before=note):
+        world.until(lambda: world.job.ranks[0].step >= last, "the steps have not ended")
+    return tuple(max(it[node] for node in world.cluster.nodes) / steps for it in (down, up))
+
+
+@pytest.mark.parametrize(
+    ("nodes", "stations", "gateways", "steps"), [(4, 0, 1, 100), (8, 2, 3, 100), (8, 2, 7, 100), (1000, 32, 3, 12)]
+)
+def test_a_node_has_one_message_each_way_in_a_step(nodes, stations, gateways, steps):
+    never = {"move_every": 10**6, "checkpoint_every": 10**6}
+    shape = Shape(gateways, stations, nodes, nodes, STEP_S, 0.05, lane="boundary", splitting=0.0, **never)
+    with World(shape) as world:
+        world.boot()
+        team = Team(world, "team", 3 * gateways)
+        queries = Stream(team, probe, 400, burst=2)
+        world.run(10 * STEP_S)
+        queries.forget()
+        down, up = messages_a_step(world, steps)
+    print(down, up, queries.percentile(0.99))
+    assert 0.9 < down < 1.2 and 0.9 < up < 1.2
+    assert queries.percentile(0.99) < 1.4 * STEP_S
