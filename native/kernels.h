@@ -62,6 +62,8 @@ void *scratch_take(Scratch **scratch, size_t count, size_t size);
 void scratch_free(Scratch **scratch);
 int usage_error(const char *format, ...);
 int malformed(void);
+bool arrive(int64_t *marks, int64_t places, int64_t place, int64_t count);
+int add_ballot_types(PyObject *module);
 PyObject *py_arrive(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_core(PyObject *module, PyObject *unused);
 PyObject *py_held_s(PyObject *module, PyObject *unused);

@@ -133,16 +133,20 @@ static void order_stores(void) {
 }
 
 /* The store and the loads are ordered, so of two ranks that arrive together at least one sees the other's mark. */
+bool arrive(int64_t *marks, int64_t places, int64_t place, int64_t count) {
+    __atomic_store_n(&marks[place], count, __ATOMIC_SEQ_CST);
+    for (int64_t at = 0; at < most(places, 1); at++)
+        if (__atomic_load_n(&marks[at], __ATOMIC_SEQ_CST) < count) return false;
+    return true;
+}
+
 PyObject *py_arrive(PyObject *module, PyObject *const *args, Py_ssize_t given) {
     if (given != 4) return PyErr_Format(PyExc_TypeError, "arrive(memoryview, int, int, int)");
     Py_buffer marks;
     long places = PyLong_AsLong(args[1]), place = PyLong_AsLong(args[2]), count = PyLong_AsLong(args[3]);
     if (PyErr_Occurred() || PyObject_GetBuffer(args[0], &marks, PyBUF_WRITABLE)) return NULL;
     int64_t *mark = marks.buf, room = (uintptr_t)mark % 8 ? 0 : marks.len / 8;
-    bool last = true, fits = 0 <= place && place < room && places <= room;
-    if (fits) __atomic_store_n(&mark[place], count, __ATOMIC_SEQ_CST);
-    for (long at = 0; fits && last && at < most(places, 1); at++)
-        last = __atomic_load_n(&mark[at], __ATOMIC_SEQ_CST) >= count;
+    bool fits = 0 <= place && place < room && places <= room, last = fits && arrive(mark, places, place, count);
     PyBuffer_Release(&marks);
     return fits ? Py_NewRef(last ? Py_True : Py_False) : PyErr_Format(PyExc_ValueError, "there is no such mark");
 }

@@ -78,6 +78,7 @@ static PyMethodDef functions[] = {
     {NULL},
 };
 
-static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "livesteer._native", "The array loops.", 0, functions};
+static PyModuleDef_Slot slots[] = {{Py_mod_exec, add_ballot_types}, {0}};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "livesteer._native", "The hot spots.", 0, functions, slots};
 
 PyMODINIT_FUNC PyInit__native(void) { return PyModuleDef_Init(&definition); }

@@ -131,3 +131,48 @@ def same_cells(one: np.ndarray, other: np.ndarray, rows: bytes, /) -> bool:
 
 def digest(array: np.ndarray, rows: bytes, /) -> int:
     """Of every cell in the rows whose flags are set, or with no flags in all. It doesn't depend on the strides."""
+
+class Sums:
+    """The base of `budget.sensor.Sensor`, which describes the attributes. Numbers begin as 0."""
+
+    table: Any
+    cast_at: float
+    left_at: float
+    elapsed_s: float
+    most_s: float
+    def __getattr__(self, name: str) -> Any: ...
+    def __setattr__(self, name: str, value: Any) -> None: ...
+    def begin(self) -> None: ...
+    def end(self, kind: int, /) -> float:
+        """Returns the rank's own time since `begin`, and begins again."""
+    def add(self, kind: int, cpu_s: float, /) -> float: ...
+    def add_quick(self, began: float, /) -> None:
+        """For a call that began then, and is timed by the wall clock alone."""
+    def cast(self, now: float, /) -> tuple[float, float, float]:
+        """As a rank enters a ballot: the time since the last, its busy time in that, and what steering took of it."""
+    def count(self, since_s: float, busy_s: float, unsteered_s: float, taken_s: float, /) -> None:
+        """After a ballot, with the greatest of each that any rank has voted."""
+
+BALLOT_WORDS: int  # that `Votes` casts, before two for each gateway
+
+class Votes:
+    """The base of `rank.voter.Voter`, which describes the attributes and has the methods that this calls."""
+
+    published: int
+    standing: float
+    standing_least: float
+    stirred: bool
+    cramped: bool
+    eventful: bool
+    asked: bool
+    def __getattr__(self, name: str) -> Any: ...
+    def __setattr__(self, name: str, value: Any) -> None: ...
+    def watch(self, sensor: Sums, views: tuple[Any, ...], /) -> None: ...
+    def cast(self, value: float, step: int, habits: int, declared: bool, /) -> None:
+        """Fill in the votes, for the caller to reduce in place and then `count`. It times itself."""
+    def count(self, in_step: bool, /) -> float:
+        """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
+    def close_batches(self) -> None:
+        """At `apply`: settle what this boundary answers, since a later ballot may come before its `publish`."""
+    def take_batches(self) -> list[tuple[int, int, int]]:
+        """Each gateway's number, and the first and last batch that this boundary answers."""

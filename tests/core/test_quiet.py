@@ -169,7 +169,7 @@ def test_steps_that_suddenly_grow_long_are_all_kept(run):
 
 
 def test_ranks_at_different_steps_are_found_at_the_next_ballot(run):
-    run.minimum = lambda values: len(values) > 2 and np.put(values, 1, values[1] - (1 << 16))
+    run.minimum = lambda values: len(values) > 4 and np.put(values, 3, values[3] - (1 << 16))
     with pytest.raises(livesteer.UsageError, match="ranks gave apply steps from"):
         for _ in range(10):
             run.advance()

@@ -18,6 +18,7 @@ from livesteer.agent.answers import Answerer
 from livesteer.agent.cores import Cores
 from livesteer.agent.slow_views import Worker
 from livesteer.rank import lane
+from livesteer.rank.voter import Voter
 from livesteer.views import batch
 from tests.simulator.loop import Process, Scheduler
 from tests.simulator.seams import watch
@@ -250,5 +251,5 @@ class CoreWorld(World):
             patch.object(batch, "split", priced),
             patch.object(Worker, "run", in_thread),
             watch(Agent, "_receive", before=lambda *_: self._running().compute(costs.wake_s)),
-            watch(lane.Lane, "count", before=lambda *_: self._running().compute(costs.upkeep_s)),
+            watch(Voter, "count", after=lambda *_: self._running().compute(costs.upkeep_s)),
         ]

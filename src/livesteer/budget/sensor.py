@@ -21,6 +21,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
+from livesteer._native import Sums
 from livesteer.budget import clock, cores
 from livesteer.budget.controller import RECENT_S
 from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
@@ -31,118 +32,82 @@ UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS = _OWN_KINDS = range(5)
 NEIGHBOURS = 8  # that a late rank holds up; the slowest rank is among them by chance
 # Short calls are timed by the wall clock alone. One that seems to take longer than this has lost its core.
 QUICK_S_MAX = 3e-4
-_BALLOT_S_MAX = 1e-3  # the same for a boundary's, which may settle the accounts
-_BALLOT_S_USUAL = 5e-5
 
 
-class Sensor:
-    """A call with work is timed from `begin` to `end`. A quick one is given to `add_quick`."""
+class Sensor(Sums):
+    """A call with work is timed from `begin` to `end`. A quick one is given to `add_quick`.
+
+    Those, and its part in each ballot, are in native/sums.c.
+    """
 
     WIDTH = 7 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
-        *("_agent_s", "_aside_until", "_ballots", "_began", "_blocked_s", "_commanded_s", "_core", "_cpu_s"),
-        *("_delay_s", "_drift_s", "_elsewhere_s", "_felt", "_first", "_mates_s", "_neighbourly", "_period_s"),
-        *("_period_seen", "_queued_s", "_quick_s", "_recent", "_row", "_seen", "_slack_s", "_spent_s", "_stopped"),
-        *("_upkeep_s", "_waits", "cast_at", "copy_s", "elapsed_s", "fetch_s", "frame_s", "left_at", "most_s"),
-        *("steps", "table", "_busy_s"),
+        *("_neighbourly", "_period_seen", "_queued_s", "_recent", "_stopped"),
+        *("copy_s", "fetch_s", "frame_s", "steps"),
     )
 
+    # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
+    _began_s: float
+    _began_cpu_s: float
+    _waited_s: float
+    _spun_s: float
+    # This rank's, in this period.
+    _period_s: float
+    _upkeep_s: float  # in quick calls
+    _mates_s: float  # that other ranks' calls have used of its core
+    _agent_s: float  # that the agent has
+    _elsewhere_s: float
+    _slack_s: float  # that it has waited in the solver's reductions
+    _commanded_s: float  # in commands, with their waits for other ranks
+    _drift_s: float  # in other waits that the solver alone would not have had
+    # The same on all ranks, in this period.
+    _ballots: int
+    elapsed_s: float
+    _delay_s: float  # that steering would have added if ranks waited for each other only in ballots
+    most_s: float  # the sum, over ballots, of the most that was taken from any rank
+
     def __init__(self, rank: int, size: int) -> None:
-        self.table: Any = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
+        self.table = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
+        self._clocks = vars(clock)
         self._first = float(rank == 0)
         self._neighbourly = min(NEIGHBOURS / size, 1.0)
         self._stopped: tuple[float, tuple[float, ...]] | None = None  # when, and the table's words then
-
-        # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
-        self._began = (0.0, 0.0)
-        self._waits = (0.0, 0.0)
-        self._aside_until = 0.0
-
-        # This rank's, since its last ballot.
-        self._quick_s = 0.0
-        self.cast_at = self.left_at = clock.now_s()  # when it entered that ballot's reduction, and left it
-        self._busy_s = 0.0  # before it entered that
-        self._cpu_s = 0.0
-        self._blocked_s = 0.0
+        self.cast_at = self.left_at = clock.now_s()  # when it entered its last ballot's reduction, and left it
         self._core = clock.core()
-        self._row = cores.row_of(self._core)
-        self._seen: tuple[float, ...] = self._look()  # as `_look` gave it at that ballot
-
-        # This rank's, in this period.
-        self._period_s = 0.0
-        self._period_seen = [0.0] * 3  # the agent's totals by what they were for, as it began
+        self._period_seen = [0.0] * 3  # the agent's totals by what they were for, as the period began
         self._queued_s = 0.0  # the kernel's count, as it began
         self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
-        self._spent_s = [0.0] * len(_OWN_KINDS)
-        self._upkeep_s = 0.0  # in quick calls
-        self._mates_s = 0.0  # that other ranks' calls have used of its core
-        self._agent_s = 0.0  # that the agent has
-        self._elsewhere_s = 0.0
-        self._slack_s = 0.0  # that it has waited in the solver's reductions
-        self._commanded_s = 0.0  # in commands, with their waits for other ranks
-        self._drift_s = 0.0  # in other waits that the solver alone would not have had
-        self._recent = (0.0, 0.0)  # time passed and such waits, both fading
+        self._spent_s: Any = memoryview(bytearray(8 * len(_OWN_KINDS))).cast("d")
+        self._recent = (0.0, 0.0)  # time passed and `_drift_s`, both fading
         self.frame_s = 0.0
         self.copy_s = 0.0
         self.fetch_s = 0.0
-
-        # The same on all ranks, in this period.
         self.steps = 0
-        self._ballots = 0
-        self.elapsed_s = 0.0
-        self._delay_s = 0.0  # that steering would have added if ranks waited for each other only in ballots
-        self.most_s = 0.0  # the sum, over ballots, of the most that was taken from any rank
 
     @property
     def slack_s(self) -> float:
         """This rank's mean wait in the period's ballots."""
         return self._slack_s / (self._ballots or 1)
 
-    def add_quick(self, began: float) -> None:
-        spent_s = clock.now_s() - (began if began > self._aside_until else self._aside_until)
-        self._quick_s += spent_s if spent_s < _BALLOT_S_MAX else _BALLOT_S_USUAL
-
-    def begin(self) -> None:
-        self._began = clock.held_s(), clock.cpu_s()
-        self._waits = 0.0, 0.0
-
     def peek(self) -> tuple[float, float]:
         """The time since `begin`, by `held_s` and `cpu_s`."""
-        return clock.held_s() - self._began[0], clock.cpu_s() - self._began[1]
-
-    def end(self, kind: int) -> float:
-        """Returns the rank's own time since `begin`, and begins again."""
-        (began_s, began_cpu_s), (waited_s, spun_s) = self._began, self._waits
-        self.begin()
-        held_s, cpu_s = self._began[0] - began_s, self._began[1] - began_cpu_s
-        if kind == COMMANDS:
-            self._commanded_s += held_s
-        else:
-            self._drift_s += waited_s
-        return self.add(kind, max(cpu_s - spun_s, 0.0), held_s - waited_s)
+        return clock.held_s() - self._began_s, clock.cpu_s() - self._began_cpu_s
 
     @contextmanager
     def aside(self, kind: int) -> Iterator[None]:
         """Time some work by itself, and leave it out of any call that it is in."""
-        (began_s, began_cpu_s), waits = self._began, self._waits
+        outer = self._began_s, self._began_cpu_s, self._waited_s, self._spun_s
         self.begin()
-        from_s, from_cpu_s = self._began
+        from_s, from_cpu_s = self._began_s, self._began_cpu_s
         try:
             yield
         finally:
             self.end(kind)
-            self._began = began_s + self._began[0] - from_s, began_cpu_s + self._began[1] - from_cpu_s
-            self._waits = waits
+            began_s, began_cpu_s, self._waited_s, self._spun_s = outer
+            self._began_s += began_s - from_s
+            self._began_cpu_s += began_cpu_s - from_cpu_s
             self._aside_until = clock.now_s()
-
-    def add(self, kind: int, cpu_s: float, held_s: float = 0.0) -> float:
-        blocked_s = max(held_s - cpu_s, 0.0)
-        self._spent_s[kind] += cpu_s + blocked_s
-        self._cpu_s += cpu_s
-        self._blocked_s += blocked_s
-        self.table[self._row + RANKS] += cpu_s
-        return cpu_s + blocked_s
 
     def add_effects(self, held_s: float, cpu_s: float) -> None:
         """For the solver's response to commands, in which its collectives can't be told from its work."""
@@ -151,7 +116,8 @@ class Sensor:
 
     def note_wait(self, held_s: float, cpu_s: float) -> None:
         """For a collective. MPI spins while it waits."""
-        self._waits = self._waits[0] + held_s, self._waits[1] + cpu_s
+        self._waited_s += held_s
+        self._spun_s += cpu_s
 
     def note_frame(self, frame_s: float, afresh: bool = False) -> None:
         """What a fresh frame takes. One slow frame says little."""
@@ -173,47 +139,10 @@ class Sensor:
             stopped_s = clock.now_s() - stopped_at
             self.cast_at += stopped_s
             self.left_at += stopped_s
-            self._seen = tuple([seen + now - it for seen, now, it in zip(self._seen, self._look(), then, strict=True)])
-
-    def cast(self, now: float) -> tuple[float, float, float]:
-        """As a rank enters a ballot: the time since the last, its busy time in that, and what steering took of it."""
-        self.table[self._row + RANKS] += self._quick_s
-        self._upkeep_s += self._quick_s
-        taken_s = own_s = self._quick_s + self._cpu_s + self._blocked_s
-        self._quick_s = self._cpu_s = self._blocked_s = 0.0
-        ranks_before_s, agent_before_s, elsewhere_before_s = self._seen
-        ranks_s, agent_s, elsewhere_s = self._seen = self._look()
-        # Other ranks may have worked while this one was blocked. A total goes back if the board is a new one.
-        if (mates_s := ranks_s - ranks_before_s - own_s) > 0.0:
-            self._mates_s += mates_s
-            taken_s += self._felt * mates_s
-        if agent_s > agent_before_s:
-            self._agent_s += agent_s - agent_before_s
-            taken_s += self._felt * (agent_s - agent_before_s)
-        if elsewhere_s > elsewhere_before_s:
-            self._elsewhere_s += elsewhere_s - elsewhere_before_s
-            taken_s += elsewhere_s - elsewhere_before_s
-        if (core := clock.core()) != self._core:
-            self._core = core
-            self._row = cores.row_of(core)
-            self._seen = self._look()
-        since_s = now - self.cast_at
-        self.cast_at = now
-        self._period_s += since_s
-        self._busy_s = now - self.left_at
-        return since_s * self._first, self._busy_s, taken_s  # one rank's times add up to the clock
-
-    def count(self, since_s: float, busy_s: float, unsteered_s: float, taken_s: float) -> None:
-        """After a ballot, with the greatest of each that any rank has voted."""
-        self._ballots += 1
-        self.elapsed_s += since_s
-        self._delay_s += busy_s - unsteered_s
-        self.most_s += taken_s
-        ranks_s, agent_s, elsewhere_s = self._seen
-        if (used_s := self.table[self._row + AGENT] - agent_s) > 0.0:  # free, while the slowest rank was still at work
-            self._seen = ranks_s, agent_s + min(used_s, max(busy_s - self._busy_s, 0.0)), elsewhere_s
-        if self.left_at > self.cast_at:
-            self._slack_s += self.left_at - self.cast_at
+            ranks_s, agent_s, elsewhere_s = [now - it for now, it in zip(self._look(), then, strict=True)]
+            self._seen_ranks_s += ranks_s
+            self._seen_agent_s += agent_s
+            self._seen_elsewhere_s += elsewhere_s
 
     def cast_period(self, signals: Signals, sharers: float) -> list[float]:
         """Votes, to be combined by minimum. `sharers` is how many ranks take turns on a core."""
@@ -246,12 +175,12 @@ class Sensor:
         return reading
 
     def _look(self) -> tuple[float, ...]:
-        table = self.table
-        return table[self._row + RANKS], table[self._row + AGENT], table[ELSEWHERE]
+        row = cores.row_of(self._core)
+        return self.table[row + RANKS], self.table[row + AGENT], self.table[ELSEWHERE]
 
     def _take_kinds(self, sharers: float) -> list[float]:
         """What has been taken from this rank in the period. Other ranks' calls are taken to be like its own."""
-        own_s, felt = self._spent_s, self._felt
+        own_s, felt = self._spent_s.tolist(), self._felt
         # A rank with little to do would otherwise pass off the others' frames or answers as its own upkeep.
         crowding = min(1 + felt * self._mates_s / (sum(own_s) or math.inf), sharers)
         agent_s = felt * self._agent_s + self._elsewhere_s
@@ -264,6 +193,7 @@ class Sensor:
             if 0.0 <= queued_s - self._queued_s < self._mates_s + self._agent_s:
                 self._felt = (queued_s - self._queued_s) / (self._mates_s + self._agent_s)
             self._queued_s = queued_s
-        self._spent_s = [0.0] * len(_OWN_KINDS)
+        for kind in _OWN_KINDS:
+            self._spent_s[kind] = 0.0
         self._upkeep_s = self._mates_s = self._agent_s = self._elsewhere_s = 0.0
         return [crowding * it for it in own_s] + [scale * it for it in parts_s]

@@ -15,7 +15,6 @@ from livesteer.budget.sensor import Sensor
 from livesteer.frames import board, outbox
 from livesteer.rank.node import Node
 
-_HASTE = 4.0  # time that steering takes shortens a period by so many times as much, so that overload is met sooner
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
 _LANE_TURN_S = 3.0
 
@@ -29,9 +28,7 @@ class Accounts:
         self.sensor = sensor
         self.controller = Controller(budget)
         self.rhythm = Rhythm()
-        self._due_s = 0.0  # how long the sensor's period is to be
-        # True if this rank could not keep its last frame.
-        self.cramped = False
+        self.due_s = 0.0  # how long the sensor's period is to be
         self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
         # The agent's count of requests for a lasting frame: as last seen, and when the last one was kept.
@@ -41,20 +38,16 @@ class Accounts:
         self.commands_step = self._voted_step = -1
         self._lane = os.environ.get("LIVESTEER_LANE", "")
 
-    def are_due(self) -> bool:
-        """After a ballot: whether the next is to settle them. It is the same on all ranks."""
-        return self.sensor.elapsed_s + _HASTE * self.sensor.most_s >= self._due_s
-
     def note_copy(self) -> None:
         self._served = self._wanted
         self.rhythm.note_copy()
 
-    def cast(self, node: Node | None) -> list[float]:
-        """Votes, to be combined by minimum."""
+    def cast(self, node: Node | None, cramped: bool) -> list[float]:
+        """Votes, to be combined by minimum. A rank is `cramped` if it could not keep its last frame."""
         now = clock.now_s()
         self._voted_step = self.commands_step
         if not node:
-            return [0.0, *self.sensor.cast_period(Signals(frameless=self.cramped or self._keeps_no_frames(now)), 1.0)]
+            return [0.0, *self.sensor.cast_period(Signals(frameless=cramped or self._keeps_no_frames(now)), 1.0)]
         floats, words = node.board.floats, node.outbox.ints
         self.calls = node.board.ints[board.CALLS]
         self._wanted = node.board.ints[board.WANTED]
@@ -62,7 +55,7 @@ class Accounts:
             watched=floats[board.WATCHED_UNTIL] > now,
             followed=floats[board.FOLLOWED_UNTIL] > now,
             wanted=self._wanted != self._served,
-            frameless=self.cramped or floats[board.FRAMELESS_UNTIL] > now or self._keeps_no_frames(now),
+            frameless=cramped or floats[board.FRAMELESS_UNTIL] > now or self._keeps_no_frames(now),
             short=floats[board.SHORT_UNTIL] > now,
             pressed=floats[board.PRESSED_UNTIL] > now,
             sharing=not words[outbox.SPARE],
@@ -85,7 +78,7 @@ class Accounts:
         # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
         period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
         period_s = period_s if reading.signals.watched else PERIOD_S
-        self._due_s = 0.0 if starting else period_s - 1.5 * ballots_apart_s
+        self.due_s = 0.0 if starting else period_s - 1.5 * ballots_apart_s
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

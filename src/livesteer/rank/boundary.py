@@ -4,10 +4,11 @@ A ballot settles the next boundary's work, alike on all ranks: the last command 
 questions to answer (`due.py`). `apply` takes that over, since a solver may call `agree` again before `publish`. Work
 that a boundary has not done, because the solver didn't publish there, stays due.
 
-A boundary is of one of three kinds.
+A boundary is of one of four kinds.
 
 - A quiet one has nothing due. It only notes its step, which the rest of the rank is told of later, and it wakes nobody.
-- A working one applies commands, answers questions, keeps a frame or shows the accounts.
+- A showing one answers questions or keeps a frame, and is otherwise as lean as a quiet one.
+- A full one also applies commands, compares declarations or shows the accounts.
 - A skipped one has no ballot, since steps are too short to pay for one each. It is quiet unless work has stayed due.
 
 The sensor times every call. Those with nothing to do are timed by the wall clock alone, which is the cheapest.
@@ -34,6 +35,7 @@ from livesteer.rank.comm import Timed
 from livesteer.rank.commands import NOTHING, Commands
 from livesteer.rank.due import Frame, Standing, decide
 from livesteer.rank.effects import Effects
+from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 from livesteer.rank.opening import AttemptStart
 from livesteer.rank.publisher import Publisher
@@ -50,22 +52,12 @@ class Boundary:
     """`looking` says whether the next `apply` or `publish` may use the objects. It is the same on all ranks."""
 
     __slots__ = (
-        *(
-            "_agreed",
-            "_announced",
-            "_holder",
-            "_answered_at",
-            "_answering",
-            "_asked",
-            "_attempt",
-            "_binding_clock",
-            "_binding_s",
-        ),
-        *("_bindings", "_comm", "_commanding", "_commands", "_effects", "_frame", "_framed_at", "_gateways"),
-        *("_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects", "_ordinal", "_passed"),
-        *("_passed_before", "_publisher", "_regular_from", "_reopened", "_rhythm", "_sensor", "_settled", "_shown"),
-        *("_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter", "_words", "_writer", "accounts"),
-        *("_bound_s", "_commanded_at", "_reduces", "excused", "lazy", "looking"),
+        *("_agreed", "_announced", "_answered_at", "_answering", "_asked", "_attempt", "_binding_clock", "_binding_s"),
+        *("_bindings", "_bound_s", "_comm", "_commanded_at", "_commanding", "_commands", "_effects", "_frame"),
+        *("_framed_at", "_gateways", "_gone_on", "_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects"),
+        *("_ordinal", "_passed", "_passed_before", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
+        *("_sensor", "_settled", "_shown", "_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter"),
+        *("_waiting", "_words", "_writer", "accounts", "excused", "lazy", "looking"),
     )
 
     def __init__(
@@ -89,6 +81,7 @@ class Boundary:
         self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
         self._node: Node | None = None
         self._words: Any = writer.ints if writer else [0] * (ANSWERING + 1)  # for the agent to see
+        self._gone_on: Any = [0]  # the board's PASSED
 
         self._sensor: Sensor = comm.sensor
         self.accounts = Accounts(opening.budget, self._sensor)
@@ -97,7 +90,7 @@ class Boundary:
         self._binding_clock: Callable[[], float] | None = None
         self._binding_s = 0.0
         self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
-        self._lane = self._voter.lane
+        self._lane = Lane(objects)
 
         # What the solver has been told since the last `apply`.
         self.looking = True
@@ -114,6 +107,7 @@ class Boundary:
         self._asked = False  # there are questions to answer
         self._commanding = True  # `apply` has commands, schedules or declarations to see to
         self._settled = False  # the accounts have been settled, and not yet shown
+        self._waiting = True  # something may fall due even if no ballot brings news
         self._skips = 0  # boundaries until the next with a ballot
 
         # This boundary's work, from `apply` to `publish`.
@@ -130,7 +124,6 @@ class Boundary:
         self._shown = 0  # the commands' changes, as the last frame had them
         self._regular_from = 0  # the serial from which frames have been fresh
         self._announced = 0
-        self._holder: Node | None = None  # set while the last boundary's answers wait for an idle core
         # How many boundaries there have been, and had been at the last frame, answers and batch.
         self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
         self._unfinished = 0  # batches in a row that the clock has ended with entries left over
@@ -144,26 +137,21 @@ class Boundary:
             self._decide()
         elif self._skips:
             return self._agree_without_ballot(value)
-        began = clock.now_s()
-        self._take_outside_time()
-        voter.cast(value, step, began)
-        if holder := self._holder:
-            holder.end_step()
-        sensor.add_quick(began)
+        voter.cast(value, step, self._commands.habits, self._objects.changed)
         self._untimed.minimum(voter.votes)
-        sensor.left_at = began = clock.now_s()
-        if holder:
-            holder.release()
-            self._holder = None
-        value = voter.count()
-        self._decide()
-        self._look()
-        sensor.add_quick(began)
+        value = voter.count(True)
+        self._voted = True
+        if voter.eventful or voter.asked or self._waiting or self._commanding:
+            self._decide()
+            self._look()
+        else:
+            self.looking = False
+        sensor.add_quick(sensor.left_at)
         return value
 
     def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:
-        if (node := self._node) and not last and node.ints[PASSED] <= step:
-            node.ints[PASSED] = int(step) + 1
+        if not last and self._gone_on[0] <= step:
+            self._gone_on[0] = int(step) + 1
         self._reduces = self._agreed
         waits = self._reopened and self._keeps_its_word()
         alone = not (self._agreed or self._skips) and self._vote_alone(step)
@@ -177,7 +165,11 @@ class Boundary:
         self._steps += 1
         self.looking = True
         self.excused = self._agreed = self._voted = False
-        if self._commanding or self._settled or self._asked or self._frame is not _NONE:
+        if self._asked or self._frame is not _NONE:
+            self._keeping = _NONE if waits else self._frame
+            self._answering = self._asked and not waits
+            self._voter.close_batches()
+        if self._commanding or self._settled:
             effects = self._begin_work(step, time, waits, began)
         else:
             effects = NOTHING
@@ -211,12 +203,15 @@ class Boundary:
     def publish(self, step: int, time: float) -> None:
         began = clock.now_s()
         self._ordinal += self._voter.note_publish(step)
-        if self._passed and not (self._publisher.redeclared or self._objects.unshown or self._settled):
-            self._passed = step, time
-            self._sensor.add_quick(began)
-        else:
+        if not self._passed or self._publisher.redeclared or self._objects.unshown or self._settled:
             self.catch_up()
             self._finish_work(step, time)
+        else:
+            self._passed = step, time
+            self._sensor.add_quick(began)
+            if self._answering or self._keeping is not _NONE:
+                self._sensor.begin()
+                self._show(step, time, False)
         if self._bindings.bounded:
             self._bindings.end_bounds()
 
@@ -308,7 +303,8 @@ class Boundary:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
         frontier = voter.ballot.frontier
-        if not (self._lane.due or rhythm.regular or rhythm.copy_due or frontier > applied):
+        self._waiting = bool(voter.asked or rhythm.regular or rhythm.copy_due or frontier > applied or self._frame)
+        if not self._waiting:
             return
         standing = Standing(
             applied,
@@ -318,7 +314,7 @@ class Boundary:
             self._steps - self._answered_at,
             self._steps - self._commanded_at,
             self._unfinished > 1 and self._ledger.holds_cancellation(frontier),
-            self._lane.due,
+            voter.asked,
             self._commands.changes != self._shown,
         )
         due = decide(standing, rhythm)
@@ -370,12 +366,8 @@ class Boundary:
         publisher.take_editing_s()
 
     def _begin_work(self, step: int, time: float | None, waits: bool, began: float) -> frozenset[str]:
-        """The part of a working boundary that is in `apply`. If it `waits`, the work stays due."""
+        """The part of a full boundary that is in `apply`. If it `waits`, the work stays due."""
         self.catch_up()
-        self._keeping = _NONE if waits else self._frame
-        self._answering = self._asked and not waits
-        if self._answering:
-            self._lane.begin()
         self._commands.reach(step, time)
         self._sensor.add_quick(began)
         effects = self._apply_commands(self._ledger.applied if waits else self._last) if self._commanding else NOTHING
@@ -393,8 +385,11 @@ class Boundary:
         changes, due = commands.changes, last > self._ledger.applied
         commands.pace = Pace(budget * (self._attempt > 0), self._rhythm.step_s)
         self._words[ANSWERING] = _AT_COMMANDS
-        with self._bindings:
-            effects = commands.apply(last, _BATCH_S * budget)
+        try:
+            with self._bindings:
+                effects = commands.apply(last, _BATCH_S * budget)
+        finally:
+            self._voter.follow_ledger()
         self._words[ANSWERING] = _AT_COMMANDS * bool(effects)
         if due:
             self._commanded_at = self._steps
@@ -408,49 +403,63 @@ class Boundary:
         return self._commands.busy or self._last > self._ledger.applied or self._voter.compare_due
 
     def _finish_work(self, step: int, time: float) -> None:
-        """The part of a working boundary that is in `publish`. Its time goes to whatever has caused it."""
-        sensor, objects = self._sensor, self._objects
+        """The part of a full boundary that is in `publish`."""
         self._words[ANSWERING] = 0
         effects_s = self._effects.end()
         self.accounts.commands_step = int(step)
         self._take_outside_time(self._cause(UPKEEP))
-        sensor.begin()
-        cause = UPKEEP
+        self._sensor.begin()
         if news := self._commands.publish(time, effects_s):
             self._commanding = self._has_commands()
-            sensor.end(cause := COMMANDS)
+            self._voter.follow_ledger()
+            self._forget_outside_time()
+            self._sensor.end(COMMANDS)
         if self._publisher.redeclared:
             self._publisher.redeclared = False
-            objects.check()
+            self._objects.check()
+        self._show(step, time, news)
+
+    def _show(self, step: int, time: float, commanded: bool) -> None:
+        """Answer, keep a frame and tell the agent. The time since `Sensor.begin` goes to whatever has caused it."""
+        sensor, publisher, answering = self._sensor, self._publisher, self._answering
+        keeping = self._keeping is not _NONE
+        if publisher.binding_s or publisher.lending_s:
+            self._take_outside_time(self._cause(UPKEEP))
+        cause = COMMANDS if commanded else UPKEEP
         with self._bindings:
-            if self._answering:
+            if answering:
                 self._answer(step, time)
                 cause = ANSWERS
-            listed = self._show_objects()  # first, since an agent may report a frame as soon as it is finished
-            if self._keeping is not _NONE:
-                if self._answering:
+            # This comes first, since an agent may report a frame as soon as it is finished.
+            listed = self._objects.unshown and self._show_objects()
+            if keeping:
+                if answering:
                     sensor.end(ANSWERS)
                 cause = COPIES if self._keeping is _LASTING else FRAMES
                 aside_s = self._keep_frame(step, time)
-        self._announce(step, time, bool(news) or self._keeping is not _NONE, listed)
-        self._forget_outside_time()
+        self._announce(step, time, commanded or keeping or answering, listed)
+        if publisher.binding_s or publisher.lending_s:
+            self._forget_outside_time()
         spent_s = sensor.end(cause)
-        if self._keeping is not _NONE:
+        if keeping:
             self._note_frame(spent_s, aside_s)
-        elif self._answering:  # the wall clock, which times a fetch, runs on if the rank loses its core
-            sensor.note_fetch(min(self._publisher.fetching_s, spent_s) + self._bound_s)
+        elif answering:  # the wall clock, which times a fetch, runs on if the rank loses its core
+            sensor.note_fetch(min(publisher.fetching_s, spent_s) + self._bound_s)
         self._settled = self._answering = False
         self._keeping = _NONE
         self._bound_s = 0.0
 
     def _answer(self, step: int, time: float) -> None:
-        self._write_state(step, time)  # so that every gateway hears of a step that a client may have seen
-        self._words[ANSWERING] = _AT_QUERIES
-        self._publisher.fetching_s = 0.0
-        self._lane.answer(self._node, int(step), time, self._ledger.applied, self._ordinal)
-        self._words[ANSWERING] = 0
+        batches = self._voter.take_batches()
+        self._asked = self._voter.asked  # a later ballot has come before this `publish`
         self._answered_at = self._steps
-        self._asked = self._lane.due  # a later ballot has come before this `publish`
+        self._publisher.fetching_s = 0.0
+        if node := self._node:
+            if node.speaks:  # so that every gateway hears of a step that a client may have seen
+                self._write_state(node, step, time)
+            self._words[ANSWERING] = _AT_QUERIES
+            self._lane.answer(node, batches, (int(step), time, self._ledger.applied, self._ordinal))
+            self._words[ANSWERING] = 0
 
     def _announce(self, step: int, time: float, news: bool, listed: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
@@ -460,34 +469,36 @@ class Boundary:
             self._regular_from = self._voter.published * regular
         if self._settled or new_lane or listed or self._objects.unshown:
             self._show_state(step, time)
-            listed |= self._show_objects()
-        urgent = news or new_lane
-        if news := urgent or self._answering:
+            listed |= self._objects.unshown and self._show_objects()
+        if news := news or new_lane:
             self._announced += 1
         if writer and (news or listed) and writer.announce(self._ledger.applied):
             if node and news:
-                self._holder = node if self._answering and self._rhythm.sends_in_slack else None
-                node.finish(self._announced, urgent, bool(self._holder))
+                node.finish(self._announced)
             if listed or not node:
                 writer.folder.ring()
 
     def _show_state(self, step: int, time: float) -> None:
         if node := self._node:
-            node.follow_agent()
-            self._sensor.table = node.board.cores
-            self._write_state(step, time)
+            self._follow_agent(node)
+            if node.speaks:
+                self._write_state(node, step, time)
 
-    def _write_state(self, step: int, time: float) -> None:
-        if (node := self._node) and node.speaks:
-            allowance = self.accounts.controller.allowance
-            node.board.write_state(int(step), time, self._rhythm.step_s, self._regular_from, allowance)
+    def _write_state(self, node: Node, step: int, time: float) -> None:
+        allowance = self.accounts.controller.allowance
+        node.board.write_state(int(step), time, self._rhythm.step_s, self._regular_from, allowance)
+
+    def _follow_agent(self, node: Node, moved: bool = False) -> None:
+        if moved or node.follow_agent():
+            self._voter.follow_node(node)
+            self._sensor.table = node.board.cores
+            self._gone_on = node.ints[PASSED:]
 
     def _show_objects(self) -> bool:
-        """True if the list of objects has changed."""
-        if not self._objects.unshown:
-            return False
+        """True if there is a board on which to show them."""
+        self.catch_up()
         if self._node:
-            self._node.follow_agent()
+            self._follow_agent(self._node)
         self._objects.show(self._node, self._commands.step)
         return self._node is not None
 
@@ -499,7 +510,7 @@ class Boundary:
         kept = self._publisher.publish(
             voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting, self._ordinal
         )
-        self.accounts.cramped = not kept
+        voter.cramped = not kept
         self._kept = voter.published if kept else self._kept
         self._shown = self._commands.changes
         self._frame = _NONE
@@ -525,8 +536,9 @@ class Boundary:
         writer, comm = self._writer, self._comm
         if writer and writer.shared:
             try:
-                self._node = self._voter.node = Node(writer, self._attempt, comm.rank, comm.size, self._gateways)
+                self._node = Node(writer, self._attempt, comm.rank, comm.size, self._gateways)
             except OSError:
+                self._voter.follow_node(None)  # the mailbox may be new
                 return
-            self._sensor.table = self._node.board.cores
+            self._follow_agent(self._node, moved=True)
             self._objects.unshown = bool(self._objects.own)

@@ -5,11 +5,9 @@ from __future__ import annotations
 import contextlib
 
 from livesteer._native import arrive
-from livesteer.budget import clock, cores
-from livesteer.budget.cores import FINISHED, FINISHED_AFTER
-from livesteer.frames.board import CATALOGUE, HELD, IDLE_CORE, LISTENER, PLACES, Board
+from livesteer.frames.board import CATALOGUE, LISTENER, PLACES, Board
 from livesteer.frames.late_bell import LateBell
-from livesteer.frames.outbox import CORES, PLACE, SHARERS, Outbox
+from livesteer.frames.outbox import PLACE, Outbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
 from livesteer.wire import codec
@@ -26,12 +24,16 @@ class Node:
     def _open(self) -> None:
         board = Board(self._folder.path, self._attempt, self._gateways)
         self.board, self.outbox = board, Outbox(self._folder.path, self._attempt, self._rank, create=True)
-        self.ints, self.rings, self._words = board.ints, board.rings, self.outbox.ints
-        self._voted, self._finished = board.voted, board.finished
+        self.ints = board.ints
+        self._words = self.outbox.ints
+        self._finished = board.finished
         self._folder.ring(newcomer=True)
 
-    def follow_agent(self) -> None:
+    def follow_agent(self) -> bool:
+        """True if the rank has moved to other files."""
+        board = self.board
         self._writer.follow_agent(self._move)
+        return self.board is not board
 
     def _move(self) -> None:
         old_outbox = self.outbox
@@ -44,39 +46,12 @@ class Node:
         """Whether it is for this rank to write the ranks' state on the board."""
         return self._words[PLACE] <= 1
 
-    def votes_last(self, ballot: int) -> bool:
-        """Whether every other rank of the node has reached this ballot. With no agent to list them, none has."""
-        place = self._words[PLACE]
-        return place > 0 and arrive(self._voted, self.ints[PLACES], place - 1, ballot)
-
-    def finish(self, boundary: int, rings: bool = True, holds: bool = False) -> None:
-        """Say that this rank has left its news of a boundary. The last to do so wakes the agent.
-
-        If it `holds` the answers, the agent leaves them until `end_step` or `release`.
-        """
+    def finish(self, boundary: int) -> None:
+        """Say that this rank has left its news of a boundary. The last to do so wakes the agent."""
         place = self._words[PLACE]
         if place and not arrive(self._finished, self.ints[PLACES], place - 1, boundary):
             return
-        self.ints[HELD] = boundary if holds and place else 0
-        if self.ints[HELD] and not rings:
-            return
         if not (listener := self.ints[LISTENER]) or not self._late_bell.press(listener):
-            self._folder.ring()
-
-    def end_step(self) -> None:
-        """This rank is about to wait for the others. If that leaves its core idle, the agent may use it for nothing."""
-        if boundary := self.ints[HELD]:
-            table, core = self.board.cores, clock.core()
-            row = cores.row_of(core)
-            table[row + FINISHED] = finished = table[row + FINISHED] * (table[row + FINISHED_AFTER] == boundary) + 1
-            table[row + FINISHED_AFTER] = boundary
-            if finished * self._words[CORES] >= self._words[SHARERS]:
-                self.ints[IDLE_CORE] = core + 1
-                self.release()
-
-    def release(self) -> None:
-        if self.ints[HELD]:
-            self.ints[HELD] = 0
             self._folder.ring()
 
     def show(self, catalogue: Catalogue) -> bool:
@@ -95,6 +70,5 @@ class Node:
         return True
 
     def close(self) -> None:
-        self.release()
         self.outbox.close()
         self._late_bell.close()

@@ -19,12 +19,14 @@ from typing import Any
 
 import numpy as np
 
+from livesteer._native import BALLOT_WORDS, Votes
 from livesteer.budget import clock
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S
 from livesteer.budget.sensor import COMMANDS, UPKEEP
-from livesteer.frames.board import CALLS
+from livesteer.frames.board import CALLS, LAST, PLACES
 from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING
-from livesteer.frames.mailbox import STAGED, Mailbox
+from livesteer.frames.mailbox import STAGED
+from livesteer.frames.outbox import PLACE
 from livesteer.frames.writer import OFFERS, FrameWriter
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import UsageError
@@ -34,22 +36,16 @@ from livesteer.rank.ballot import Ballot
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
 from livesteer.rank.commands import Commands
-from livesteer.rank.lane import Lane
 from livesteer.rank.likeness import Likeness
 from livesteer.rank.node import Node
 from livesteer.rank.parameters import Parameters
 
-# The words of every ballot, which are combined by minimum. A greatest value is voted as its negative.
+# Some of the words that native/ballot.c lays out. Each pair is a least value, and the negative of the greatest.
 _VALUE = 0  # the solver's own
-_FIRST, _LAST = 1, 2  # the least and the greatest step, with the habits that the ranks must share
-_SHOWN, _SHOWN_MOST = 3, 4  # the least and the greatest digest of the steps that were published
-_KEPT = 5  # the last frame that every rank has kept
-_SINCE, _BUSY, _UNSTEERED, _TAKEN = 6, 7, 8, 9  # the sensor's
-_CALL = 10  # an agent has news for the accounts, so the next ballot is to settle them
-_NEWS = 11
-_ENDING, _ENDING_MOST = 12, 13  # the least and the greatest of parting.py's votes
-_OFFERS = slice(14, 14 + OFFERS)
-_LANE = _OFFERS.stop
+_ENDING, _ENDING_MOST = 1, 2  # parting.py's votes
+_FIRST, _LAST = 3, 4  # the step, with the habits that the ranks must share
+_OFFERS = slice(8, 8 + OFFERS)
+_OVERDUE = 3  # is the last word of a reduction with no ballot
 
 _TOPICS = struct.Struct("2d")  # the news begins with whether it is of commands, and of declarations
 _ACCOUNTS = struct.Struct(f"{Accounts.WIDTH}d")
@@ -71,13 +67,23 @@ def _disagreement(first: int, last: int) -> UsageError:
     return UsageError(f"ranks gave apply steps from {first} to {last} at one boundary")
 
 
-class Voter:
+class Voter(Votes):
+    """native/ballot.c casts and counts the words of every step, and calls the methods here when there is news."""
+
     __slots__ = (
-        *("_accounts", "_batches", "_called", "_comm", "_commands", "_copy", "_have", "_ledger", "_likeness"),
-        *("_longest", "_news", "_objects", "_proved", "_reductions", "_relayed_at", "_request", "_sensor", "_short"),
-        *("_short_votes", "_shown", "_shown_step", "_start", "_steps_left", "_take_at", "_words", "_writer"),
-        *("ballot", "compare_due", "eventful", "lane", "node", "parted", "published", "settled", "under_way", "votes"),
+        *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger", "_likeness"),
+        *("_longest", "_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
+        *("_shown_step", "_start", "_steps_left", "_take_at", "_words", "_writer"),
+        *("ballot", "compare_due", "parted", "settled", "under_way", "votes"),
     )
+
+    published: int  # the serial of the newest frame
+    cramped: bool  # this rank could not keep it
+    stirred: bool  # this rank has news of commands
+    eventful: bool  # the last ballot had news
+    asked: bool  # the next boundary has questions to answer
+    _shown: int  # a digest of the steps that were published
+    _called: bool  # the next ballot is to settle the accounts
 
     def __init__(
         self,
@@ -96,33 +102,29 @@ class Voter:
         self._accounts = accounts
         self._sensor = accounts.sensor
         self._objects = objects
-        self.lane = Lane(gateways, _LANE, objects)
+        self._gateways = gateways
         self.ballot = Ballot(commands.ledger, comm)
         self._likeness = Likeness(comm, report)
-        self.node: Node | None = None
-        self.published = 0  # the serial of the newest frame
+        self.standing = inf
 
         # What the last ballot has found.
-        self.eventful = False  # it had news
         self.settled = False  # it has settled the accounts
         self.compare_due = False  # some rank has declarations that the ranks have not compared
-        self._called = True  # the next is to settle the accounts
-        self._proved = 0.0
+        self._called = True
         self.parted = False  # the ranks have compared how they end
 
         # The votes, and a copy of this rank's last news with no topics.
+        news_at = BALLOT_WORDS + 2 * gateways
         self._copy = bytearray(_BALLOT_AT + _BALLOT.size)
-        self._longest = np.append(np.zeros(self.lane.end + len(self._copy) // 8), np.full(carry.WORDS_MAX, inf))
+        self._longest = np.append(np.zeros(news_at + len(self._copy) // 8), np.full(carry.WORDS_MAX, inf))
         self.votes = self._longest[: -carry.WORDS_MAX]
         self._words: Any = self.votes.data
-        self._news: Any = self._words[self.lane.end :].cast("B")
-        self._short_votes = np.zeros(4)
+        self._news: Any = self._words[news_at:].cast("B")
+        self._short_votes = np.zeros(_OVERDUE + 1)
         self._short: Any = self._short_votes.data
-        self._have = self._batches = -1  # as in that copy
-        self._reductions = 0
+        self._cast_have = self._batches = -1  # as in that copy
         self._relayed_at = 0
         self._take_at = 0.0
-        self._shown = 0
         self._shown_step = -inf
 
         # For a solver with no reduction.
@@ -130,6 +132,26 @@ class Voter:
         self._start = getattr(comm, "start_minimum", None)
         self._request: Any = None
         self._steps_left = 0  # until the next is counted
+        self.follow_ledger()
+        self.follow_node(None)
+
+    def follow_ledger(self) -> None:
+        """Call it whenever entries may have been taken in or applied."""
+        ledger = self._ledger
+        self._have = have = ledger.have
+        self.stirred = have > self.ballot.frontier or have != self._cast_have or ledger.batches != self._batches
+
+    def follow_node(self, node: Node | None) -> None:
+        """Call it whenever the rank may have moved to other files. Private words stand in for any that it lacks."""
+        self._node, writer, spare = node, self._writer, np.zeros(2 + OFFERS, np.int64).data
+        own: list[Any] = [spare[2:], spare, spare[1:], spare[2:]]
+        shared: list[Any] = [spare[2:]] * (5 + self._gateways)
+        if writer:
+            own = [memoryview(writer.offers), writer.ints[VOTING:], writer.ints[BALLOTS:], writer.mailbox.ints[STAGED:]]
+        if node:
+            shared = [node.ints[CALLS:], node.ints[PLACES:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
+            shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
+        self.watch(self._sensor, (self._words, *own, *shared))
 
     def note_publish(self, step: int) -> bool:
         """True for a new step. Frames and answers are matched by counting, so all ranks must publish at the same."""
@@ -146,73 +168,15 @@ class Voter:
 
     def cast_short(self, value: float, now: float) -> np.ndarray:
         """For a reduction with no ballot: the value, and whether a ballot is overdue since steps have grown longer."""
-        self._short[0] = value if value == value else -inf
-        self._short[1] = -(now > self._sensor.cast_at + FRESH_S)
+        self._short[_VALUE] = value if value == value else -inf
+        self._short[_OVERDUE] = -(now > self._sensor.cast_at + FRESH_S)
         return self._short_votes
 
     def count_short(self) -> tuple[float, bool]:
-        value, overdue, least, most = self._short
+        value, least, most, overdue = self._short
         if most:
             self._refuse_parting(least, -most)
         return value if value > -inf else nan, overdue < 0
-
-    def cast(self, value: float, step: int, now: float) -> None:
-        """Fill in `votes`, for the caller to reduce in place and then `count`."""
-        ledger, accounts, node, words = self._ledger, self._accounts, self.node, self._words
-        if writer := self._writer:
-            writer.ints[VOTING] = 1
-            words[_OFFERS] = writer.offers
-            if writer.mailbox.ints[STAGED] > ledger.have:
-                self._take_staged(writer.mailbox, now)
-        words[_VALUE] = value if value == value else -inf  # a minimum over NaN depends on the order of the ranks
-        words[_FIRST] = place = step * _HABITS + self._commands.habits
-        words[_LAST] = -place
-        words[_SHOWN] = self._shown
-        words[_SHOWN_MOST] = -self._shown
-        words[_KEPT] = 0 if accounts.cramped else self.published
-        since_s, busy_s, taken_s = self._sensor.cast(now)
-        words[_SINCE] = -since_s
-        words[_BUSY] = -busy_s
-        words[_UNSTEERED] = taken_s - busy_s
-        words[_TAKEN] = -taken_s
-        self._reductions += 1
-        # While agents answer, the ranks don't work out who is last.
-        last = node is not None and (accounts.rhythm.regular or node.votes_last(self._reductions))
-        self.lane.cast(words, node, last, now)
-        commanded = ledger.have > self.ballot.frontier or ledger.have != self._have or ledger.batches != self._batches
-        if commanded or self._called or self._objects.changed:
-            self._cast_news(commanded)
-        if node is not None and node.ints[CALLS] != accounts.calls:
-            words[_CALL] = -1.0
-
-    def count(self, in_step: bool = True) -> float:
-        """Act on the reduced votes, and return the minimum of the ranks' values. Collective."""
-        sensor, words = self._sensor, self._words
-        if words[_ENDING_MOST]:
-            self._refuse_parting(words[_ENDING], -words[_ENDING_MOST])
-        if words[_FIRST] != -words[_LAST]:
-            raise _disagreement(int(words[_FIRST] // _HABITS), int(-words[_LAST] // _HABITS))
-        if words[_SHOWN] != -words[_SHOWN_MOST]:
-            raise UsageError(
-                f"ranks have called publish at different steps, up to step {words[_FIRST] // _HABITS:.0f}; "
-                "call it on all of them or on none, even on a rank that holds nothing"
-            )
-        sensor.count(-words[_SINCE], -words[_BUSY], -words[_UNSTEERED], -words[_TAKEN])
-        self.lane.count(words, sensor.cast_at)
-        self.eventful = words[_NEWS] < 0.0
-        if self.eventful:
-            self._count_news(in_step)
-        if words[_CALL] < 0.0 or self._accounts.are_due():
-            self._called = True
-            words[_CALL] = 0.0
-        if writer := self._writer:
-            ints = writer.ints
-            if (kept := words[_KEPT]) > self._proved:
-                self._proved = kept
-                writer.prove(int(kept), words[_OFFERS])
-            ints[VOTING] = 0
-            ints[BALLOTS] += 1  # the agent's sign of life
-        return value if (value := words[_VALUE]) > -inf else nan
 
     @property
     def in_step(self) -> bool:
@@ -235,8 +199,7 @@ class Voter:
             return False
         else:
             self._steps_left = self._accounts.rhythm.span_steps
-            self._sensor.begin()
-            self.cast(0.0, step, clock.now_s())
+            self._cast_alone(step)
             self._comm.minimum(self.votes)
             self._count_alone()
         return True
@@ -245,8 +208,7 @@ class Voter:
         """Cast a ballot that has a span, if they have one. Collective."""
         self._steps_left = self._accounts.rhythm.span_steps
         if self._start and self._steps_left:
-            self._sensor.begin()
-            self.cast(0.0, step, clock.now_s())
+            self._cast_alone(step)
             self._request = self._start(self.votes)
             self.under_way = True
             if self._writer:
@@ -272,38 +234,58 @@ class Voter:
 
         Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`.
         """
-        votes, at = (np.full(4, inf), 2) if short else (np.full(len(self.votes), inf), _ENDING)
-        votes[[_VALUE, at, at + 1]] = value, vote, -vote
+        votes = np.full(len(self._short_votes if short else self.votes), inf)
+        votes[: _ENDING_MOST + 1] = value, vote, -vote
         if alone and self._start and self._accounts.rhythm.span_steps:
             self._start(votes).Wait()
         else:
             self._comm.minimum(votes)
-        if votes[at] != -votes[at + 1]:
-            self._refuse_parting(votes[at], -votes[at + 1])
+        if votes[_ENDING] != -votes[_ENDING_MOST]:
+            self._refuse_parting(votes[_ENDING], -votes[_ENDING_MOST])
         return float(votes[_VALUE])
 
     def _refuse_parting(self, least: float, most: float) -> None:
         self.parted = True
         raise parting.refusal(least, most)
 
+    def _refuse(self) -> None:
+        """The ranks differ in something that they must share."""
+        words = self._words
+        if words[_ENDING_MOST]:
+            self._refuse_parting(words[_ENDING], -words[_ENDING_MOST])
+        if words[_FIRST] != -words[_LAST]:
+            raise _disagreement(int(words[_FIRST] // _HABITS), int(-words[_LAST] // _HABITS))
+        raise UsageError(
+            f"ranks have called publish at different steps, up to step {words[_FIRST] // _HABITS:.0f}; "
+            "call it on all of them or on none, even on a rank that holds nothing"
+        )
+
+    def _prove(self) -> None:
+        if self._writer:
+            self._writer.prove(int(self._proved), self._words[_OFFERS])
+
+    def _cast_alone(self, step: int) -> None:
+        self.cast(0.0, step, self._commands.habits, self._objects.changed)
+        self._sensor.begin()
+
     def _count_alone(self) -> None:
-        self.count(in_step=False)
+        self.count(False)
         self._sensor.end(UPKEEP)
 
-    def _cast_news(self, commanded: bool) -> None:
+    def _cast_news(self) -> None:
         ledger = self._ledger
-        if commanded:
-            self._have = ledger.have
+        if commanded := self.stirred:
+            self._cast_have = ledger.have
             self._batches = ledger.batches
             _BALLOT.pack_into(self._copy, _BALLOT_AT, *self.ballot.cast())
             self._news[:] = self._copy
             if self._writer:
                 self._writer.ints[HAVE] = ledger.have
         if self._called:
-            _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self.node))
+            _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self._node, self.cramped))
+            self._calls = self._accounts.calls
             _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
         _TOPICS.pack_into(self._news, 0, -commanded, -self._objects.changed)
-        self._words[_NEWS] = -1.0
 
     def _count_news(self, in_step: bool) -> None:
         commanded, declared = _TOPICS.unpack_from(self._news)
@@ -317,7 +299,6 @@ class Voter:
                     self._likeness.compare(self._parameters())
         ballot = _BALLOT.unpack_from(self._news, _BALLOT_AT) if commanded else ()
         self._news[:] = self._copy
-        self._words[_NEWS] = 0.0
         if commanded and self.ballot.count(ballot) and self._may_relay():
             self._relayed_at = self._reductions
             with self._sensor.aside(COMMANDS):
@@ -325,7 +306,10 @@ class Voter:
         if commanded and self._writer:
             self._writer.ints[HELD_ANYWHERE] = self.ballot.highest
             self._writer.ints[FORKED] = self.ballot.forked
+        if commanded:
+            self.follow_ledger()
         if self.settled:
+            self._due_s = self._accounts.due_s
             self._follow_step_time(self._accounts.rhythm.step_s)
 
     def _may_relay(self) -> bool:
@@ -345,10 +329,12 @@ class Voter:
             self.votes = self._longest[: len(self._words) + room]
             self.ballot.carried = self.votes[len(self._words) :]
 
-    def _take_staged(self, box: Mailbox, now: float) -> None:
-        if self._ledger.full or now < self._take_at:
+    def _take_staged(self) -> None:
+        if not self._writer or self._ledger.full or (now := clock.now_s()) < self._take_at:
             return
+        box = self._writer.mailbox
         with self._sensor.aside(COMMANDS):
             if not self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):  # as while a large array is on its way
                 box.rewind()
                 self._take_at = now + _TAKE_AGAIN_S
+            self.follow_ledger()

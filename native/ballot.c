@@ -1,0 +1,219 @@
+/* The base of rank/voter.py's Voter: the words that are cast and counted at every step. Python hears only of news.
+ *
+ * Votes are combined by minimum, so a greatest value is voted as its negative. rank/lane.py explains the gateways'.
+ */
+#include "sums.h"
+
+#define OFFERS 3
+#define HABITS 65536.0
+#define PATIENCE_S 0.1
+#define LAG_S_MAX 2.0
+#define HASTE 4.0 /* steering's time shortens a period by so many times as much, so that overload is met sooner */
+
+typedef struct {
+    double least, most;
+} Range;
+
+typedef struct {
+    double value;  /* the solver's own */
+    Range ending;  /* rank/parting.py's */
+    Range place;   /* the step, with the habits that the ranks must share */
+    Range shown;   /* a digest of the steps that were published */
+    double news;   /* some rank has filled in the words that follow the gateways' */
+    double offers[OFFERS];
+    double kept;   /* the last frame that every rank has kept */
+    double call;   /* an agent has news for the accounts, so the next ballot is to settle them */
+    double standing;
+    double times[TIMES];
+    Range batches[]; /* by gateway */
+} Words;
+
+/* The numbers of one gateway's batches. */
+typedef struct {
+    const int64_t *newest; /* on the board */
+    double staged, chosen, answered;
+    double now;                 /* the last that this boundary answers, from its `apply` to its `publish` */
+    double awaited, awaited_at; /* one that another node had, and since when */
+    double lag_s, patience_s;   /* how long this node has lacked it, and may hold it up */
+} Gateway;
+
+/* What `watch` is given, before each gateway's `newest`. */
+enum { WORDS, OFFERED, VOTING, BALLOTS, STAGED, CALLS, WARY, PLACES, PLACE, VOTED, WATCHED };
+
+typedef struct {
+    PyObject ob_base;
+    Sums *sensor;
+    PyObject *views;
+    void *at[WATCHED];
+    long marks, gateways;
+    Gateway *gateway;
+    long long published, reductions, have, calls, shown;
+    double proved, due_s, standing, standing_least;
+    char stirred, called, cramped, eventful, asked;
+} Votes;
+
+#define WORD(name) (*(volatile int64_t *)it->at[name])
+
+INLINE Range only(double value) { return (Range){value, -value}; }
+INLINE bool differs(Range range) { return range.least != -range.most; }
+
+static int tell(Votes *it, PyObject *method, PyObject *argument) {
+    PyObject *args[] = {(PyObject *)it, argument};
+    PyObject *result = method ? PyObject_VectorcallMethod(method, args, argument ? 2 : 1, NULL) : NULL;
+    Py_XDECREF(result);
+    return result ? 0 : -1;
+}
+
+static PyObject *watch(Votes *it, PyObject *args) {
+    PyObject *sensor, *views;
+    if (!PyArg_ParseTuple(args, "O!O!", &sums_type, &sensor, &PyTuple_Type, &views)) return NULL;
+    long gateways = PyTuple_GET_SIZE(views) - WATCHED;
+    if (gateways < 0 || (it->gateway && gateways != it->gateways)) return malformed(), NULL;
+    for (long at = 0; at < WATCHED + gateways; at++) {
+        PyObject *view = PyTuple_GET_ITEM(views, at);
+        size_t size = at == WORDS ? sizeof(Words) + gateways * sizeof(Range) : at == OFFERED ? 8 * OFFERS : 8;
+        if (!PyMemoryView_Check(view) || (size_t)PyMemoryView_GET_BUFFER(view)->len < size) return malformed(), NULL;
+    }
+    if (!it->gateway && !(it->gateway = PyMem_Calloc(gateways + 1, sizeof(Gateway)))) return PyErr_NoMemory();
+    for (long at = 0; at < WATCHED + gateways; at++) {
+        void *start = PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(views, at))->buf;
+        if (at < WATCHED)
+            it->at[at] = start;
+        else
+            it->gateway[at - WATCHED].newest = start;
+    }
+    it->gateways = gateways, it->marks = PyMemoryView_GET_BUFFER(PyTuple_GET_ITEM(views, VOTED))->len / 8;
+    Py_XSETREF(it->sensor, (Sums *)Py_NewRef(sensor));
+    Py_XSETREF(it->views, Py_NewRef(views));
+    Py_RETURN_NONE;
+}
+
+static void cast_batches(Votes *it, Range *votes, double now) {
+    int64_t place = WORD(WARY) ? WORD(PLACE) : 0;
+    bool last = place > 0 && place <= it->marks &&
+                arrive(it->at[VOTED], least(WORD(PLACES), it->marks), place - 1, it->reductions);
+    for (Gateway *own = it->gateway; own < it->gateway + it->gateways; own++) {
+        own->staged = __atomic_load_n(own->newest, __ATOMIC_ACQUIRE);
+        bool lacks = own->staged < own->awaited;
+        if (lacks) own->lag_s = now - own->awaited_at;
+        *votes++ = (Range){last && (!lacks || own->lag_s < own->patience_s) ? own->staged : INFINITY, -own->staged};
+    }
+}
+
+static void count_batches(Votes *it, const Range *votes, double now) {
+    for (Gateway *own = it->gateway; own < it->gateway + it->gateways; own++, votes++) {
+        double highest = -votes->most, chosen = votes->least < highest ? votes->least : highest;
+        if (highest <= own->chosen) continue;
+        if (chosen > own->chosen) own->chosen = chosen, it->asked = true;
+        if (own->staged < own->awaited) continue;
+        double usual_s = own->lag_s < LAG_S_MAX ? 2 * own->lag_s : 0; /* or it was out of touch */
+        own->patience_s = usual_s > own->patience_s / 2 ? usual_s : own->patience_s / 2;
+        if (own->patience_s < PATIENCE_S) own->patience_s = PATIENCE_S;
+        own->awaited = highest, own->awaited_at = now, own->lag_s = 0;
+    }
+}
+
+static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
+    if (given != 4 || !it->views) return malformed(), NULL;
+    double value = PyFloat_AsDouble(args[0]), now, times[TIMES];
+    if (PyErr_Occurred()) return NULL;
+    double place = PyFloat_AsDouble(args[1]) * HABITS + PyLong_AsLong(args[2]);
+    if (PyErr_Occurred() || sums_now(it->sensor, &now)) return NULL;
+    if (WORD(STAGED) > it->have && tell(it, NAME("_take_staged"), NULL)) return NULL;
+    if (sums_cast(it->sensor, now, times)) return NULL;
+    Words *words = it->at[WORDS];
+    WORD(VOTING) = 1;
+    it->reductions++;
+    words->value = isnan(value) ? -INFINITY : value; /* a minimum over NaN depends on the order of the ranks */
+    words->place = only(place);
+    words->shown = only(it->shown);
+    words->news = -(it->stirred || it->called || args[3] == Py_True);
+    memcpy(words->offers, it->at[OFFERED], sizeof words->offers);
+    words->kept = it->cramped ? 0 : it->published;
+    words->standing = it->standing;
+    for (int at = 0; at < TIMES; at++) words->times[at] = -times[at];
+    if (words->news && tell(it, NAME("_cast_news"), NULL)) return NULL;
+    words->call = -(WORD(CALLS) != it->calls);
+    cast_batches(it, words->batches, now);
+    return sums_add_quick(it->sensor, now) ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *count(Votes *it, PyObject *in_step) {
+    if (!it->views) return malformed(), NULL;
+    const Words *words = it->at[WORDS];
+    Sums *sensor = it->sensor;
+    double times[TIMES];
+    if (in_step == Py_True && sums_now(sensor, &sensor->left_at)) return NULL;
+    bool apart = differs(words->ending) || differs(words->place) || differs(words->shown);
+    for (int at = 0; at < TIMES; at++) times[at] = -words->times[at];
+    if ((apart && tell(it, NAME("_refuse"), NULL)) || sums_count(sensor, times)) return NULL;
+    count_batches(it, words->batches, sensor->cast_at);
+    it->standing_least = words->standing;
+    if ((it->eventful = words->news < 0) && tell(it, NAME("_count_news"), in_step)) return NULL;
+    it->called |= words->call < 0 || sensor->elapsed_s + HASTE * sensor->most_s >= it->due_s;
+    if (words->kept > it->proved) {
+        it->proved = words->kept;
+        if (tell(it, NAME("_prove"), NULL)) return NULL;
+    }
+    WORD(VOTING) = 0;
+    WORD(BALLOTS) += 1; /* the agent's sign of life */
+    return PyFloat_FromDouble(words->value > -INFINITY ? words->value : NAN);
+}
+
+static PyObject *close_batches(Votes *it, PyObject *unused) {
+    for (Gateway *own = it->gateway; own < it->gateway + it->gateways; own++) own->now = own->chosen;
+    Py_RETURN_NONE;
+}
+
+static PyObject *take_batches(Votes *it, PyObject *unused) {
+    PyObject *list = PyList_New(0);
+    it->asked = false;
+    for (long number = 0; list && number < it->gateways; number++) {
+        Gateway *own = &it->gateway[number];
+        if (own->now > own->answered) {
+            PyObject *item = Py_BuildValue("lLL", number, (long long)own->answered + 1, (long long)own->now);
+            if (!item || PyList_Append(list, item)) Py_CLEAR(list);
+            Py_XDECREF(item);
+        }
+        own->answered = own->now;
+        it->asked |= own->chosen > own->now;
+    }
+    return list;
+}
+
+static void release(Votes *it) {
+    Py_XDECREF(it->sensor);
+    Py_XDECREF(it->views);
+    PyMem_Free(it->gateway);
+    Py_TYPE(it)->tp_free(it);
+}
+
+static PyMethodDef methods[] = {
+    METHOD(cast, METH_FASTCALL),       METHOD(close_batches, METH_NOARGS), METHOD(count, METH_O),
+    METHOD(take_batches, METH_NOARGS), METHOD(watch, METH_VARARGS),        {NULL},
+};
+
+#define OWN(name, type) {"_" #name, type, offsetof(Votes, name)}
+#define OPEN(name, type) {#name, type, offsetof(Votes, name)}
+
+static PyMemberDef members[] = {
+    OPEN(published, T_LONGLONG), OWN(reductions, T_LONGLONG), OWN(have, T_LONGLONG), OWN(calls, T_LONGLONG),
+    OWN(shown, T_LONGLONG), OWN(proved, T_DOUBLE), OWN(due_s, T_DOUBLE),
+    OPEN(standing, T_DOUBLE), OPEN(standing_least, T_DOUBLE), OPEN(stirred, T_BOOL), OWN(called, T_BOOL),
+    OPEN(cramped, T_BOOL), OPEN(eventful, T_BOOL), OPEN(asked, T_BOOL), {NULL},
+};
+
+static PyTypeObject votes_type = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Votes",
+    .tp_basicsize = sizeof(Votes),
+    .tp_dealloc = (destructor)release,
+    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE,
+    .tp_methods = methods,
+    .tp_members = members,
+    .tp_new = PyType_GenericNew,
+};
+
+int add_ballot_types(PyObject *module) {
+    if (PyModule_AddType(module, &sums_type) || PyModule_AddType(module, &votes_type)) return -1;
+    return PyModule_AddIntConstant(module, "BALLOT_WORDS", sizeof(Words) / sizeof(double));
+}

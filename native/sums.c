@@ -1,0 +1,168 @@
+/* The base of budget/sensor.py's Sensor: the part that runs at every boundary, with cold caches. */
+#include "sums.h"
+
+/* As in budget/cores.py and sensor.py. */
+#define ROW_WORDS 8
+#define CORES 512
+enum { RANKS, AGENT, ELSEWHERE = 0 };
+enum { COMMANDS = 1, OWN_KINDS = 5 };
+
+static int read_clock(Sums *it, PyObject *name, double *reading) {
+    PyObject *clock = name && it->clocks ? PyObject_GetItem(it->clocks, name) : (malformed(), NULL);
+    PyObject *result = clock ? PyObject_CallNoArgs(clock) : NULL;
+    *reading = result ? PyFloat_AsDouble(result) : -1;
+    Py_XDECREF(clock);
+    Py_XDECREF(result);
+    return *reading == -1 && PyErr_Occurred() ? -1 : 0;
+}
+
+static double *doubles_of(PyObject *view, size_t count) {
+    if (view && PyMemoryView_Check(view) && (size_t)PyMemoryView_GET_BUFFER(view)->len >= count * sizeof(double))
+        return PyMemoryView_GET_BUFFER(view)->buf;
+    return malformed(), NULL;
+}
+
+INLINE double *table_at(const Sums *it) { return doubles_of(it->table, ROW_WORDS * (1 + CORES)); }
+INLINE double *own_row(const Sums *it, double *table) { return table + ROW_WORDS * (1 + (size_t)it->core % CORES); }
+
+INLINE Totals totals(const Sums *it, double *table) {
+    return (Totals){own_row(it, table)[RANKS], own_row(it, table)[AGENT], table[ELSEWHERE]};
+}
+
+INLINE double excess(double a, double b) { return a > b ? a - b : 0; }
+
+int sums_now(Sums *it, double *now) { return read_clock(it, NAME("now_s"), now); }
+
+/* A boundary's quick call that seems to take over a millisecond has lost its core. */
+int sums_add_quick(Sums *it, double began) {
+    double now;
+    if (sums_now(it, &now)) return -1;
+    double spent_s = now - (began > it->aside_until ? began : it->aside_until);
+    it->quick_s += spent_s < 1e-3 ? spent_s : 5e-5;
+    return 0;
+}
+
+/* Other ranks may have worked while this one was blocked. A total goes back if the board is a new one. */
+int sums_cast(Sums *it, double now, double times[TIMES]) {
+    double core, *table;
+    if (read_clock(it, NAME("core"), &core) || !(table = table_at(it))) return -1;
+    double own_s = it->quick_s + it->cpu_s + it->blocked_s;
+    own_row(it, table)[RANKS] += it->quick_s;
+    it->upkeep_s += it->quick_s;
+    it->quick_s = it->cpu_s = it->blocked_s = 0;
+    Totals before = it->seen, after = totals(it, table);
+    double mates_s = excess(after.ranks_s - before.ranks_s, own_s), agent_s = excess(after.agent_s, before.agent_s);
+    double elsewhere_s = excess(after.elsewhere_s, before.elsewhere_s);
+    it->mates_s += mates_s, it->agent_s += agent_s, it->elsewhere_s += elsewhere_s;
+    it->core = core;
+    it->seen = totals(it, table);
+    it->period_s += now - it->cast_at;
+    times[SINCE] = (now - it->cast_at) * it->first; /* one rank's times add up to the clock */
+    times[BUSY] = it->busy_s = now - it->left_at;
+    times[TAKEN] = own_s + it->felt * (mates_s + agent_s) + elsewhere_s;
+    times[UNSTEERED] = times[BUSY] - times[TAKEN];
+    it->cast_at = now;
+    return 0;
+}
+
+/* What the agent has used of this core while the slowest rank was still at work is free. */
+int sums_count(Sums *it, const double times[TIMES]) {
+    double *table = table_at(it);
+    if (!table) return -1;
+    it->ballots++;
+    it->elapsed_s += times[SINCE];
+    it->delay_s += times[BUSY] - times[UNSTEERED];
+    it->most_s += times[TAKEN];
+    double used_s = excess(own_row(it, table)[AGENT], it->seen.agent_s), idle_s = excess(times[BUSY], it->busy_s);
+    it->seen.agent_s += used_s < idle_s ? used_s : idle_s;
+    it->slack_s += excess(it->left_at, it->cast_at);
+    return 0;
+}
+
+static PyObject *spend(Sums *it, long kind, double cpu_s, double held_s) {
+    double *table = table_at(it), *spent = doubles_of(it->spent, OWN_KINDS), blocked_s = excess(held_s, cpu_s);
+    if (!table || !spent || kind < 0 || kind >= OWN_KINDS) return malformed(), NULL;
+    spent[kind] += cpu_s + blocked_s;
+    it->cpu_s += cpu_s, it->blocked_s += blocked_s;
+    own_row(it, table)[RANKS] += cpu_s;
+    return PyFloat_FromDouble(cpu_s + blocked_s);
+}
+
+static int restart(Sums *it) {
+    it->waited_s = it->spun_s = 0;
+    return read_clock(it, NAME("held_s"), &it->began_s) || read_clock(it, NAME("cpu_s"), &it->began_cpu_s);
+}
+
+static PyObject *begin(Sums *it, PyObject *unused) { return restart(it) ? NULL : Py_NewRef(Py_None); }
+
+static PyObject *end(Sums *it, PyObject *given) {
+    double began_s = it->began_s, began_cpu_s = it->began_cpu_s, waited_s = it->waited_s, spun_s = it->spun_s;
+    long kind = PyLong_AsLong(given);
+    if (kind < 0) return malformed(), NULL;
+    if (restart(it)) return NULL;
+    double held_s = it->began_s - began_s;
+    if (kind == COMMANDS)
+        it->commanded_s += held_s;
+    else
+        it->drift_s += waited_s;
+    return spend(it, kind, excess(it->began_cpu_s - began_cpu_s, spun_s), held_s - waited_s);
+}
+
+static PyObject *add(Sums *it, PyObject *args) {
+    long kind;
+    double cpu_s;
+    return PyArg_ParseTuple(args, "ld", &kind, &cpu_s) ? spend(it, kind, cpu_s, 0) : NULL;
+}
+
+static PyObject *add_quick(Sums *it, PyObject *given) {
+    double began = PyFloat_AsDouble(given);
+    return (began == -1 && PyErr_Occurred()) || sums_add_quick(it, began) ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *cast(Sums *it, PyObject *args) {
+    double now, times[TIMES];
+    if (!PyArg_ParseTuple(args, "d", &now) || sums_cast(it, now, times)) return NULL;
+    return Py_BuildValue("ddd", times[SINCE], times[BUSY], times[TAKEN]);
+}
+
+static PyObject *count(Sums *it, PyObject *args) {
+    double times[TIMES];
+    if (!PyArg_ParseTuple(args, "dddd", times, times + 1, times + 2, times + 3) || sums_count(it, times)) return NULL;
+    Py_RETURN_NONE;
+}
+
+static void release(Sums *it) {
+    Py_XDECREF(it->clocks);
+    Py_XDECREF(it->table);
+    Py_XDECREF(it->spent);
+    Py_TYPE(it)->tp_free(it);
+}
+
+static PyMethodDef methods[] = {
+    METHOD(add, METH_VARARGS),   METHOD(add_quick, METH_O), METHOD(begin, METH_NOARGS), METHOD(cast, METH_VARARGS),
+    METHOD(count, METH_VARARGS), METHOD(end, METH_O),       {NULL},
+};
+
+#define OWN(name) {"_" #name, T_DOUBLE, offsetof(Sums, name)}
+#define OPEN(name) {#name, T_DOUBLE, offsetof(Sums, name)}
+#define SEEN(name) {"_seen_" #name, T_DOUBLE, offsetof(Sums, seen.name)}
+
+static PyMemberDef members[] = {
+    {"_clocks", T_OBJECT_EX, offsetof(Sums, clocks)}, {"table", T_OBJECT_EX, offsetof(Sums, table)},
+    {"_spent_s", T_OBJECT_EX, offsetof(Sums, spent)}, {"_core", T_LONG, offsetof(Sums, core)},
+    {"_ballots", T_LONG, offsetof(Sums, ballots)},
+    OWN(first), OWN(felt), OWN(began_s), OWN(began_cpu_s), OWN(waited_s), OWN(spun_s), OWN(aside_until),
+    OWN(period_s), OWN(upkeep_s), OWN(mates_s), OWN(agent_s), OWN(elsewhere_s), OWN(slack_s), OWN(commanded_s),
+    OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
+    SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
+};
+
+PyTypeObject sums_type = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Sums",
+    .tp_basicsize = sizeof(Sums),
+    .tp_dealloc = (destructor)release,
+    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE,
+    .tp_methods = methods,
+    .tp_members = members,
+    .tp_new = PyType_GenericNew,
+};

@@ -1,0 +1,34 @@
+/* What a rank's sensor adds up at every step. budget/sensor.py says what it all means, and works out the periods. */
+#include "kernels.h"
+
+#include <structmember.h>
+
+typedef struct {
+    double ranks_s, agent_s, elsewhere_s;
+} Totals;
+
+typedef struct {
+    PyObject ob_base;
+    PyObject *clocks;        /* the names of budget/clock.py, which a simulator may replace */
+    PyObject *table, *spent; /* memoryviews of doubles: budget/cores.py's, and this period's time by kind */
+    double first, felt;
+    double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
+    double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
+    double cast_at, left_at, busy_s;                            /* of that ballot */
+    long core;
+    Totals seen;
+    double period_s, upkeep_s, mates_s, agent_s, elsewhere_s, slack_s, commanded_s, drift_s; /* in this period */
+    double elapsed_s, delay_s, most_s;                                                       /* alike on all ranks */
+    long ballots;
+} Sums;
+
+enum { SINCE, BUSY, UNSTEERED, TAKEN, TIMES }; /* what a ballot finds the greatest of */
+
+extern PyTypeObject sums_type;
+
+int sums_now(Sums *sums, double *now);
+int sums_add_quick(Sums *sums, double began);
+int sums_cast(Sums *sums, double now, double times[TIMES]);
+int sums_count(Sums *sums, const double times[TIMES]);
+
+#define METHOD(name, flags) {#name, (PyCFunction)(void (*)(void))name, flags}
