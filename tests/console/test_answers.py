@@ -129,14 +129,18 @@ def test_the_map_is_of_one_step_and_has_every_digit(cluster, page):
         socket.on("framesent", lambda text: asked.append(json.loads(text)))
         socket.on("framereceived", answered.append)
 
-    def windows(field):
-        return sum(it["questions"][0]["args"]["field"] == field for it in asked if it["type"] == "QueryAll")
+    def frames():
+        return [json.loads(it[4 : 4 + int.from_bytes(it[:4], "little")]) for it in answered if isinstance(it, bytes)]
+
+    def windows(field, kinds=("QueryAll", "SubscribeAll")):
+        ids = {it["id"] for it in asked if it["type"] in kinds and it["questions"][0]["args"]["field"] == field}
+        return sum(it["id"] in ids for it in frames())
 
     page.on("websocket", listen)
     console = Console(page, (160, 80)).open(cluster)
-    wait_until(lambda: page.title() and windows("bed") > 5)  # Playwright listens only while it is called.
-    frames = [json.loads(it[4 : 4 + int.from_bytes(it[:4], "little")]) for it in answered if isinstance(it, bytes)]
-    assert [(len(it["replies"]), len({each["step"] for each in it["replies"]})) for it in frames[:5]] == [(4, 1)] * 5
+    # Playwright listens only while it is called.
+    wait_until(lambda: page.title() and windows("bed", ["SubscribeAll"]) > 5)
+    assert {(len(it["replies"]), len({each["step"] for each in it["replies"]})) for it in frames()} == {(4, 1)}
     assert not any(it["type"] == "Query" for it in asked)
 
     for field, heading, first in (("pressure", "pressure (Pa)", 1e9), ("cell", "cell", 2**40)):

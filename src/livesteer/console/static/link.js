@@ -30,6 +30,7 @@ export class Link extends EventTarget {
   #socket = null;
   #up = false;
   #waiting = new Map();
+  #subscriptions = new Map();
   #nextId = 1;
   #retry;
   #retryMs = 0;
@@ -84,6 +85,23 @@ export class Link extends EventTarget {
     const [{ attempt, step, index }] = replies;
     this.#note(replies[0]);
     return replies.map((reply) => ({ ...reply, isOld: (attempt === seen[0] && step < seen[1]) || index < seen[2] }));
+  }
+
+  /** Whether the run is going on from this reply, which shows all of the page's commands. */
+  isCurrent({ attempt, index, ended }) {
+    const { status } = this;
+    return this.#up && !ended && status?.state === "running" && attempt === status.attempt && index >= this.#seen[2];
+  }
+
+  /** Calls `onUpdate` with the replies of steps after that of `last`, or with null at a failure. Returns how to cancel. */
+  subscribeAll(questions, interval_s, last, onUpdate) {
+    const id = this.#nextId++;
+    const missing = last.missing.flatMap((gap) => gap.ranks).sort((a, b) => a - b);
+    const after = [last.attempt, last.step, last.ordinal, last.index, missing];
+    const timeout_s = this.#timeout(PATIENCE_S);
+    this.#socket.send(encodeMessage({ type: "SubscribeAll", id, questions, interval_s, after, timeout_s }));
+    this.#subscriptions.set(id, onUpdate);
+    return () => this.#subscriptions.delete(id) && this.#socket.send(encodeMessage({ type: "Cancel", id }));
   }
 
   /** Ranks may have to answer, which they do only between steps. */
@@ -147,6 +165,10 @@ export class Link extends EventTarget {
 
   #receive(message) {
     if (message.id === 0 && message.code === "unauthorized") return this.#refuse(message.message);
+    if (this.#subscriptions.has(message.id) && message.type !== "Ack") {
+      if (message.replies) this.#note(message.replies[0]);
+      return this.#subscriptions.get(message.id)(message.replies ?? null);
+    }
     const waiter = this.#waiting.get(message.id);
     if (!waiter) return;
     this.#waiting.delete(message.id);
@@ -163,6 +185,9 @@ export class Link extends EventTarget {
       reject(lost());
     }
     this.#waiting.clear();
+    const subscribed = [...this.#subscriptions.values()];
+    this.#subscriptions.clear();
+    for (const onUpdate of subscribed) onUpdate(null);
   }
 
   #refuse(reason) {

@@ -63,7 +63,7 @@ export class MapView {
     this.poller = poll(
       link,
       REST_MS,
-      () => this.#fetch(),
+      (feed) => this.#fetch(feed),
       (error) => say(byId("map-problem"), `Not updating: ${error.message}`),
     );
     const moved = () => (this.poller.wake(), this.redraw());
@@ -162,13 +162,13 @@ export class MapView {
     this.poller.wake();
   }
 
-  async #fetch() {
+  async #fetch(feed) {
     if (!this.spec || this.#held || this.camera.frame.width < 2) return IDLE_REST_MS;
     const { spec, plane, camera } = this;
     const [revision, started] = [this.#revision, performance.now()];
     const others = this.#objects.filter((other) => other !== spec && other.kind === "points" && plane.suits(other));
     const watched = this.#scene?.window && !this.#idle && !byId("viewer").matches(":hover, :has(:focus-visible)");
-    let scene = await fetchScene(this.link, {
+    let scene = await fetchScene(feed, {
       spec,
       plane,
       field: byId("field").value,
@@ -180,7 +180,7 @@ export class MapView {
     });
     // The tolerance came from the last picture, and the values' range may have shrunk since.
     if (scene.tolerance && scene.tolerance > 4 * unseenError(scene.window, this.#colours.scale))
-      scene = await fetchScene(this.link, { ...scene, tolerance: 0 });
+      scene = await fetchScene(feed, { ...scene, tolerance: 0 });
     if (revision !== this.#revision || this.#held) return 0;
     this.#idle = scene.main.reply.step === this.#scene?.main.reply.step;
     this.#scene = scene;

@@ -231,7 +231,7 @@ class Plot {
   #paintAgainAt = 0; // A long series is painted less often than it is read.
 
   constructor(link, map, curve, colour, onClose) {
-    Object.assign(this, { link, curve, colour, canvas: make("canvas"), latest: make("output") });
+    Object.assign(this, { curve, colour, canvas: make("canvas"), latest: make("output") });
     this.note = make("small", { hidden: true });
     const heading = (this.heading = make("b", { className: curve.line ? "wide" : "" }, curve.name));
     heading.style.color = colour;
@@ -256,7 +256,7 @@ class Plot {
       say(this.latest, "not updating", "bad");
       this.latest.title = error.message;
     };
-    this.poller = poll(link, REST_MS, () => this.#update(), onFailure);
+    this.poller = poll(link, REST_MS, (feed) => this.#update(feed), onFailure);
     this.watcher = new ResizeObserver(() => this.#paint());
     this.watcher.observe(this.canvas);
   }
@@ -280,8 +280,9 @@ class Plot {
     return paths.map((path) => ({ points: path.map((point) => plane.flatPoint(point)), colour: this.colour }));
   }
 
-  async #update() {
-    const words = await this.curve.update(this.link);
+  async #update(feed) {
+    feed.intervalMs = this.curve.restMs;
+    const words = await this.curve.update(feed);
     if (this.isFrozen) return REST_MS;
     say(this.note, this.curve.note, "warn");
     const { missing, ended } = this.curve.reply;

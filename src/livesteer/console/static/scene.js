@@ -31,11 +31,11 @@ export async function fetchScene(link, wish) {
   return { ...wish, main: layers[0], window: isMesh ? main : null, patches, pointSets, missing: [...gaps.values()] };
 }
 
-/** How far a window's samples may be off without that showing in its colours. */
+/** How far a window's samples may be off without that showing. It is a power of two, so it seldom changes. */
 export function unseenError({ values, mask }, { low, high }) {
   const [least, most] = extremes(values, mask);
   const error = Math.min(most - least, high - low) / TOLERANCES;
-  return error > 0 && error < Infinity ? error : 0;
+  return error > 0 && error < Infinity ? 2 ** Math.floor(Math.log2(error)) : 0;
 }
 
 /** The box, widened to whole blocks of finest cells, so that samples stay put while the map is panned. */
