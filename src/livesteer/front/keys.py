@@ -11,6 +11,7 @@ from pathlib import Path
 
 from livesteer.front import tokens
 from livesteer.wire import public, secure
+from livesteer.wire.tls import LARGE_RECORDS
 
 _HANDSHAKE = b"\x16"
 
@@ -47,6 +48,7 @@ class GatewayKeys(secure.Keys):
         from livesteer.wire.certificates import public_certificate, showing  # 30 ms, which most restarts can save
 
         pinned = showing(authority, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+        pinned.set_alpn_protocols([LARGE_RECORDS])
         first_labels = {host.partition(".")[0].lower() for host in self._hosts}
 
         @lru_cache(maxsize=16)
@@ -60,5 +62,6 @@ class GatewayKeys(secure.Keys):
                 tls.context = serving(name)  # this host, as it is known in the client's domain
 
         context = self._given or serving(*self._hosts)
+        context.num_tickets = 0  # One would arrive among large records.
         context.sni_callback = choose
         return context

@@ -16,6 +16,7 @@ import socket
 import ssl
 
 from livesteer.wire.secure import Keys
+from livesteer.wire.tls import LARGE_RECORDS
 
 PINNED_NAME = "pinned.livesteer.invalid"
 _TOKEN = re.compile(r"ls_([A-Za-z0-9_-]{24})[A-Za-z0-9_-]{32}")
@@ -26,13 +27,19 @@ class WrongGateway(ConnectionError):
 
 
 class PinnedKeys(Keys):
-    def __init__(self, pin: str) -> None:
+    def __init__(self, pin: str, large_records: bool = False) -> None:
         self._pin, self.local_key = pin, pin.encode()
+        self._large_records = large_records
+
+    def for_gathers(self) -> Keys:
+        return PinnedKeys(self._pin, large_records=True)
 
     def client_tls(self, host: str) -> tuple[ssl.SSLContext, str]:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE  # `check` is stricter than either
+        if self._large_records:
+            context.set_alpn_protocols([LARGE_RECORDS])
         return context, PINNED_NAME
 
     def check(self, tls: ssl.SSLSocket | ssl.SSLObject) -> None:

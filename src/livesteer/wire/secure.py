@@ -44,6 +44,10 @@ class Keys:
 
     local_key: bytes | None = None  # names the Unix socket, if there is one
 
+    def for_gathers(self) -> Keys:
+        """A client's keys for a stream, which offer large records if they can."""
+        return self
+
     def client_tls(self, host: str) -> tuple[ssl.SSLContext | None, str | None]:
         """The context, and the name to ask for."""
         return None, None
@@ -97,7 +101,7 @@ def run_keys(cluster: Cluster) -> RunKeys:
 
 
 def tree_keys(cluster: Cluster) -> RunKeys:
-    """For the tree's links, which `connect` and `listen` open. Blocking diallers of the same port use `run_keys`."""
+    """For the tree's links and gathers' streams, which carry most bytes. Other diallers of their ports use `run_keys`."""
     return _run_keys(cluster.run_id, cluster.secret, True)
 
 
@@ -141,8 +145,17 @@ def connect_blocking(keys: Keys, address: str, timeout_s: float) -> socket.socke
         if context:
             stream = stack.enter_context(context.wrap_socket(stream, server_hostname=name))
             keys.check(stream)
+            stream = _as_agreed(stream)
         stack.pop_all()
     return stream
+
+
+def _as_agreed(tls: ssl.SSLSocket) -> socket.socket:
+    if tls.selected_alpn_protocol() != LARGE_RECORDS:
+        return tls
+    from livesteer.wire.sealed import SealedSocket  # A run on one machine never loads a cipher.
+
+    return SealedSocket(tls)
 
 
 async def listen(keys: Keys, address: str, host: str | None, factory: Callable[[], asyncio.BaseProtocol]) -> Listener:
@@ -170,6 +183,7 @@ def listen_for_streams(
             if context:
                 stream = context.wrap_socket(stream, server_side=True, do_handshake_on_connect=False)
                 await when_ready(stack.enter_context(stream), stream.do_handshake)
+                stream = stack.enter_context(await when_ready(stream, partial(_as_agreed, stream)))
             await take(stream)
             stack.pop_all()
 

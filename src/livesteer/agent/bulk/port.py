@@ -8,7 +8,6 @@ import errno
 import ipaddress
 import logging
 import socket
-import ssl
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -63,7 +62,7 @@ class BulkPort:
         while not (host := _own_host(self._cluster, self._node, listen)):
             logger.warning("waiting: there is no route to any gateway or to this node's station")
             await asyncio.sleep(1.0)
-        keys, advertised = secure.run_keys(self._cluster), f"[{host}]" if ":" in host else host
+        keys, advertised = secure.tree_keys(self._cluster), f"[{host}]" if ":" in host else host
         for port in (*(() if ipaddress.ip_address(host).is_loopback else PORTS), 0):
             try:
                 self._server = secure.listen_for_streams(keys, f"{advertised}:{port}", listen, self._open)
@@ -119,7 +118,7 @@ class BulkPort:
             stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._pacer.slice_bytes // 2)
         else:
             lower_priority()
-        lend = request.lend and not isinstance(stream, ssl.SSLSocket)
+        lend = request.lend and stream.family == socket.AF_UNIX
         with PageSender(stream, self._pacer.slice_bytes) if lend else contextlib.nullcontext() as pages:
             for number in range(request.first, request.end):
                 try:
