@@ -66,8 +66,7 @@ class Trial:
                 while time.time() < begin + self.span_s:
                     await self._once(run["water"])
                 self.busy.append((begin, time.time()))
-                figures = (await run.status(nodes=True)).nodes[0].detail.items()
-                self.charged = {name: round(it, 4) for name, it in figures if name.endswith(("bulk_price", "_share"))}
+                self.charged = {name: round(it, 4) for name, it in (await run.status()).shares.items()}
                 await self._pause()
                 if 2 * time.time() - begin > until:
                     break
@@ -131,6 +130,7 @@ def rates(gatherer: Gatherer) -> dict[str, Any]:
         "gb": round(gatherer.whole[-1]["bytes"] / 1e9, 3),
         "gb_per_s": {"in_all": round(size / seconds / 1e9, 3), "first": each[0], "median": float(np.median(each))},
         "least_gb_per_s": min(each),
+        "pin_s": [round(it["pin_s"], 1) for it in gatherer.whole[:8]],
         "streams_resumed": sum(it["resumed"] for it in gatherer.whole),
     }
 
@@ -160,6 +160,10 @@ def summarise(trial: Trial, steps: Steps, waits: Waits, cycle: int) -> dict[str,
 @click.option("--ranks-per-node", type=click.IntRange(1), default=4)
 @click.option("--gateways", type=click.IntRange(1), default=1)
 @click.option("--placement", type=click.Choice(["spare", "shared"]), default="spare", help="Agents' cores.")
+@click.option("--frames", type=click.Choice(["lent", "copied"]), default="lent", help="Saltmarsh's memory.")
+@click.option(
+    "--by-nodes", type=click.Path(exists=True, resolve_path=True), help="The run's --gather-dir, to write in."
+)
 @click.option("--regrid-every", type=click.IntRange(1), default=4)
 @click.option("--work", type=click.FloatRange(1), default=1.0, help="Saltmarsh's. At 1 it is bound by memory.")
 @click.option("--streams", type=click.IntRange(1), help="By default the client chooses.")
@@ -178,7 +182,9 @@ def main(connection: Path | None, step_log: Path | None, gb: float, one_field: b
         name: options[name] for name in ("nodes", "ranks_per_node", "gateways", "placement", "regrid_every", "work")
     }
     side, seed = options["patch_size"], secrets.randbits(31)
-    setting = Setting(patches=max(32, round(gb * 1e9 / (side * side * 8))), patch_size=side, **sizes)
+    setting = Setting(
+        patches=max(32, round(gb * 1e9 / (side * side * 8))), patch_size=side, frames=options["frames"], **sizes
+    )
     span_s, pause_s = options["span_s"], options["pause_s"] or options["span_s"]
     duration_s = options["duration_s"] or (1.3 * span_s + pause_s) * options["rounds"] + pause_s + 1
     load = Load(
@@ -199,7 +205,8 @@ def main(connection: Path | None, step_log: Path | None, gb: float, one_field: b
             connection, pids, spare = served.connection, served.pids, setting.cores()["load"]
             cores = spare[:2]
             os.sched_setaffinity(0, spare[2:] or spare)
-        trial = Trial(connection, Gatherer(options["witness"], options["streams"]), options["do"], span_s, pause_s)
+        gatherer = Gatherer(options["witness"], options["streams"], folder=options["by_nodes"])
+        trial = Trial(connection, gatherer, options["do"], span_s, pause_s)
 
         def meanwhile(header: Header) -> None:
             begin, end = header.measured

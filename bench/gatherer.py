@@ -15,6 +15,7 @@ import livesteer
 from bench.turns import LoadClock
 
 RETRY_S = 0.1
+Fetched = tuple[int, np.ndarray, float, dict[str, float]]  # the step, the patches, when it ended, and counts
 
 
 @dataclass
@@ -29,12 +30,28 @@ class Gatherer:
     whole: list[dict[str, float]] = field(default_factory=list)
     failures: Counter[str] = field(default_factory=Counter)
     faults: list[str] = field(default_factory=list)
+    folder: str | None = None  # If given, nodes write each gather there.
 
     async def once(self, water: Any) -> None:
-        began, size, tables = time.perf_counter(), 0, []
+        began, ticks = time.perf_counter(), list[float]()
         self.begun += 1
-        field = "age" if self.witness else "level"
-        async with aclosing(water.stream(field, streams=self.streams, progress=False)) as chunks:
+        options = {"streams": self.streams, "progress": lambda *_: ticks.append(time.perf_counter())}
+        fetch = self._store if self.folder else self._stream
+        step, patches, ended, facts = await fetch(water, "age" if self.witness else "level", options)
+        if not tiles(water.spec, patches):
+            self.faults.append(f"the patches of step {step} don't tile the domain")
+        self.whole.append(facts | {"seconds": ended - began, "pin_s": ticks[0] - began})
+
+    async def _store(self, water: Any, field: str, options: dict[str, Any]) -> Fetched:
+        got = await water.gather(field, out=f"{self.folder}/bench.zarr", overwrite=True, by_nodes=True, **options)
+        ended, rows = time.perf_counter(), got.value.chunks[0]
+        if self.witness and any((got.value[at : at + rows] != got.step).any() for at in range(0, len(got), rows)):
+            self.faults.append(f"the store is not all from step {got.step}")
+        return got.step, got.patches, ended, {"bytes": got.nbytes, "resumed": 0}
+
+    async def _stream(self, water: Any, field: str, options: dict[str, Any]) -> Fetched:
+        size, tables = 0, []
+        async with aclosing(water.stream(field, **options)) as chunks:
             async for chunk in chunks:
                 await self.clock.running()
                 self.chunks.append((self.clock.now(), chunk.value.nbytes))
@@ -42,10 +59,8 @@ class Gatherer:
                 tables.append(chunk.patches)
                 if chunk.step != chunks.step or (self.witness and (chunk.value != chunk.step).any()):
                     self.faults.append(f"a chunk from {chunk.node} is not all from step {chunks.step}")
-        seconds = time.perf_counter() - began
-        if not tiles(water.spec, np.concatenate(tables)):
-            self.faults.append(f"the patches of step {chunks.step} don't tile the domain")
-        self.whole.append({"bytes": size, "seconds": seconds, "resumed": chunks.resumed})
+        ended = time.perf_counter()
+        return chunks.step, np.concatenate(tables), ended, {"bytes": size, "resumed": chunks.resumed}
 
     async def attempt(self, water: Any) -> None:
         try:

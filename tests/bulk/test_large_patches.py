@@ -81,8 +81,7 @@ def test_an_agent_sends_a_large_patch_without_copying_it_whole(shape):
     node = chunks(spec, [0], [(0,) * len(shape)], [shape[::-1]], np.pad(cells, 1)[None], list(domain))
 
     def ends():
-        _, buffers, *slabs = node.read(0)
-        parts = (np.frombuffer(it) for some in (buffers[1:], *slabs) for it in some)
+        parts = (np.frombuffer(it) for some in node.values("f", 0) for it in some)
         return [(int(it[0]), int(it[-1]), it.size) for it in parts]
 
     found, peak = peak_of(ends)
@@ -116,5 +115,5 @@ def test_a_region_takes_the_patches_that_hold_or_cover_one_of_its_centres(seed):
                 wanted.append((level, *lo))
     storage = [whole.cells("a", number) for number in range(len(patches))]
     node = chunks(spec, patches.level, patches.lo, patches.hi, storage, [*start.tolist(), *end.tolist()])
-    tables = [np.frombuffer(node.read(it)[1][0], bulk.table_dtype(spec)) for it in range(len(node.shapes))]
+    tables = [np.frombuffer(node.table(it)[1], bulk.table_dtype(spec)) for it in range(len(node.shapes))]
     assert sorted((it["level"], *it["lo"]) for table in tables for it in table) == sorted(set(wanted))

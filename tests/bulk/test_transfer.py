@@ -1,6 +1,7 @@
 """A transfer against modelled nodes and links."""
 
 import contextlib
+import itertools
 import socket
 import threading
 import time
@@ -165,3 +166,22 @@ def test_a_full_gateway_is_not_asked_for_more_streams_again_and_again():
 
     gather(Full(12, 8, lambda *_: time.sleep(0.002)), Throttle(12, 12))
     assert 1 <= len(refused) <= 14
+
+
+def test_streams_grow_although_most_pings_meet_a_passing_delay():
+    """The nodes send nothing until all their streams are open. Two pings in three take a second."""
+    opened, enough = set(), threading.Event()
+    round_trips_s = itertools.chain([0.005] * 3, itertools.cycle([1.0, 1.0, 0.005]))
+
+    class Counted(Nodes):
+        def read(self, request, turn):
+            opened.add(request.node)
+            if len(opened) == 32:
+                enough.set()
+            return super().read(request, turn)
+
+    nodes = Counted(32, 1, lambda *_: enough.wait(30))
+    job = transfer.Transfer(nodes, nodes.manifest, 1.0, Throttle(2, 32, trickles=True))
+    job._ping = lambda: next(round_trips_s)
+    job.run(lambda chunk: None)
+    assert job.resumed == 0

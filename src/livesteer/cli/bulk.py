@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 @click.option("--out", "-o", type=click.Path(path_type=Path), help="Where to save it. [default: FIELD.zarr]")
 @click.option("--region", help="X0,Y0,X1,Y1, a region's name, or a GeoJSON file. [default: the whole domain]")
 @click.option("--overwrite", is_flag=True, help="Replace an earlier gather of the same name.")
+@click.option("--by-nodes", is_flag=True, help="Have the nodes write the Zarr store, within the run's --gather-dir.")
 @click.option("--streams", type=int, help="How many connections to read at once. [default: by the cluster's size]")
 @click.option("--progress/--no-progress", default=None, help="Show a progress bar. [default: on a terminal]")
 @last_kept_option

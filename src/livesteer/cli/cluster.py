@@ -60,6 +60,7 @@ ASK_S = 5.0
 @options.budget
 @options.shared_cores
 @options.shm_dir
+@options.gather_dir
 @click.option(
     "--resume", is_flag=True, help="Move the folder's run to these hosts, keeping its log, tokens and budget."
 )
@@ -113,7 +114,7 @@ def _moved(old: Cluster, new: Cluster) -> Cluster:
         raise UsageError(f"the run has {len(old.gateways)} gateways, and resumes only with as many")
     if new.log.endpoints and not old.log.endpoints:
         raise UsageError("the run's log is in SQLite, and can't be moved to etcd")
-    kept = [name for name in ("budget", "shared_cores") if not options.is_given(name)]
+    kept = [name for name in ("budget", "shared_cores", "gather_dir") if not options.is_given(name)]
     kept += ["run_id", "secret", "heartbeat_s", "silence_s", *([] if new.log.endpoints else ["log"])]
     return replace(new, budget_id=options.budget_id(old), **{name: getattr(old, name) for name in kept})
 

@@ -156,6 +156,7 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
 )
 @options.budget
 @options.shm_dir
+@options.gather_dir
 @click.argument("command", nargs=-1, required=True)
 def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None, shm_dir: Path, **given: Any) -> None:
     """Run your own simulation and all the steering processes on this machine, until it ends or Ctrl-C.
@@ -178,9 +179,8 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None
         beside.append(str(Path.cwd()))
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *beside]))
     given["saltmarsh"] = None
-    cluster = LocalCluster(
-        folder, settings={"shm_dir": str(shm_dir)} | given.pop("settings", {}), tentative=True, **given
-    )
+    settings = {"shm_dir": str(shm_dir), "gather_dir": given.pop("gather_dir")}
+    cluster = LocalCluster(folder, settings=settings | given.pop("settings", {}), tentative=True, **given)
     click.echo("Starting the steering processes.", err=True)
     with suppress(_Interrupted), _started(cluster, wraps_a_command=True) as terminal:
         _announce(cluster, terminal)

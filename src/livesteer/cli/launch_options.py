@@ -86,4 +86,10 @@ shared_cores = click.option(
     default=None,
     help="Whether agents take CPU from ranks, and so are charged in full. By default this is worked out.",
 )
+gather_dir = click.option(
+    "--gather-dir",
+    type=click.Path(exists=True, file_okay=False, resolve_path=True),
+    callback=lambda context, option, path: path or "",
+    help="A shared folder within which clients may have the nodes write gathers.",
+)
 shm_dir = click.option("--shm-dir", type=FOLDER, default="/dev/shm", help="Each node's shared memory.")

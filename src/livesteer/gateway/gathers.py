@@ -20,6 +20,7 @@ import secrets
 import socket
 from collections import Counter
 from functools import partial
+from pathlib import Path
 from time import monotonic
 from typing import Any
 
@@ -111,6 +112,8 @@ class Gathers:
             raise BadRequest(
                 f"the gateway serves run {run_id}, not {request.run_id[:100]}; connect again to follow that run"
             )
+        if request.store:
+            bulk.names_within(self._cluster.gather_dir, Path(request.store))
         gather, request = (
             secrets.token_hex(16),
             msgspec.structs.replace(request, seen=self._confirmed.added_to(request.seen)),

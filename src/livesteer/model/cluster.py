@@ -78,6 +78,7 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     heartbeat_s: Seconds = 0.2
     silence_s: Seconds = 0.7
     shm_dir: str = "/dev/shm"
+    gather_dir: str = ""  # a shared folder within which clients may have nodes write gathers
     budget_id: str = ""  # new whenever a resume is given a budget, which then replaces one that a client had set
     home: int = 0  # the inode of the folder that the file was written in, by which a copy knows that it is one
     standbys: list[Address] = []  # stations with no cell, numbered after the others, for agents that lose theirs

@@ -5,6 +5,7 @@ and threads of its own, so no query or command ever queues behind it.
 
 Read:    Ready from the gateway; then for each chunk Head, its table, each field's values, and Done.
          If the values were lent, Done waits for the reader's RECEIPT, and so for the last read of the rank's buffer.
+         If it names a Store, the node writes the values there, and sends each chunk's table once it has.
 Upload:  Ready, the bytes, Done.
 Fetch:   Begin, the bytes, and Checked; or Elsewhere; or, to a gateway that asks for a blob that isn't there, Done.
 
@@ -16,10 +17,11 @@ from __future__ import annotations
 
 import contextlib
 import socket
-from typing import Any, TypeVar
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
@@ -51,6 +53,28 @@ class Pin(Message, frozen=True):
     last_kept: bool = False  # these two are as in a query
     key: str = ""
     run_id: str = ""  # if no other run will do
+    store: str = ""  # the path, if nodes are to write one, so that it can be refused before anything is pinned
+
+
+class StoreArray(Struct, frozen=True):
+    """The folder of one field's chunk files. Where nodes' shares meet, each writes a part for the client to join."""
+
+    name: str
+    file_bytes: Annotated[int, Meta(ge=1)]
+    dims: Annotated[int, Meta(ge=1, le=8)]
+
+    def file_name(self, start: int, end: int | None = None) -> str:
+        """For the bytes from `start` to the end of their chunk, or to `end` if that comes first."""
+        number, offset = divmod(start, self.file_bytes)
+        is_part = offset or (end is not None and end - start < self.file_bytes)
+        return f"part.{start}" if is_part else ".".join(["c", str(number), *"0" * (self.dims - 1)])
+
+
+class Store(Struct, frozen=True):
+    """An unfinished Zarr store that nodes write into."""
+
+    path: str
+    arrays: list[StoreArray]  # by field
 
 
 class Keep(Message, frozen=True):
@@ -69,6 +93,8 @@ class Read(Message, frozen=True):
     first: int
     end: int
     lend: bool = False  # whether the reader is so near that a receipt for each chunk costs little
+    store: Store | None = None
+    start_cell: Annotated[int, Meta(ge=0)] = 0  # of the node's share, in that store
 
 
 class Ping(Message, frozen=True):
@@ -201,6 +227,15 @@ def table_dtype(spec: ObjectSpec) -> np.dtype:
     if spec.kind == "points":
         return np.dtype([("id", "<i8"), ("position", "<f8", (spec.dim,)), ("rank", "<i8")])
     return np.dtype([("level", "<i8"), ("lo", "<i8", (spec.dim,)), ("hi", "<i8", (spec.dim,)), ("rank", "<i8")])
+
+
+def names_within(allowed: str, path: Path) -> tuple[str, ...]:
+    """The way down from the folder in which the run's owner lets nodes write. Raises BadRequest if there is none."""
+    if not allowed:
+        raise BadRequest("this run's nodes write no files; start it with --gather-dir, or leave out by_nodes")
+    if not path.parent.is_relative_to(allowed) or ".." in path.parts:
+        raise BadRequest(f"this run's nodes write only within {allowed}; save it there, or leave out by_nodes")
+    return path.relative_to(allowed).parts
 
 
 def raw(array: np.ndarray) -> memoryview:

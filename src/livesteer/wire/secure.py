@@ -101,7 +101,7 @@ def run_keys(cluster: Cluster) -> RunKeys:
 
 
 def tree_keys(cluster: Cluster) -> RunKeys:
-    """For the tree's links and gathers' streams, which carry most bytes. Other diallers of their ports use `run_keys`."""
+    """For the tree's links and gathers' streams. Other diallers of their ports use `run_keys`."""
     return _run_keys(cluster.run_id, cluster.secret, True)
 
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import accumulate, pairwise
 from typing import Any
@@ -19,6 +19,7 @@ from livesteer.views.gather import stored_inputs
 from livesteer.views.layouts import selected
 from livesteer.wire import bulk
 
+SLAB_BYTES = 512 << 10
 _RUN_BYTES_MIN = 16 << 10  # shorter runs of rows are quicker to copy together than to send one by one
 
 
@@ -30,13 +31,13 @@ def items_in(pieces: MeshPieces | PointsPieces, region: Any) -> np.ndarray:
 
 
 class NodeChunks:
-    """Made on the loop. `read` may be called from any thread, and what it returns is good only if the frame lasts."""
+    """Made on the loop. Any thread may read chunks, and what it gets is good only if the frame lasts."""
 
     def __init__(
         self, spec: ObjectSpec, dtypes: dict[str, np.dtype], groups: list[tuple[int, tuple[int, ...]]], bytes_max: int
     ) -> None:
         """`groups` gives the count and shape of each stretch of items that may share a chunk."""
-        self.spec, self._dtypes, self._table_dtype = spec, dtypes, bulk.table_dtype(spec)
+        self.spec, self.dtypes, self._table_dtype = spec, dtypes, bulk.table_dtype(spec)
         self.shapes: list[tuple[int, ...]] = []
         cell_bytes = sum(dtype.itemsize for dtype in dtypes.values())
         for count, shape in groups:
@@ -45,37 +46,44 @@ class NodeChunks:
             self.shapes += [(most, *shape)] * whole + [(rest, *shape)] * bool(rest)
         self._items = [0, *accumulate(shape[0] for shape in self.shapes)]
         self._cells = [0, *accumulate(map(math.prod, self.shapes))]
-        self.nbytes = self._cells[-1] * cell_bytes
+        self.cells = self._cells[-1]
+        self.nbytes = self.cells * cell_bytes
 
     def portion(self, node: str, ranks: bytes) -> bulk.Portion:
-        kinds, columns = {shape[1:] for shape in self.shapes}, [dtype.shape for dtype in self._dtypes.values()]
+        kinds, columns = {shape[1:] for shape in self.shapes}, [dtype.shape for dtype in self.dtypes.values()]
         largest, shape = max(map(math.prod, self.shapes), default=0), kinds.pop() if len(kinds) == 1 else None
-        return bulk.Portion(node, ranks, self._items[-1], self._cells[-1], len(self.shapes), largest, shape, columns)
+        return bulk.Portion(node, ranks, self._items[-1], self.cells, len(self.shapes), largest, shape, columns)
 
-    def read(self, number: int) -> tuple[bulk.Head, list[memoryview], Iterator[memoryview]]:
-        """The chunk's bytes: those that are at hand, and then any that are too many to make all at once."""
+    def table(self, number: int) -> tuple[bulk.Head, memoryview]:
         head = bulk.Head(number, self._items[number], self._cells[number], self.shapes[number])
-        table, items = np.empty(head.shape[0], self._table_dtype), slice(head.item, self._items[number + 1])
-        self._describe(table, items)
-        buffers = [bulk.raw(table)]
-        if self.size_of(head) > bulk.CHUNK_BYTES and (slabs := self._slabs(items)) is not None:
-            return head, buffers, slabs
-        for field, dtype in self._dtypes.items():
-            buffers += [bulk.raw(np.ascontiguousarray(it, dtype.base)) for it in self._values(field, items)]
-        return head, buffers, iter(())
+        table = np.empty(head.shape[0], self._table_dtype)
+        self._describe(table, slice(*self._items[number : number + 2]))
+        return head, bulk.raw(table)
+
+    def values(self, field: str, number: int) -> Iterator[list[memoryview]]:
+        """A chunk's bytes, in lots. Those that must be copied come a slab at a time, so that no step pays for all."""
+        first, end = self._items[number : number + 2]
+        if runs := self._runs(field, slice(first, end)):
+            yield list(map(bulk.raw, runs))
+            return
+        dtype = self.dtypes[field]
+        count = max(1, SLAB_BYTES // (math.prod(self.shapes[number][1:]) * dtype.itemsize or 1))
+        for start in range(first, end, count):
+            for slab in self._copies(field, slice(start, min(start + count, end))):
+                yield [bulk.raw(np.require(slab, dtype.base, ["C", "W"]))]  # Only what is read-only may be lent.
 
     def size_of(self, head: bulk.Head) -> int:
         """The bytes of a chunk's values."""
-        return math.prod(head.shape) * sum(dtype.itemsize for dtype in self._dtypes.values())
+        return math.prod(head.shape) * sum(dtype.itemsize for dtype in self.dtypes.values())
 
-    def _slabs(self, items: slice) -> Iterator[memoryview] | None:
-        """Of a single large item, if its values would have to be copied."""
-        return None
+    def _runs(self, field: str, items: slice) -> list[np.ndarray]:
+        """The values where they lie, or nothing if they must be copied."""
+        return []
 
     def _describe(self, table: np.ndarray, items: slice) -> None:
         raise NotImplementedError
 
-    def _values(self, field: str, items: slice) -> list[np.ndarray]:
+    def _copies(self, field: str, items: slice) -> Iterable[np.ndarray]:
         raise NotImplementedError
 
 
@@ -104,29 +112,25 @@ class MeshChunks(NodeChunks):
         table["level"], table["rank"] = part.layout.level[patches], part.rank
         table["lo"], table["hi"] = part.layout.lo[patches], part.layout.hi[patches]
 
-    def _values(self, field: str, items: slice) -> list[np.ndarray]:
+    def _runs(self, field: str, items: slice) -> list[np.ndarray]:
+        part = self._parts[self._part[items.start]]
+        storage = part.fields.get(field)
+        if not isinstance(storage, np.ndarray) or self.spec.ghosts or not storage.flags.c_contiguous:
+            return []
+        rows = part.layout.row[self._patch[items]]
+        edges = [0, *(np.flatnonzero(np.diff(rows) != 1) + 1).tolist(), len(rows)]
+        if storage.dtype != self.dtypes[field] or len(rows) * storage[0].nbytes < _RUN_BYTES_MIN * (len(edges) - 1):
+            return []
+        return [storage[rows[first] : rows[end - 1] + 1] for first, end in pairwise(edges)]
+
+    def _copies(self, field: str, items: slice) -> Iterable[np.ndarray]:
         part, patches = self._parts[self._part[items.start]], self._patch[items]
-        layout, storage = part.layout, part.fields.get(field)
-        if isinstance(storage, np.ndarray) and self._is_bare(storage):
-            rows = layout.row[patches]
-            edges = [0, *(np.flatnonzero(np.diff(rows) != 1) + 1).tolist(), len(rows)]
-            if len(rows) * storage[0].nbytes >= _RUN_BYTES_MIN * (len(edges) - 1):
-                return [storage[rows[first] : rows[end - 1] + 1] for first, end in pairwise(edges)]
-        return [Stack(self.spec, part, patches, None)[field]]
-
-    def _is_bare(self, storage: Any) -> bool:
-        return isinstance(storage, np.ndarray) and not self.spec.ghosts and storage.flags.c_contiguous
-
-    def _slabs(self, items: slice) -> Iterator[memoryview] | None:
-        part, patch = self._parts[self._part[items.start]], self._patch[items.start]
-        if all(self._is_bare(part.fields.get(field)) for field in self._dtypes):
-            return None
-        inputs = {name: interior(self.spec, part.layout, storage, patch) for name, storage in part.fields.items()}
-        return (
-            bulk.raw(np.ascontiguousarray(read_field(self.spec, field, partial(_cut, inputs, slab)), dtype.base))
-            for field, dtype in self._dtypes.items()
-            for slab in _cuts(next(iter(inputs.values())).shape, bulk.CHUNK_BYTES // 8)
-        )
+        stack = Stack(self.spec, part, patches, None)
+        if len(patches) > 1 or 8 * math.prod(stack.shape) <= SLAB_BYTES:
+            return [stack[field]]
+        inputs = {name: interior(self.spec, part.layout, storage, patches[0]) for name, storage in part.fields.items()}
+        slabs = _cuts(stack.shape[1:], SLAB_BYTES // 8)
+        return (read_field(self.spec, field, partial(_cut, inputs, slab)) for slab in slabs)
 
 
 def _cut(arrays: dict[str, np.ndarray], slab: tuple[Any, ...], name: str) -> np.ndarray:
@@ -172,5 +176,5 @@ class PointsChunks(NodeChunks):
         pieces, rows = self._pieces, self._rows[items]
         table["id"], table["position"], table["rank"] = pieces.ids[rows], pieces.positions[rows], self._ranks[rows]
 
-    def _values(self, field: str, items: slice) -> list[np.ndarray]:
+    def _copies(self, field: str, items: slice) -> Iterable[np.ndarray]:
         return [self._pieces.take(field, self._rows[items])]

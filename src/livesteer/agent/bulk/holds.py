@@ -34,7 +34,6 @@ from livesteer.wire import bulk, tree
 HOLDS_MAX = 64
 ARRAYS_MAX, STEPS_MAX = control.RESERVES, 2  # pinned in each rank: in all, and of one field
 AGE_S_MAX = 3600.0
-SHARED_CHUNK_BYTES = 4 << 20
 _TICK_S = 0.5
 _PIN_SLACK_S = _TICK_S + control.LASTING_PIN_S
 _BRIEF = 1 / 16  # of the pinned bytes: so few are read in less than the step that wrote them all
@@ -54,6 +53,7 @@ class Hold:
         self._lease_s = lease_s + LATE_STEPS * frame.frames[0].reader.floats[control.STEP_S]
         self._last_until = monotonic() + AGE_S_MAX
         self.until = 0.0
+        self.writer: Any = None  # a StoreWriter, if the node writes the values itself
         self.ended = self.matching = False
         self.covered = False  # its buffers have had reserves, or need none
         self.renew()
@@ -137,11 +137,10 @@ class Holds:
         self, hold: Hold, in_use: bool, items: Callable[[], np.ndarray], ask: tree.Ask, args: dict[str, Any]
     ) -> tuple[Any, bytes]:
         frame, hold.matching = hold.frame, False
-        bytes_max = min(args["chunk_bytes"], SHARED_CHUNK_BYTES) if self._meter.shared else args["chunk_bytes"]
         with self._reading(hold, args["gather"]):
             pieces = frame.pieces(hold.key)
             kind = MeshChunks if pieces.spec.kind == "mesh" else PointsChunks
-            hold.chunks = kind(pieces, args["fields"], items(), bytes_max)
+            hold.chunks = kind(pieces, args["fields"], items(), args["chunk_bytes"])
         if in_use and (lacking := self._replace_buffers(hold)):
             self._end(args["gather"])
             return [Offer(None, lacking_bytes=lacking)], frame.ranks
@@ -209,6 +208,7 @@ class Holds:
         """Unpin at once, or a run of short gathers would use up the pins that a rank honours."""
         if hold := self.by_gather.pop(gather, None):
             hold.ended = True
+            hold.writer = None  # The two refer to each other, and would keep the buffers mapped.
             wanted = {(reader, ref.slot) for other in self.by_gather.values() for reader, ref in other.refs}
             for reader, ref in hold.refs:
                 if (reader, ref.slot) not in wanted and reader.intact([ref]):

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import socket
 import time
+from collections.abc import Callable
+from functools import partial
 
 from livesteer.agent.meter import Meter
 from livesteer.wire.splice import send_some
@@ -42,7 +44,10 @@ class Pacer:
             self.wait()
 
     def send(self, stream: socket.socket, buffers: list[memoryview]) -> None:
-        """Send all of them, a slice at a time."""
+        self.write(partial(send_some, stream), buffers)
+
+    def write(self, write_some: Callable[[list[memoryview]], int], buffers: list[memoryview]) -> None:
+        """Write all of them, a slice at a time."""
         pending, room = buffers[::-1], 0
         while pending:
             if room <= 0:
@@ -53,7 +58,7 @@ class Pacer:
                 batch.append(buffer[: room - size])
                 if (size := size + len(batch[-1])) >= room:
                     break
-            sent = send_some(stream, batch)
+            sent = write_some(batch)
             room -= sent
             self._meter.charge_bulk(self._uploads)
             while pending and sent >= len(pending[-1]):

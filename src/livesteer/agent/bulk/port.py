@@ -17,10 +17,12 @@ from msgspec.structs import replace
 
 from livesteer.agent.answers import Answerer
 from livesteer.agent.bulk.blob_fetcher import BlobFetcher
+from livesteer.agent.bulk.chunks import SLAB_BYTES
 from livesteer.agent.bulk.holds import Hold, Holds
 from livesteer.agent.bulk.pacing import Pacer
 from livesteer.agent.bulk.reserves import Reserves
 from livesteer.agent.bulk.single_frame import SingleFrame
+from livesteer.agent.bulk.store_writer import StoreWriter
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.meter import Meter
 from livesteer.agent.staging import Stager
@@ -35,6 +37,7 @@ from livesteer.wire.splice import PageSender
 STREAMS_MAX = 64
 PORTS = range(8900, 9156)  # off loopback, a firewall needs to know them
 _LEND_BYTES_MIN = 512 << 10  # less is quicker to copy than to wait for
+_BEAT_S = 1.0
 _LOST = "it no longer keeps the step: the gather stalled, the agent restarted, or the ranks needed the memory"
 logger = logging.getLogger(__name__)
 
@@ -111,7 +114,24 @@ class BulkPort:
             raise BadRequest(_LOST)
         if not 0 <= request.first <= request.end <= len(hold.chunks.shapes):
             raise BadRequest(f"it has {len(hold.chunks.shapes)} chunks, not {request.first} to {request.end}")
-        return partial(self._read, hold, request)
+        if request.store is None:
+            return partial(self._read, hold, request)
+        hold.writer = hold.writer or StoreWriter(
+            self._cluster.gather_dir, request.gather, hold, request.store, request.start_cell, self._pacer
+        )
+        return partial(self._report, hold, hold.writer, request)
+
+    def _report(self, hold: Hold, writer: StoreWriter, request: bulk.Read, stream: socket.socket) -> None:
+        try:
+            for number in range(request.first, request.end):
+                while not writer.has_written(number, _BEAT_S):
+                    bulk.send(stream, bulk.Ready())
+                with hold.reading():
+                    head, table = hold.chunks.table(number)
+                self._pacer.send(stream, [memoryview(link.frame(head) + table + link.frame(bulk.Done()))])
+                hold.renew()
+        except FrameLost:
+            raise BadRequest(_LOST) from None
 
     def _read(self, hold: Hold, request: bulk.Read, stream: socket.socket) -> None:
         if self._pacer.shared:  # the budget holds it back; what many such streams have in flight adds up
@@ -131,26 +151,30 @@ class BulkPort:
 
     def _send_chunk(self, hold: Hold, number: int, stream: socket.socket, pages: PageSender | None) -> None:
         """Nothing reads the rank's buffer for this chunk once it has returned."""
+        chunks = hold.chunks
+        lots = (lot for field in chunks.dtypes for lot in chunks.values(field, number))
         with _blaming_the_field():
-            head, buffers, slabs = hold.chunks.read(number)
+            (head, table), buffers = chunks.table(number), next(lots)
         lent = pages is not None and sum(len(it) for it in buffers if it.readonly) >= _LEND_BYTES_MIN
-        framed = memoryview(bytearray(link.frame(replace(head, lent=lent))))
-        self._pacer.send(cast(socket.socket, pages) if lent else stream, [framed, *buffers])
-        if lent:
-            bulk.receive_into(stream, memoryview(bytearray(len(bulk.RECEIPT))))
-        self._send_slabs(slabs, hold.chunks.size_of(head) - sum(map(len, buffers[1:])), stream)
+        sink = cast(socket.socket, pages) if lent else stream
+        self._pacer.send(sink, [memoryview(bytearray(link.frame(replace(head, lent=lent)))), table, *buffers])
+        try:
+            self._send_lots(lots, chunks.size_of(head) - sum(map(len, buffers)), sink)
+        finally:
+            if lent:
+                bulk.receive_into(stream, memoryview(bytearray(len(bulk.RECEIPT))))
 
-    def _send_slabs(self, slabs: Iterator[memoryview], size: int, stream: socket.socket) -> None:
+    def _send_lots(self, lots: Iterator[list[memoryview]], size: int, stream: socket.socket) -> None:
         while size:
             try:
                 with _blaming_the_field():
-                    slab = next(slabs)
+                    buffers = next(lots)
             except BadRequest:  # which can be told only after the bytes, and then voids them
-                blank = memoryview(bytes(bulk.CHUNK_BYTES))
+                blank = memoryview(bytearray(SLAB_BYTES))
                 self._pacer.send(stream, [blank[: size - start] for start in range(0, size, len(blank))])
                 raise
-            self._pacer.send(stream, [slab])
-            size -= len(slab)
+            self._pacer.send(stream, buffers)
+            size -= sum(map(len, buffers))
 
 
 @contextlib.contextmanager

@@ -22,7 +22,7 @@ from livesteer.client.bulk.gathered import Gathered, MemorySink
 from livesteer.client.bulk.remote import Remote
 from livesteer.client.bulk.throttle import STREAMS_MAX, Throttle
 from livesteer.client.bulk.transfer import Chunk, Transfer, incomplete, lease_s, release
-from livesteer.client.bulk.zarr_store import ZarrSink, check_target
+from livesteer.client.bulk.zarr_store import SharedZarrSink, ZarrSink, check_target
 from livesteer.client.session import TICK_S, Session, seconds
 from livesteer.export.files import resolved
 from livesteer.model.catalogue import query_key
@@ -50,17 +50,25 @@ async def gather(
     *,
     out: str | os.PathLike[str] | None = None,
     overwrite: bool = False,
+    by_nodes: bool = False,
     **options: Any,
 ) -> Gathered:
-    """Into memory, or as the suffix of `out` says. The other options are those of `stream`."""
+    """Into memory, or as the suffix of `out` says. The other options are those of `stream`.
+
+    With `by_nodes`, the nodes write a Zarr store's values themselves. It must be within the run's --gather-dir.
+    """
     order = _Gather(target, field, **options)
+    if by_nodes and (out is None or Path(out).suffix.lower() not in _STORE_SUFFIXES):
+        raise BadRequest("nodes write only Zarr stores; give by_nodes an out that ends in .zarr")
     if out is None:
         return await order.start(partial(_collect, order, MemorySink))
     if order.allow_partial:
         raise BadRequest("a file never holds part of a gather; leave out allow_partial, or out")
     if Path(out).suffix.lower() in _STORE_SUFFIXES:
         check_target(path := resolved(out), overwrite)
-        return await order.start(partial(_collect, order, partial(ZarrSink, path=path, overwrite=overwrite)))
+        order.store = str(path) if by_nodes else ""
+        make_sink = partial(SharedZarrSink if by_nodes else ZarrSink, path=path, overwrite=overwrite)
+        return await order.start(partial(_collect, order, make_sink))
     export.check_fields_target(target.spec, out, overwrite)
     gathered = await order.start(partial(_collect, order, MemorySink))
     await in_thread(partial(gathered.save, out, overwrite), daemon=False)
@@ -114,6 +122,7 @@ class _Gather:
         if streams is not None and not (isinstance(streams, int) and 1 <= streams <= STREAMS_MAX):
             raise BadRequest(f"streams must be a whole number from 1 to {STREAMS_MAX}, not {streams!r}")
         self.allow_partial = allow_partial
+        self.store = ""  # the path, if nodes are to write one
         self.transfer: Transfer | None = None
         self._session, self._remote, self._progress, self._streams = session, _remote(session), progress, streams
         self._timeout_s = timeout_s = seconds(timeout, target.timeout_s)
@@ -142,7 +151,7 @@ class _Gather:
 
     def pin(self) -> Transfer:
         remote, session = self._remote, self._session
-        manifest = remote.pin(self._request(seen=session.seen), self._timeout_s)
+        manifest = remote.pin(self._request(seen=session.seen, store=self.store), self._timeout_s)
         if manifest.missing and not self.allow_partial:
             release(remote, manifest)
             raise incomplete(manifest, manifest.missing)
@@ -177,6 +186,7 @@ def _collect(order: _Gather, make_sink: Callable[[bulk.Manifest], Any]) -> Gathe
         raise
     with contextlib.closing(sink):
         transfer.place, transfer.spill = sink.place, getattr(sink, "spill", None)
+        transfer.store = getattr(sink, "store", None)
         order.run(transfer, sink.take)
         return sink.finish()
 

@@ -18,6 +18,7 @@ from livesteer.wire import bulk
 STREAMS_MAX = 128
 _PER_GATEWAY, _LEAST = 4, 2
 _SLOWER, _SLACK_S = 1.6, 0.003
+_SHARED_SLACK_S = 0.03  # A ping is three round trips, and queries of such a run usually wait for a step anyway.
 _BASE_PROBES = 3
 _HELD, _FADING = 0.5, 0.98  # of the best rate: below which streams count as held; what is left after an observation
 
@@ -46,6 +47,13 @@ class Throttle:
     def calibrated(self) -> bool:
         return not self.adapts or len(self._before_s) == _BASE_PROBES
 
+    @property
+    def _limit_s(self) -> float:
+        return _SLOWER * median(self._before_s) + (_SHARED_SLACK_S if self._trickles else _SLACK_S)
+
+    def is_slow(self, round_trip_s: float) -> bool:
+        return self.adapts and bool(self._before_s) and round_trip_s >= self._limit_s
+
     def observe(self, round_trip_s: float, running: int, rate: float) -> None:
         """The first few observations are made before any stream runs. `rate` is in bytes a second, since the last."""
         if not self.calibrated:
@@ -53,9 +61,8 @@ class Throttle:
         if not self.adapts:
             return
         self._best_rate = max(rate, self._best_rate * _FADING)
-        limit_s = _SLOWER * median(self._before_s) + _SLACK_S
-        if round_trip_s >= limit_s:
-            kept = int(running * min(max((limit_s / round_trip_s) ** 0.5, 0.5), 0.8))
+        if self.is_slow(round_trip_s):
+            kept = int(running * min(max((self._limit_s / round_trip_s) ** 0.5, 0.5), 0.8))
             self.allowed = max(min(kept, self.allowed), self.least)
         elif self._trickles or rate > _HELD * self._best_rate:
             self.allowed = min(max(running * 3 // 2, self.allowed), self.most)

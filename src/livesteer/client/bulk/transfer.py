@@ -26,6 +26,7 @@ from livesteer.wire import api, bulk
 SILENCE_S = 3.0  # an agent that is short of budget still sends something every second
 STALL_S = 60.0  # a reader that takes no chunk for this long gives up the pin
 _STRIPE_CHUNKS_MIN, _STRIPES_PER_STREAM = 8, 4
+_PINGS_AGAIN = 2  # A queue that streams have made is still there, and a lost packet or a burst of queries is not.
 _SHUN_S, _FULL_S = 10.0, 2.0
 _RETRY_S, _PROBE_S, _RENEW_S_MAX = 0.1, 0.25, 2.0
 
@@ -142,6 +143,7 @@ class Transfer:
         self.place: Allocator = lambda start_cell, shape: {name: np.empty(shape, it) for name, it in dtypes.items()}
         # If set, it is given a large patch's cells a part at a time, as (field, first cell, cells), in place of that.
         self.spill: Callable[[str, int, np.ndarray], None] | None = None
+        self.store: bulk.Store | None = None  # If set, nodes write the values there, and chunks come without them.
         self._pings, self._ways = count(), _Ways(source.ways)
         self._gaps: dict[str, api.Gap] = {}
         self._error: BaseException | None = None
@@ -206,6 +208,9 @@ class Transfer:
         done_bytes, at = 0, monotonic()
         while not self.stopped.wait(_PROBE_S):
             round_trip_s = self._ping()
+            for _ in range(_PINGS_AGAIN):
+                if self._throttle.is_slow(round_trip_s) and not self.stopped.wait(_PROBE_S / 2):
+                    round_trip_s = min(round_trip_s, self._ping())
             self._throttle.observe(round_trip_s, self._working, (self.done_bytes - done_bytes) / (monotonic() - at))
             done_bytes, at = self.done_bytes, monotonic()
             self._staff(deliver)
@@ -268,9 +273,8 @@ class Transfer:
         """Returns what went wrong on the way here. What goes wrong in `deliver` is raised."""
         manifest, troubles = self.manifest, (OSError, Unavailable, Overloaded, BadRequest)
         try:
-            request = bulk.Read(
-                manifest.gather, manifest.mark.serial, stripe.portion.node, stripe.next, stripe.end, self._lend
-            )
+            wanted = manifest.gather, manifest.mark.serial, stripe.portion.node, stripe.next, stripe.end
+            request = bulk.Read(*wanted, self._lend, self.store, stripe.start_cell)
             stream = self._source.read(request, turn)
         except troubles as error:
             return error
@@ -311,8 +315,8 @@ class Transfer:
             raise ConnectionError(f"chunk {head.number} came in place of {stripe.next}")
         start, start_cell = stripe.start + head.item, stripe.start_cell + head.cell
         table, cells = np.empty(head.shape[0], self._table_dtype), math.prod(head.shape)
-        spills = self.spill and cells * self.manifest.cell_bytes > bulk.CHUNK_BYTES
-        values = {} if spills else self.place(start_cell, head.shape)
+        spills = self.spill and not self.store and cells * self.manifest.cell_bytes > bulk.CHUNK_BYTES
+        values = {} if spills or self.store else self.place(start_cell, head.shape)
         began = monotonic()
         for array in (table, *values.values()):
             bulk.receive_into(stream, bulk.raw(array))

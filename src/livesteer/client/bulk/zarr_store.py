@@ -14,6 +14,9 @@ import os
 import shutil
 import tempfile
 import threading
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -23,11 +26,14 @@ from livesteer.client.bulk.gathered import FORMATS, Gathered, Sink, allocate, ar
 from livesteer.client.bulk.transfer import Chunk
 from livesteer.export.files import check_free
 from livesteer.log.disk import sync_folder as sync  # it syncs a file too
-from livesteer.model.errors import BadRequest
+from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.extras import library
 from livesteer.wire import bulk
 
 FILE_BYTES = 16 << 20
+_SHARED_FILE_BYTES_MIN = 256 << 10
+_FILES_PER_NODE = 32  # The client has to join one of them.
+_JOINERS = 16  # threads, since each call to a shared file system is a round trip
 ATTRIBUTE = "livesteer"
 
 
@@ -52,12 +58,18 @@ def open_gather(path: str | os.PathLike[str]) -> Gathered:
     names = ("id", "position", "rank") if facts["object"]["kind"] == "points" else ("level", "lo", "hi", "rank")
     values = array_names(list(units_in(facts)))
     for name in (*values.values(), *names):
-        if name not in arrays or (arrays[name].size and arrays[name].nchunks_initialized != arrays[name].nchunks):
+        if name not in arrays or not _has_all_files(path / name, arrays[name]):
             raise BadRequest(f"{path} lacks part of its array {name!r}; it may have been copied only in part")
     table = np.empty(facts["patches"], [(name, arrays[name].dtype, arrays[name].shape[1:]) for name in names])
     for name in names:
         table[name] = arrays[name][...]
     return Gathered(facts, table, {field: arrays[name] for field, name in values.items()}, [])
+
+
+def _has_all_files(folder: Path, array: Any) -> bool:
+    """Zarr's own count takes quadratic time."""
+    keys = map(array.metadata.encode_chunk_key, np.ndindex(array.cdata_shape)) if array.size else ()
+    return all((folder / key).is_file() for key in keys)
 
 
 def _open_group(path: Path) -> Any:
@@ -76,11 +88,12 @@ def _open_group(path: Path) -> Any:
 class _ValueFiles:
     """The chunk files of one field's array."""
 
-    def __init__(self, folder: Path, shape: tuple[int, ...], cell: np.dtype) -> None:
+    def __init__(self, folder: Path, shape: tuple[int, ...], cell: np.dtype, file_bytes: int) -> None:
         self.folder, self.shape, self.dtype = folder, (*shape, *cell.shape), cell.base
         row_bytes = max(math.prod(shape[1:]) * cell.itemsize, 1)
-        self.rows = max(1, min(FILE_BYTES // row_bytes, shape[0]))
+        self.rows = max(1, min(file_bytes // row_bytes, shape[0]))
         self._cell_bytes, self._file_bytes = cell.itemsize, self.rows * row_bytes
+        self.array = bulk.StoreArray(folder.name, self._file_bytes, len(self.shape))
         folder.mkdir(parents=True)
 
     def write(self, start: int, cells: np.ndarray) -> None:
@@ -95,29 +108,54 @@ class _ValueFiles:
                 os.close(fd)
             data, at = data[count:], at + count
 
+    def join_parts(self, counts: list[int]) -> None:
+        """Make the files in which nodes' shares meet, given each one's cells. Raises if any file has the wrong size."""
+        pieces: defaultdict[int, list[tuple[Path, int]]] = defaultdict(list)
+        for start, end in pairwise(accumulate([0, *[count * self._cell_bytes for count in counts]])):
+            while start < end:
+                size = min(end - start, self._file_bytes - start % self._file_bytes)
+                pieces[start // self._file_bytes].append((self.folder / self.array.file_name(start, end), size))
+                start += size
+        with ThreadPoolExecutor(_JOINERS) as pool:
+            list(pool.map(_join, map(self._file, pieces), pieces.values()))
+
     def finish(self) -> None:
-        files = [self._file(number) for number in range(-(-self.shape[0] // self.rows))]
-        if files:
-            os.truncate(files[-1], self._file_bytes)  # Zarr's last chunk is as large as the others
-        for file in (*files, self.folder):
-            sync(file)
+        if self.shape[0]:
+            last = self._file((self.shape[0] - 1) // self.rows)
+            if last.stat().st_size < self._file_bytes:
+                os.truncate(last, self._file_bytes)  # Zarr's last chunk is as large as the others
 
     def _file(self, number: int) -> Path:
-        return self.folder / ".".join(["c", str(number), *"0" * (len(self.shape) - 1)])
+        return self.folder / self.array.file_name(number * self._file_bytes)
+
+
+def _join(path: Path, parts: list[tuple[Path, int]]) -> None:
+    for part, size in parts:
+        if not part.exists() or part.stat().st_size != size:
+            raise Unavailable(f"a node has written {size} bytes to {part}, but this machine does not see them")
+    if parts[0][0] != path:
+        with path.open("xb") as whole:
+            for part, _ in parts:
+                with part.open("rb") as source:
+                    shutil.copyfileobj(source, whole, 1 << 20)
+                part.unlink()
 
 
 class ZarrSink(Sink):
-    def __init__(self, manifest: bulk.Manifest, path: Path, overwrite: bool) -> None:
+    def __init__(self, manifest: bulk.Manifest, path: Path, overwrite: bool, file_bytes: int = 0) -> None:
         if manifest.nbytes > (free := shutil.disk_usage(path.parent).free):
             raise BadRequest(f"the gather takes {manifest.nbytes / 1e9:.1f} GB, and {free / 1e9:.1f} GB are free there")
         super().__init__(manifest)
         self._path, self._overwrite = path, overwrite
         self._scratch = Path(tempfile.mkdtemp(prefix=f"{path.name}.unfinished-", dir=path.parent))
         self._files = {
-            field: _ValueFiles(self._scratch / "store" / name, manifest.shape, manifest.dtypes[field])
+            field: _ValueFiles(
+                self._scratch / "store" / name, manifest.shape, manifest.dtypes[field], file_bytes or FILE_BYTES
+            )
             for field, name in array_names(manifest.fields).items()
         }
         self._own = threading.local()
+        self._synced: set[Path] = set()  # files that nodes have written
 
     def place(self, start: int, shape: tuple[int, ...]) -> dict[str, np.ndarray]:
         if getattr(self._own, "count", 0) < (count := math.prod(shape)):
@@ -140,8 +178,8 @@ class ZarrSink(Sink):
         for files in self._files.values():
             files.finish()
         self._describe(store)
-        for path in store.rglob("*"):
-            sync(path)
+        with ThreadPoolExecutor(_JOINERS) as pool:
+            list(pool.map(sync, set(store.rglob("*")) - self._synced))
         self._label(store)
         open_gather(store)
         check_target(self._path, self._overwrite)
@@ -185,3 +223,36 @@ class ZarrSink(Sink):
         _zarr().open_group(store, mode="r+").attrs[ATTRIBUTE] = describe(self.manifest)
         sync(store / "zarr.json")
         sync(store)
+
+
+class SharedZarrSink(ZarrSink):
+    """The nodes write the values, as `agent.bulk.store_writer` describes, and this writes all the rest.
+
+    Meanwhile the store's folders are as open as the one that they are in, since nodes may be another user.
+    """
+
+    def __init__(self, manifest: bulk.Manifest, path: Path, overwrite: bool) -> None:
+        share = manifest.nbytes // (len(manifest.fields) * len(manifest.portions) * _FILES_PER_NODE or 1)
+        super().__init__(manifest, path, overwrite, min(max(share, _SHARED_FILE_BYTES_MIN), FILE_BYTES))
+        store = self._scratch / "store"
+        self.store = bulk.Store(str(store), [files.array for files in self._files.values()])
+        self._folders = [store, *[files.folder for files in self._files.values()]]
+        self._own_mode = store.stat().st_mode
+        for folder in (self._scratch, *self._folders):
+            folder.chmod(path.parent.stat().st_mode | 0o700)
+        for files in self._files.values():
+            (files.folder / manifest.gather).touch()
+
+    def finish(self) -> Gathered:
+        for folder in self._folders:
+            folder.chmod(self._own_mode)
+        for files in self._files.values():
+            (files.folder / self.manifest.gather).unlink()
+            self._synced.update(files.folder.iterdir())
+            files.join_parts([portion.cells for portion in self.manifest.portions])
+        return super().finish()
+
+    def close(self) -> None:
+        """A node may go on adding files until it hears that the gather has ended, or their folder has gone."""
+        for _ in range(10):
+            super().close()
