@@ -355,7 +355,6 @@ async def test_with_one_member_gone_another_may_restart(start, second, restart):
     assert await count_commands(members) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="bug 38: two stopped members can't show that neither disk is an old copy")
 async def test_two_sound_members_reopen_the_log_after_all_have_stopped(start):
     members = start()
     await steer(members, 1)

@@ -181,10 +181,7 @@ async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_open
     assert await count_commands(members) == 2
 
 
-KILLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 466: both have forgotten their pair by then")
-
-
-@pytest.mark.parametrize("how", ["ended", pytest.param("killed", marks=KILLED)])
+@pytest.mark.parametrize("how", ["ended", "killed"])
 async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeypatch, how):
     """The partner is also slow to notice that it has become a voter."""
     members = start()

@@ -7,6 +7,7 @@ p/LAST                 a pack: older records up to LAST, compressed together, so
 s/POSITION/COUNT/PART  the parts of a snapshot
 closed                 present while the run's own members have too few voters; nothing is read or written
 closed/leaving         the last of those members to be removed
+closed/places          their addresses, once one has been replaced
 """
 
 from __future__ import annotations

@@ -114,16 +114,27 @@ def holds(key: bytes, value: bytes) -> dict[str, Any]:
 
 
 class Etcd:
-    def __init__(self, place: LogPlace, tls: ssl.SSLContext, first: int = 0) -> None:
-        self.endpoints = [endpoint.rstrip("/") for endpoint in place.endpoints]
+    def __init__(self, cluster: Cluster, tls: ssl.SSLContext, first: int = 0) -> None:
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=tls, limit=0), timeout=aiohttp.ClientTimeout(total=None)
         )
-        self._place = place
+        self._cluster = cluster
         self._preferred = first % len(self.endpoints)
         self._headers: dict[str, str] = {}
         self._watching: aiohttp.ClientResponse | None = None
         self._grpc: Grpc | None = None
+
+    @property
+    def _place(self) -> LogPlace:
+        return self._cluster.log  # which changes when a member is replaced
+
+    @property
+    def endpoints(self) -> list[str]:
+        return [endpoint.rstrip("/") for endpoint in self._place.endpoints]
+
+    @property
+    def is_own(self) -> bool:
+        return bool(self._place.peers)
 
     async def close(self) -> None:
         await self.session.close()
@@ -283,11 +294,11 @@ def connect(cluster: Cluster, first: int = 0) -> Etcd:
     if place.peers:
         from livesteer.log.certificates import tls_context
 
-        return Etcd(place, tls_context(cluster), first)
+        return Etcd(cluster, tls_context(cluster), first)
     try:
         tls = ssl.create_default_context(cafile=place.ca_file)
         if place.cert_file:
             tls.load_cert_chain(place.cert_file, place.key_file)
     except OSError as error:
         raise UsageError(f"cannot load the ca_file, cert_file or key_file that cluster.json names: {error}") from error
-    return Etcd(place, tls, first)
+    return Etcd(cluster, tls, first)

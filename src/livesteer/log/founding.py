@@ -13,16 +13,24 @@ been committed without it. Its partner may be a witness too, so it needs one oth
 Two disks that name the same *pair* of voters, with no learner, make a witness of the further one. Whatever came after
 would have changed both, and only one may have gone back. That holds since a disk forgets its pair before anybody else
 restarts the log. So until a witness or a pair has restarted the log or given up, no other may.
+
+Failing those, the marks may speak for an absent member, if it shared the folder that they are in; see marks.py.
 """
 
 from __future__ import annotations
 
+import math
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.log.places import Places
+
 STOPPED = ("reading", "waiting")
+# How long an absent member is waited for before the marks speak for it: if most disks agree, and if not. The second
+# may be a disk that has gone back, and a power cut may also have taken the end off the marks.
+ABSENT_S, ABSENT_IN_DOUBT_S = 2.0, 20.0
 
 
 class MemberReport(Struct, frozen=True):
@@ -36,6 +44,7 @@ class MemberReport(Struct, frozen=True):
     pair: str = ""  # the voters' ids, if its disk ends with just two
     names: tuple[str, ...] = ()  # by which it may be an arbiter; the first is new in each life
     backs: tuple[str, int] | None = None  # under which name, and which witness
+    places: Places = Places()
 
 
 class Sighting(Struct, frozen=True):
@@ -65,6 +74,27 @@ def founder(reports: list[MemberReport]) -> int | None:
     if not _all_wait(reports) or is_blocked(reports) or any(map(_stands, reports)):
         return None
     return max(range(len(reports)), key=lambda index: reports[index].rank)
+
+
+def voters_min(members: int) -> int:
+    """The fewest voters whose majority outnumbers any minority of the members: 2 of 3, and 4 of 5."""
+    return 2 * ((members - 1) // 2)
+
+
+def absentees(reports: list[MemberReport]) -> set[int]:
+    return {index for index, report in enumerate(reports) if report.state == "unreachable"}
+
+
+def patience_s(reports: list[MemberReport], index: int) -> float:
+    """How long this member waits before it restarts the log on the word of the marks. Infinite if it may not."""
+    waiting = [at for at, report in enumerate(reports) if report.state == "waiting"]
+    lengths = sorted((reports[at].rank[0] for at in waiting if reports[at].disk == "sound"), reverse=True)
+    count, absent = len(reports), len(absentees(reports))
+    if not absent or len(waiting) < max(count - absent, voters_min(count)) or 2 * len(lengths) <= count:
+        return math.inf
+    if max(waiting, key=lambda at: reports[at].rank) != index:
+        return math.inf
+    return ABSENT_S if lengths[0] - lengths[count // 2] <= 1 else ABSENT_IN_DOUBT_S
 
 
 def reconsider(reports: list[MemberReport], index: int) -> MemberReport:

@@ -64,10 +64,10 @@ class _Keeper:
     async def _tend(self) -> None:
         while True:
             await self._unsynced.wait()
-            await asyncio.sleep(SYNC_S)
             self._unsynced.clear()
             await self._writer.run(self._renew)
             await self._syncer.run(partial(self._try, MarkFile.sync))
+            await asyncio.sleep(SYNC_S)
 
     def _write(self) -> None:
         wanted = self._wanted

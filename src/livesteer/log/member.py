@@ -8,6 +8,7 @@ votes. The supervisor *waits*, answering on etcd's client port with how far its 
 - Every member is waiting, and its disk goes furthest; see founding.py. It *founds* the cluster again from that disk,
   and the others join. This is also how a new run starts.
 - It was one of only two voters, and has another member's word that it founds alone; see founding.py again.
+- Most members are waiting with sound disks, its own goes furthest, and the marks show that it lacks nothing.
 
 A disk goes as far as the records that have been read from it, whole. No folder is deleted until a newer one is seen
 to hold all that it does.
@@ -20,8 +21,10 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import secrets
 import signal
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
@@ -32,16 +35,17 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from livesteer.log import founding, marks, wal
+from livesteer.log import founding, wal
 from livesteer.log.certificates import tls_context
 from livesteer.log.etcd_client import connect
 from livesteer.log.etcd_process import EtcdProcess, etcd_pid, member_folder, require_etcd
 from livesteer.log.founding import STOPPED, MemberReport, Sighting
 from livesteer.log.member_copy import OwnCopy, Reading, Tags, Trials, to_the_end
 from livesteer.log.member_disk import Disk
+from livesteer.log.member_marks import SharedMarks
 from livesteer.log.membership import ASK_S, ListedMember, Roll, Voice
-from livesteer.log.opening import marks_in
 from livesteer.log.others import REPORT_PATH, Others
+from livesteer.log.places import Places
 from livesteer.log.records import Damaged
 from livesteer.log.store import cancel
 from livesteer.model.cluster import Cluster, load_cluster
@@ -87,7 +91,7 @@ class Member:
         self._disk = Disk(member_folder(cluster, folder, index))
         self._etcd = EtcdProcess(cluster, index, self._disk.home, listen)
         self._trials = Trials(cluster, index, self._disk.home)
-        self._marks = marks_in(run_folder or Path(folder), cluster)
+        self._marks = SharedMarks(run_folder or Path(folder), cluster)
         self._readings: dict[Path, Reading | None] = {}  # of this life; None for a folder that can't be read
         self._best: Reading | None = None
         self._now = asyncio.get_running_loop().time
@@ -102,9 +106,8 @@ class Member:
     async def start(self) -> None:
         """Returns at once. The member finds the others, and repairs itself, for as long as it runs."""
         self._client = connect(self._cluster)
-        self._voices = [Voice(self._client, url, self._cluster) for url in self._cluster.log.endpoints]
-        self._voice = self._voices[self._index]
-        self._others = Others(self._client.session, self._cluster.log, self._index, self._voice)
+        self._voice = Voice(self._client, self._url, self._cluster)
+        self._others = Others(self._client.session, self._cluster, self._index, self._voice)
         self._copy = OwnCopy(self._voice, self._cluster.run_id)
         self._task = asyncio.create_task(self._supervise())
 
@@ -123,7 +126,8 @@ class Member:
 
     async def _supervise(self) -> None:
         pause_s = 0.0
-        while True:
+        self._disk.places().update(self._cluster)
+        while not self._is_replaced:
             try:
                 await self._live()
             except Exception as error:
@@ -132,6 +136,31 @@ class Member:
             pause_s = 0.0 if self.state == "voting" else min(2 * pause_s + TICK_S, 2.0)
             self.state = "waiting"
             await asyncio.sleep(pause_s)
+        self._say(f"has been replaced by {self._cluster.log.endpoints[self._index]}, and takes no more part")
+
+    @property
+    def _is_replaced(self) -> bool:
+        return self._cluster.log.peers[self._index] != self._peer
+
+    @property
+    def _voices(self) -> list[Voice]:
+        return [Voice(self._client, url, self._cluster) for url in self._cluster.log.endpoints]
+
+    def _learn(self, places: Places) -> None:
+        if places.update(self._cluster):
+            with suppress(OSError):  # the others will tell it again
+                self._disk.note_places(places)
+        if self._is_replaced:
+            raise Unavailable("another member has its place")
+
+    async def _reports(self) -> dict[int, MemberReport]:
+        """From the newest addresses that any of the others knows."""
+        while True:
+            asked, reports = self._cluster.log.version, await self._others.reports()
+            for report in reports.values():
+                self._learn(report.places)
+            if asked == self._cluster.log.version:
+                return reports
 
     def _say(self, news: str) -> None:
         if news != self._said:
@@ -144,6 +173,7 @@ class Member:
         witnessed, self._witnessed, self._noted = self._witnessed, None, None
         self._report, self._learner = MemberReport("reading", names=(secrets.token_hex(8), *self._learner)), ()
         async with self._waiting():
+            await self._marks.leave_card(self._index)
             members, reports = await self._wait_for_turn(witnessed)
             if members:  # making room may be slow, and a learner whose port refuses is taken to be gone
                 self._report = MemberReport("running")
@@ -158,12 +188,13 @@ class Member:
 
     async def _wait_for_turn(self, witnessed: Sighting | None) -> tuple[list[ListedMember], list[MemberReport]]:
         """Until it has become a learner, or is to found the cluster, when the first list is empty."""
-        reader, read_at, endpoints = None, self._now() + QUORUM_LOST_S, self._cluster.log.endpoints
+        reader, began = None, self._now()
         try:
             while True:
-                reports = await self._others.reports()
+                reports = await self._reports()
+                endpoints, waited_s = self._cluster.log.endpoints, self._now() - began
                 # Reading a long log takes a while, and the disk doesn't matter while the others have a quorum.
-                if not reader and (self._now() > read_at or any(it.state != "running" for it in reports.values())):
+                if not reader and (waited_s > QUORUM_LOST_S or any(it.state != "running" for it in reports.values())):
                     reader = asyncio.create_task(self._read_disk(witnessed))
                 if reader and reader.done():
                     reader.result()
@@ -172,7 +203,7 @@ class Member:
                 if self._report.pair and not everybody[self._index].pair:
                     await to_the_end(self._disk.forget_pair)
                 self._report = everybody[self._index]
-                if founding.founder(everybody) == self._index:
+                if await self._is_to_found(everybody, waited_s):
                     return [], everybody
                 if founding.is_blocked(everybody):
                     self._say(_BLOCKED)
@@ -187,6 +218,19 @@ class Member:
                 await asyncio.sleep(TICK_S)
         finally:
             await cancel(reader)
+
+    async def _is_to_found(self, reports: list[MemberReport], waited_s: float) -> bool:
+        absent = founding.absentees(reports)
+        if founding.founder(reports) == self._index:  # but the others may have gone on by the marks
+            return not absent or await self._holds_marks() is not False
+        if waited_s < founding.patience_s(reports, self._index):
+            return False
+        return await self._marks.speak_for(absent) and await self._holds_marks() is True
+
+    async def _holds_marks(self) -> bool | None:
+        """Whether its best folder has every marked record. None if the marks can't tell."""
+        found, tags = await self._marks.read(), self._best.tags if self._best else Tags()
+        return None if found is None or (tags and not found) else all(map(tags.holds, found))
 
     async def _read_disk(self, witnessed: Sighting | None) -> None:
         await self._trials.clear()
@@ -235,12 +279,7 @@ class Member:
             return False
         if not other or len(tags) > len(other) + 1:
             return True
-        try:
-            found = await asyncio.to_thread(marks.read_marks, self._marks)
-        except OSError as error:
-            logger.warning("log member %d cannot read the marks: %s", self._index, error)
-            return False
-        return any(mark.position == len(tags) and tags.joined.endswith(mark.tag) for mark in found.values())
+        return any(mark.position == len(tags) and tags.holds(mark) for mark in await self._marks.read() or ())
 
     async def _read(self, data: Path) -> Reading | None:
         if data not in self._readings:
@@ -258,7 +297,10 @@ class Member:
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if request.path == REPORT_PATH:
-                response = web.Response(body=msgspec.json.encode(self._report))
+                with suppress(Unavailable):
+                    self._learn(msgspec.json.decode(await request.read(), type=Places))
+                report = replace(self._report, places=Places.of(self._cluster))
+                response = web.Response(body=msgspec.json.encode(report))
             else:
                 response = web.Response(status=503, text="this member is waiting for the others")
             response.force_close()  # a connection that is still shaking hands when the wait ends outlives it
@@ -277,26 +319,30 @@ class Member:
         """Tries to become a learner. Returns the new membership if it has."""
         for voice in (self._voices[index] for index, report in reports.items() if report.state == "running"):
             if roll := await voice.roll():
+                self._learn(roll.places)
                 return [] if self._must_defer(reports, roll.members) else await voice.make_learner(roll, self._peer)
         return []
 
     def _must_defer(self, reports: dict[int, MemberReport], members: list[ListedMember]) -> bool:
         """Members join one by one: etcd allows one learner, and silently drops a change made during another."""
-        others = [it.peers[0] for it in members if it.learner and not (self._peer in it.peers or it.is_seat)]
-        if any(reports[self._cluster.log.peers.index(peer)].state == "running" for peer in others):
+        others = self._slots_of_others([it for it in members if it.learner])
+        if any(reports[index].state == "running" for index in others):
             self._deferred = 0
             return True
         self._deferred += 1
         earlier = any(reports[index].state in STOPPED for index in range(self._index))
         return (earlier or bool(others)) and self._deferred <= DEFERRALS_MAX
 
+    def _slots_of_others(self, members: list[ListedMember]) -> list[int]:
+        listed = {it.peers[0] for it in members}
+        return [index for index in self._others.indices if self._cluster.log.peers[index] in listed]
+
     async def _join(self, members: list[ListedMember], data: Path) -> None:
         self.state = "joining"
         self._say("joins with an empty disk")
-        peers = self._cluster.log.peers
         me = next(member.id for member in members if self._peer in member.peers)
         self._learner = (me,)
-        names = [it.id if it.is_placeholder else f"member{peers.index(it.peers[0])}" for it in members]
+        names = [f"member{self._index}" if it.id == me else it.id for it in members]
         listed = ",".join(f"{name}={member.peers[0]}" for name, member in zip(names, members, strict=True))
         options = {"initial-cluster-state": "existing", "initial-cluster": listed}
         async with AsyncExitStack() as life:
@@ -372,9 +418,17 @@ class Member:
         await self._trials.clear()
         async with self._etcd.running(data, {}):
             await self._until(self._voice.serves, None)
-            await self._vote(data, names)
+            await self._vote(data, names, by_marks=founding.founder(reports) != self._index)
 
-    async def _vote(self, data: Path, awaited: dict[str, str] | None = None) -> None:
+    async def _check_for_rivals(self, roll: Roll, alone_s: float) -> None:
+        """For a log that was founded by the marks, and is still closed. The absent may only have been cut off."""
+        if await self._holds_marks() is False:
+            raise Unavailable("the log has gone on without it")
+        is_shunned = len(roll.members) == 1 and alone_s > QUORUM_LOST_S
+        if is_shunned and not any(it.state in STOPPED for it in (await self._reports()).values()):
+            raise Unavailable("nobody is left to join it")
+
+    async def _vote(self, data: Path, awaited: dict[str, str] | None = None, by_marks: bool = False) -> None:
         """Returns when this member must stop, so that all can compare their disks.
 
         A founder gives the names of the members that were waiting with it, by their addresses.
@@ -385,6 +439,7 @@ class Member:
         is_open, is_copied = asyncio.Event(), asyncio.Event()
         chores = [asyncio.create_task(self._audit(is_copied)), asyncio.create_task(self._retire(data, is_open))]
         chores.append(asyncio.create_task(self._others.watch()))
+        began = self._now()
         try:
             while True:
                 self._etcd.check()
@@ -393,6 +448,9 @@ class Member:
                 # An election fails the read that waited for it, just when a second would succeed.
                 if roll := await voice.roll() or await voice.roll():
                     healthy, closed = self._now(), roll.closed
+                    self._learn(roll.places)
+                    if closed and by_marks:
+                        await self._check_for_rivals(roll, healthy - began)
                     if any(member.learner and not member.is_seat for member in roll.members):
                         is_copied.set()
                     if voice.has_enough(roll):
@@ -429,24 +487,29 @@ class Member:
     async def _has_lost_quorum(self, closed: bool, healthy: float) -> bool:
         """Whether it has, and the log can be founded again if it stops."""
         self._etcd.check()
-        seen, reports = await self._sight(), await self._others.reports()
+        seen, reports = await self._sight(), await self._reports()
         states = [report.state for report in reports.values()]
         hopeless = not (closed or "running" in states) or self._now() > healthy + QUORUM_LOST_S
         if not (hopeless and any(state in STOPPED for state in states)):
             return False
         if seen and founding.could_found(seen, reports):
             self._witnessed = seen
-        return self._witnessed is not None or "unreachable" not in states
+        if self._witnessed or "unreachable" not in states:
+            return True
+        foremost = MemberReport("waiting", "sound", (sys.maxsize, 0, 0))
+        everybody = [reports.get(index, foremost) for index in range(len(reports) + 1)]
+        is_enough = math.isfinite(founding.patience_s(everybody, self._index))
+        return is_enough and await self._marks.speak_for(founding.absentees(everybody))
 
     async def _sight(self) -> Sighting | None:
         """If its own etcd is one of two voters. With no learner, the disk notes that too."""
-        (applied, members), peers = await self._voice.own_view(), self._cluster.log.peers
+        applied, members = await self._voice.own_view()
         voters = [it for it in members if not it.learner]
-        others = [peers.index(it.peers[0]) for it in voters if not (self._peer in it.peers or it.is_placeholder)]
+        others = self._slots_of_others(voters)
         if len(voters) != 2 or len(others) != 1:
             return None
         arbiter = next((it.name for it in members if it.learner), "")
-        pair = "" if arbiter or len(peers) > 3 else " ".join(sorted(it.id for it in voters))
+        pair = "" if arbiter or len(self._others.indices) > 2 else " ".join(sorted(it.id for it in voters))
         seen = Sighting(self._data.name, applied, others[0], arbiter, pair)
         if pair and applied and seen != self._noted:
             with suppress(OSError):

@@ -23,6 +23,7 @@ from livesteer.log import chain, wal
 from livesteer.log.etcd import LOOSE_READ_MAX, key_of, key_prefix, unpack
 from livesteer.log.etcd_client import Pair, Range, TooLarge, connect
 from livesteer.log.etcd_process import LOOPBACK, EtcdProcess
+from livesteer.log.marks import Mark
 from livesteer.log.member_disk import copy_for_restart
 from livesteer.log.membership import Voice
 from livesteer.log.records import TAG_BYTES, Damaged, tag_of
@@ -41,6 +42,9 @@ class Tags(Struct, frozen=True):
 
     def __len__(self) -> int:
         return len(self.joined) // TAG_BYTES
+
+    def holds(self, mark: Mark) -> bool:
+        return self.joined.startswith(mark.tag, (mark.position - 1) * TAG_BYTES)
 
     def lacks(self, other: Tags) -> int:
         """How many of the other's records. 2 stands for any number above 1."""
@@ -113,6 +117,7 @@ class Trials:
     def __init__(self, cluster: Cluster, index: int, home: Path) -> None:
         self._cluster = replace(cluster, secret=secrets.token_hex(16))
         self._home = home / "trial"
+        self._peer = cluster.log.peers[index]
         self._etcd = EtcdProcess(self._cluster, index, self._home, None)
 
     async def clear(self) -> None:
@@ -141,6 +146,7 @@ class Trials:
         tail = await to_the_end(copy_for_restart, data, copy)
         async with self._running(copy, {"force-new-cluster": "true"}) as voice:
             tags = await OwnCopy(voice, self._cluster.run_id).check()
+            await voice.move_to(self._peer)
             return Reading(tags, tail, await voice.close_log(), copy)
 
     async def _empty(self, name: str) -> Path:

@@ -17,6 +17,7 @@ import msgspec
 from livesteer.log import wal
 from livesteer.log.disk import sync_folder
 from livesteer.log.founding import Sighting
+from livesteer.log.places import Places
 
 
 class Disk:
@@ -25,11 +26,22 @@ class Disk:
 
     def note_pair(self, seen: Sighting) -> None:
         """A crash leaves this note or the last. Without one, the log merely waits for the third member."""
-        with open(draft := self.home / "pair.draft", "wb") as file:
-            file.write(msgspec.json.encode(seen))
+        self._note(self._pair, seen)
+
+    def note_places(self, places: Places) -> None:
+        self._note(self.home / "places", places)
+
+    def _note(self, path: Path, value: msgspec.Struct) -> None:
+        with open(draft := path.with_suffix(".draft"), "wb") as file:
+            file.write(msgspec.json.encode(value))
             file.flush()
             os.fsync(file.fileno())
-        draft.replace(self._pair)
+        draft.replace(path)
+
+    def places(self) -> Places:
+        with suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode((self.home / "places").read_bytes(), type=Places)
+        return Places()
 
     def pair(self) -> Sighting | None:
         with suppress(OSError, msgspec.DecodeError):

@@ -24,6 +24,8 @@ from msgspec import Struct
 
 from livesteer.log.etcd import closed_key
 from livesteer.log.etcd_client import Etcd, NoSpace, Range, Transaction, absent, delete, holds, present, put
+from livesteer.log.founding import voters_min
+from livesteer.log.places import Places
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError, Unavailable
 
@@ -33,11 +35,6 @@ RECLAIM_S = 600.0  # for compacting or defragmenting a full log
 _NOWHERE = "unixs://former-"  # a placeholder's address: a socket file that doesn't exist
 
 logger = logging.getLogger(__name__)
-
-
-def voters_min(members: int) -> int:
-    """The fewest voters whose majority outnumbers any minority of the members: 2 of 3, and 4 of 5."""
-    return 2 * ((members - 1) // 2)
 
 
 class ListedMember(Struct, rename={"id": "ID", "peers": "peerURLs", "learner": "isLearner"}):
@@ -67,6 +64,7 @@ class Roll(Struct, frozen=True):
     members: list[ListedMember]
     closed: bool
     leaving: str  # the id of the last member whose removal was begun
+    places: Places = Places()
 
     @property
     def voters(self) -> list[ListedMember]:
@@ -80,6 +78,8 @@ class Voice:
         self._client, self._url = client, url
         self._closed = closed_key(cluster.run_id)
         self._leaving = self._closed + b"/leaving"
+        self._places = self._closed + b"/places"
+        self._cluster = cluster
         self._voters_min = voters_min(len(cluster.log.peers))
 
     async def ask(self, method: str, request: Any, timeout_s: float = ASK_S) -> bytes:
@@ -111,14 +111,23 @@ class Voice:
             return None
         found = {pair.key: pair.value for pair in msgspec.json.decode(keys, type=Range).kvs}
         members = _decode_members(await self.call("cluster/member/list", {}))
-        return Roll(members, self._closed in found, found.get(self._leaving, b"").decode()) if members else None
+        places = msgspec.json.decode(found.get(self._places, b"{}"), type=Places)
+        return Roll(members, self._closed in found, found.get(self._leaving, b"").decode(), places) if members else None
 
     def has_enough(self, roll: Roll) -> bool:
         return len(roll.voters) >= self._voters_min
 
     async def make_learner(self, roll: Roll, peer: str) -> list[ListedMember]:
-        """Returns the new membership, if it could. Other learners and `peer`'s old identity make way first."""
-        in_the_way = [it for it in roll.members if it.id == roll.leaving or it.learner or peer in it.peers]
+        """Returns the new membership, if it could. Learners, replaced members and `peer`'s old self make way first."""
+        places = Places.of(self._cluster)
+        if roll.places.version > places.version or not await self._announce(roll, places):
+            return []
+        staying = {*places.peers} - {peer}
+        in_the_way = [
+            it
+            for it in roll.members
+            if it.id == roll.leaving or it.learner or not (it.is_placeholder or it.peers[0] in staying)
+        ]
         if not in_the_way:
             request = {"peerURLs": [peer], "isLearner": True}
             return _decode_members(await self.call("cluster/member/add", request, CHANGE_S))
@@ -128,6 +137,21 @@ class Voice:
             rivals = [it for it in after.members if it.learner and it not in roll.members]
             return [] if rivals else await self.make_learner(after, peer)
         return []
+
+    async def _announce(self, roll: Roll, places: Places) -> bool:
+        """Whether the log has these addresses, after which a member that they leave out can remove nobody."""
+        if places.version in (0, roll.places.version):
+            return True
+        key = self._places
+        known = holds(key, msgspec.json.encode(roll.places)) if roll.places.peers else absent(key)
+        request = {"compare": [known], "success": [put(key, msgspec.json.encode(places))]}
+        return msgspec.json.decode(await self.call("kv/txn", request, CHANGE_S) or b"{}", type=Transaction).succeeded
+
+    async def move_to(self, peer: str) -> None:
+        """For a lone member, whose disk may have been another host's."""
+        for member in _decode_members(await self.ask("cluster/member/list", {}, RECLAIM_S)):
+            if not member.learner and member.peers != [peer]:
+                await self.ask("cluster/member/update", {"ID": member.id, "peerURLs": [peer]}, RECLAIM_S)
 
     async def keep_seat(self, name: str) -> None:
         await self.call("cluster/member/add", {"peerURLs": [f"{_NOWHERE}{name}:0"], "isLearner": True}, CHANGE_S)

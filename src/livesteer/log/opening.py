@@ -36,7 +36,7 @@ def with_credentials_in(folder: Path, cluster: Cluster) -> Cluster:
     """cluster.json names etcd's credentials relative to the run's folder, which may be anywhere on this machine."""
     names = {key: getattr(cluster.log, key) for key in ETCD_FILES}
     paths = {key: str(folder / name) for key, name in names.items() if name}
-    return replace(cluster, log=replace(cluster.log, **paths))
+    return replace(cluster, log=replace(cluster.log, **paths)) if paths else cluster
 
 
 def etcd_store(cluster: Cluster, gateway_index: int) -> Store:
@@ -47,7 +47,10 @@ def etcd_store(cluster: Cluster, gateway_index: int) -> Store:
 
 
 def marks_in(folder: Path, cluster: Cluster) -> list[Path]:
-    return [marks.mark_in(folder, cluster.run_id, index) for index in range(max(len(cluster.gateways), 1))]
+    return [
+        marks.mark_in(folder, cluster.run_id, index)
+        for index in range(max(len(cluster.gateways), len(cluster.log.peers), 1))
+    ]
 
 
 def etcd_name(cluster: Cluster) -> str:
@@ -84,7 +87,8 @@ async def open_log(
     """A run's processes start in any order. If it `waits` for etcd, it does so for as long as that takes."""
     if len(cluster.gateways) > 1 and not cluster.log.endpoints:
         raise UsageError("several gateways need a log on etcd; name its endpoints under `log` in cluster.json")
-    kept = [marks.mark_in(run_folder, cluster.run_id, gateway_index)] if run_folder else []
+    is_marked = run_folder or cluster.log.peers  # The run's own members rely on every gateway's marks.
+    kept = [marks.mark_in(run_folder or Path(folder), cluster.run_id, gateway_index)] if is_marked else []
     heeded = marks_in(run_folder, cluster) if run_folder else []
     if cluster.log.endpoints:
         store, place = etcd_store(cluster, gateway_index), etcd_name(cluster)

@@ -12,7 +12,8 @@ import msgspec
 
 from livesteer.log.founding import MemberReport
 from livesteer.log.membership import ASK_S, Voice
-from livesteer.model.cluster import LogPlace
+from livesteer.log.places import Places
+from livesteer.model.cluster import Cluster
 
 REPORT_PATH = "/livesteer/member"
 REFUSING_S, SILENT_S = 3.0, 60.0  # after which the third of three members is taken to be gone
@@ -22,9 +23,9 @@ logger = logging.getLogger(__name__)
 
 
 class Others:
-    def __init__(self, session: aiohttp.ClientSession, place: LogPlace, index: int, voice: Voice) -> None:
-        self._session, self._place, self._index, self._voice = session, place, index, voice
-        self.indices = [it for it in range(len(place.peers)) if it != index]
+    def __init__(self, session: aiohttp.ClientSession, cluster: Cluster, index: int, voice: Voice) -> None:
+        self._session, self._cluster, self._index, self._voice = session, cluster, index, voice
+        self.indices = [it for it in range(len(cluster.log.peers)) if it != index]
         self._now = asyncio.get_running_loop().time
         self._absent: dict[int, float] = {}  # since when, by member
         self._refusing: dict[int, tuple[str, float, float]] = {}  # a learner's id, its deadline, and how long it had
@@ -52,7 +53,7 @@ class Others:
                 self._absent.pop(index, None)
                 continue
             first = self._absent.setdefault(index, self._now())
-            peer, gone_s = self._place.peers[index], self._now() - first
+            peer, gone_s = self._cluster.log.peers[index], self._now() - first
             if not (report.refuses or gone_s >= SILENT_S) or not (roll := await self._voice.roll()):
                 continue
             for member in (it for it in roll.members if peer in it.peers or it.is_seat):
@@ -76,8 +77,9 @@ class Others:
         return has_ended
 
     async def _ask(self, index: int) -> MemberReport:
+        url, places = self._cluster.log.endpoints[index] + REPORT_PATH, msgspec.json.encode(Places.of(self._cluster))
         try:
-            async with asyncio.timeout(ASK_S), self._session.get(self._place.endpoints[index] + REPORT_PATH) as answer:
+            async with asyncio.timeout(ASK_S), self._session.put(url, data=places) as answer:
                 if answer.status != 200:  # etcd itself, which has no such page
                     return MemberReport("running")
                 return msgspec.json.decode(await answer.read(), type=MemberReport)
