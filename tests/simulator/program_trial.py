@@ -210,8 +210,10 @@ class ProgramTrial(Trial):
             require(self._has_skipped and "revise=" in job.refusal and not job.revise, "refused", job.refusal)
         if not job.revise:
             now = {_name(it): _verdict(it.outcome) for it in self._history() if it.outcome}
+            skipped = {it.index for it in self._history() if it.outcome and it.outcome.status == "skipped"}
+            skipped &= {*job.skip}  # These are saved as the attempt comes to them.
             for it in before:
-                if it.outcome and it.outcome.status in RAN:
+                if it.outcome and it.outcome.status in RAN and it.index not in skipped:
                     require(now[_name(it)] == _verdict(it.outcome), "refused", f"{it} became {now[_name(it)]}")
 
     def _check_job(self, job: Job, healthy: bool) -> None:
