@@ -24,17 +24,18 @@ Cost: a member that is cut off for over 60 s must copy the log again, and needs 
 I had counted this as impossible too, but the proof below needs the third to have been a voter. Once it has been removed, each of the two notes their *pair* on its disk, and two such disks [reopen the log](log-two-voters.md).
 `test_two_that_went_on_without_the_third_reopen_the_log`, in `tests/log/test_member_pairs.py`, shows it, also with either disk rolled back.
 
-## What can't be fixed
+## What the members' disks can't show
 
 If all three stopped together and one stays away, the log still waits. Take two histories. In one, 0 and 1 hold everything. In the other,
 1 and 2 went on acking after 0 stopped, and 1's disk was then restored to that moment. One disk has gone back, which the log promises to
 survive. The disks of 0 and 1 are the same bytes in both, so any rule that opens the first loses acks in the second. The same holds if the
-second member dies before the first has been removed. `test_two_sound_members_reopen_the_log_after_all_have_stopped` is the expected failure.
+second member dies before the first has been removed.
 
-The [marks](log-marks.md) don't break the tie. They can prove that a log is short, but not that it is whole: no ack waits for a mark that hangs, and the absent machine may have the only new one.
+At first I held that the [marks](log-marks.md) don't break the tie. They can prove that a log is short, but not that it is whole: no ack waits for a mark that hangs, and the absent machine may have the only new one.
 Making acks wait for them would put the run's folder, one disk, in the path of a log that is replicated in order to do without it.
 
-The way out is the operator's: start the third with an empty folder.
+That weighed a rare pile of faults above a common loss. [Marks in a shared folder now speak for the absent member](log-absent-member.md).
+Where each host has its own copy of the folder, the way out is still the operator's: start the third with an empty disk, or back up from the stopped disks and restore.
 
 ## The repair with two disks gone
 

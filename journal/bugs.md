@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 531: 503 fixed, 23 partly fixed, 4 shown to be impossible, 1 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 531: 504 fixed, 22 partly fixed, 4 shown to be impossible, 1 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -33,7 +33,6 @@ some of them. Of 531: 503 fixed, 23 partly fixed, 4 shown to be impossible, 1 tr
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
-| [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
 
@@ -480,6 +479,7 @@ some of them. Of 531: 503 fixed, 23 partly fixed, 4 shown to be impossible, 1 tr
 | [463](bug-463-sighup-in-a-turn.md) | fixed | A saving solver behind `timeout` dies of SIGHUP when its Python driver ends |
 | [464](bug-464-stored-array-never-arrives.md) | fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
 | [465](bug-465-dead-learner-blocks-a-restart.md) | fixed | If the third log member dies while it copies, a restart of another stops commands |
+| [466](bug-466-pair-restarted-seconds-apart.md) | fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [467](bug-467-looking-asked-twice.md) | fixed | If `looking` is asked after each of two `agree` calls, confirmed writes are lost |
 | [468](bug-468-variable-scattered-untransposed.md) | fixed | An xarray Variable with dimensions (x, y) was scattered untransposed |
 | [469](bug-469-empty-client-named-true.md) | fixed | An empty client= in a query string became the name 'true' |

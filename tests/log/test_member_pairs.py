@@ -78,6 +78,16 @@ member.main()
 """
 
 
+BOTH_FOLDERS = pytest.mark.parametrize("folder", ["copied", "shared"], indirect=True)
+
+
+@pytest.fixture(autouse=True)
+def folder(request, tmp_path):
+    """Unless it is shared, members can leave no cards, so these rules get no help from the marks."""
+    for index in range(3) if getattr(request, "param", "copied") == "copied" else ():
+        (tmp_path / "log-marks" / f"run-gateway{index}.card").mkdir(parents=True)
+
+
 async def log_up_to(members, count):
     log = await asyncio.wait_for(open_log(members.cluster, members.folder), 120)
     try:
@@ -181,7 +191,7 @@ async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_open
     assert await count_commands(members) == 2
 
 
-@pytest.mark.parametrize("how", ["ended", "killed"])
+@pytest.mark.parametrize(("how", "folder"), [("ended", "copied"), ("killed", "shared")], indirect=["folder"])
 async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeypatch, how):
     """The partner is also slow to notice that it has become a voter."""
     members = start()
@@ -212,6 +222,7 @@ async def test_a_learner_that_is_slow_still_joins(start, monkeypatch, program):
     assert await count_commands(members) == 1
 
 
+@BOTH_FOLDERS
 @pytest.mark.parametrize("how", ["joined", "replaced 0"])
 async def test_a_pair_does_not_reopen_the_log_once_the_third_has_been_back(start, monkeypatch, how):
     """Members 1 and 2 ack a command that 0 lacks, and 1's disk then goes back to when it was 0's partner."""
@@ -255,6 +266,7 @@ async def test_a_voter_goes_on_with_the_third_while_that_is_a_learner(start, mon
     assert await count_commands(members) == 3
 
 
+@BOTH_FOLDERS
 @pytest.mark.parametrize("forgetful", ["partner", "arbiter"])
 async def test_the_voter_that_was_left_out_restarts_the_log_with_neither_of_the_others(start, forgetful):
     """It was only cut off, and still takes itself for one of two voters. One of the others then loses its disk."""

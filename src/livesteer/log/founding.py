@@ -92,7 +92,7 @@ def patience_s(reports: list[MemberReport], index: int) -> float:
     count, absent = len(reports), len(absentees(reports))
     if not absent or len(waiting) < max(count - absent, voters_min(count)) or 2 * len(lengths) <= count:
         return math.inf
-    if max(waiting, key=lambda at: reports[at].rank) != index:
+    if max(waiting, key=lambda at: reports[at].rank) != index or any(_is_backed(it, reports) for it in reports):
         return math.inf
     return ABSENT_S if lengths[0] - lengths[count // 2] <= 1 else ABSENT_IN_DOUBT_S
 
@@ -127,6 +127,13 @@ def could_found(seen: Sighting, others: dict[int, MemberReport]) -> bool:
     if seen.arbiter:
         return any(seen.arbiter in report.names for report in others.values())
     return others[seen.partner].state in STOPPED
+
+
+def _is_backed(report: MemberReport, reports: list[MemberReport]) -> bool:
+    """Whether it is a witness, and the one whose word it needs is there."""
+    if report.arbiter:
+        return any(report.arbiter in (*it.names, *(it.backs or ())) for it in reports)
+    return report.partner is not None and reports[report.partner].state == "waiting"
 
 
 def _stands(report: MemberReport) -> bool:
