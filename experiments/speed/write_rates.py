@@ -56,14 +56,15 @@ async def press(connection: Path, load: str) -> str:
     (ack, confirmed), (ack_p99, confirmed_p99) = np.quantile(waits, [0.5, 0.99], axis=0, method="higher")
     return (
         f"{load} a second: {np.isfinite(waits[:, 1]).mean():.1%} served; acks {ack:.0f}/{ack_p99:.0f} ms, outcomes "
-        f"{confirmed:.0f}/{confirmed_p99:.0f} ms; steps of {1e3 * status.step_s:.0f} ms, status {status.overhead:.1%}"
+        f"{confirmed:.0f}/{confirmed_p99:.0f} ms; steps of {1e3 * status.step_s:.0f} ms, status {status.overhead:.1%}: "
+        + ", ".join(f"{name} {100 * share:.1f}" for name, share in status.shares.items())
     )
 
 
 def main(*loads: str) -> None:
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[RANKS:])
-    options = ["--steps", "0", "--patches", str(488 * RANKS), "--work", "4"]
+    options = ["--steps", "0", "--patches", str(488 * RANKS), "--work", "4", "--frames", "copied"]
     pinned = ["taskset", "-c", ",".join(map(str, cores[:RANKS])), "mpiexec", "-n", str(RANKS)]
     with (
         tempfile.TemporaryDirectory() as name,

@@ -112,6 +112,9 @@ def cut(
 ) -> list[tuple[int, tuple[int, ...]]]:
     """Each patch that has a centre in a box, with its level and then its first and end cells along each axis."""
 
+def means(data: np.ndarray, out: np.ndarray, elements: np.ndarray, weights: np.ndarray, starts: np.ndarray, /) -> None:
+    """Weighted means along the first of three axes. `data` begins at `elements[0]`: see commands/resampling.py."""
+
 def sweep(
     storage: Any, rows: np.ndarray, cuts: list[tuple[int, tuple[int, ...]]], ghosts: int, action: int, value: float, /
 ) -> tuple[float, float]:

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from livesteer import _native
 from livesteer.commands.cells import PatchCells
 from livesteer.model.grid import Grid
 from livesteer.model.region import Region
@@ -33,13 +34,19 @@ class _Overlaps(NamedTuple):
     within: np.ndarray  # the same, but 0 for the stretches beyond the array's ends
     starts: np.ndarray  # each cell's first stretch, and then their number
     coverage: np.ndarray  # the share of each cell that the array covers
+    covered: bool  # It covers them all, wholly.
 
     def cut(self, first: int, end: int) -> _Overlaps:
         """Only some of the cells."""
         starts = self.starts[first : end + 1]
         own = slice(starts[0], starts[-1])
         return _Overlaps(
-            self.elements[own], self.weights[own], self.within[own], starts - starts[0], self.coverage[first:end]
+            self.elements[own],
+            self.weights[own],
+            self.within[own],
+            starts - starts[0],
+            self.coverage[first:end],
+            self.covered,
         )
 
 
@@ -90,7 +97,7 @@ class Stretched:
         """
         found, area = None, math.prod(self._grid.by_level[block.level][1])
         for at, axes in enumerate(self._overlaps(block)):
-            if all(it.coverage.min() == 1 for it in axes) or not self._misplaces(block.level):
+            if all([it.covered for it in axes]) or not self._misplaces(block.level):
                 continue
             selected = box.contains(*[it[at] for it in block.centres()])
             asked, got = self._reduce_patch(axes, _WITHIN), self._reduce_patch(axes, MEAN) * selected
@@ -160,7 +167,14 @@ class Stretched:
         inside, totals = (cuts[:-1] >= 0) & (cuts[1:] <= size), np.add.reduceat(lengths, starts[:-1])
         weights = lengths / np.repeat(totals, np.diff(starts))
         coverage = np.add.reduceat(lengths * inside, starts[:-1]) / totals
-        return _Overlaps(cuts[:-1].clip(0, size - 1).astype(np.int64), weights, weights * inside, starts, coverage)
+        return _Overlaps(
+            cuts[:-1].clip(0, size - 1).astype(np.int64),
+            weights,
+            weights * inside,
+            starts,
+            coverage,
+            bool(coverage.min() == 1),
+        )
 
     def _reduce_patch(self, axes: list[_Overlaps], method: str) -> np.ndarray:
         cells = len(axes[0].coverage)
@@ -169,21 +183,23 @@ class Stretched:
             return np.concatenate([self._reduce_patch([half, *axes[1:]], method) for half in halves])
         data = self._values[tuple([slice(it.elements[0], it.elements[-1] + 1) for it in axes])]
         for at, overlaps in enumerate(axes):
-            data = _reduce_axis(data.take(overlaps.elements - overlaps.elements[0], at), at, overlaps, method)
+            data = _reduce_axis(data, at, overlaps, method)
         return data
 
 
 def _reduce_axis(data: np.ndarray, at: int, overlaps: _Overlaps, method: str) -> Any:
-    """From a value for each stretch along one axis to a value for each cell."""
+    """From the elements along one axis to a value for each cell."""
     starts = overlaps.starts[:-1]
-    shape = (-1, *(1,) * (data.ndim - 1 - at))
+    if method in MEANS and len(starts) < len(overlaps.elements):
+        means = np.empty((*data.shape[:at], len(starts), *data.shape[at + 1 :]))
+        ends = [
+            (it if it.ndim == 3 else it[None]).swapaxes(0, at - data.ndim) for it in (np.asarray(data, float), means)
+        ]
+        _native.means(ends[0], ends[1], overlaps.elements, overlaps.weights, overlaps.starts)
+        return means
+    data = data.take(overlaps.elements - overlaps.elements[0], at)
     if method in EXTREMES:
         return EXTREMES[method].reduceat(data, starts, at)
     if method == _WITHIN:
-        return np.add.reduceat(data * overlaps.within.reshape(shape), starts, at)
-    if len(starts) == len(overlaps.elements):
-        return data
-    mean = np.add.reduceat(data * overlaps.weights.reshape(shape), starts, at)
-    # Rounding must not move a mean outside the values that it is of, which keeps a constant exact.
-    np.minimum(mean, np.maximum.reduceat(data, starts, at), out=mean)
-    return np.maximum(mean, np.minimum.reduceat(data, starts, at), out=mean)
+        return np.add.reduceat(data * overlaps.within.reshape(-1, *(1,) * (data.ndim - 1 - at)), starts, at)
+    return data
