@@ -1,7 +1,7 @@
 """How many small writes Saltmarsh takes: `python -m experiments.speed.write_rates 200 2000 schedules`.
 
-Each number is a rate of adds to boxes of 100 m, sent open loop by eight clients for 10 s. Two MPI ranks with 488 patches
-each have a core each, and all else shares the other cores. A refusal is an infinite wait.
+Each number is a rate of adds to boxes of 100 m, sent open loop by eight clients for 10 s. Two MPI ranks with 488
+patches each have a core each, and all else shares the other cores. A refusal is an infinite wait.
 """
 
 from __future__ import annotations
