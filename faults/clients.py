@@ -247,7 +247,8 @@ class BulkClient(Client):
     def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
         shape = (self._crowd.scattered_side,) * 2
         values = np.random.default_rng(self._random.getrandbits(64)).uniform(-0.1, 0.1, shape)
-        return self._run["water"].scatter("u", values, region=order.box, timeout=max(deadline_s, QUERY_S))
+        timeout_s = max(deadline_s, QUERY_S)  # The box cuts through cells, so as a "mean" it would rightly be partial.
+        return self._run["water"].scatter("u", values, region=order.box, resample="surface", timeout=timeout_s)
 
     async def _gather(self, field: str) -> None:
         read = Read(self._number, Question("gather", field, self._grid.domain), time.time(), time.time())
