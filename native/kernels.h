@@ -404,6 +404,13 @@ INLINE bool place_before(const Place *a, const Place *b) {
     return false;
 }
 
+typedef struct {
+    const char *first;
+    int64_t pitch, ahead; /* in bytes: to the next row, and to what will be read later */
+    int32_t width, count;
+} Rows;
+
+bool quick_extreme(const Rows *rows, int sign, Summary *summary);
 void pair_add(Pair *sum, Pair term);
 Summary summarise(const double *values, const double *rests, const uint8_t *keep, int32_t count, int sign);
 Tally tally_blank(void);

@@ -94,9 +94,21 @@ static void fold(Scan *scan, const Job *job, const Summary *summary) {
     }
 }
 
-INLINE void read_run(Kind kind, const char *from, int64_t stride, int64_t count, double *to, double *rests) {
+/* Rows are too short for the CPU to foresee, so each line asks for one that will be read later, so many bytes `ahead`. */
+INLINE void copy_run(const char *from, int64_t ahead, int64_t count, double *to) {
+    int64_t at = 0;
+    for (; at + 8 <= count; at += 8) {
+        __builtin_prefetch(from + 8 * at + ahead, 0, 2);
+        memcpy(to + at, from + 8 * at, 64);
+    }
+    __builtin_prefetch(from + 8 * at + ahead, 0, 2);
+    for (; at < count; at++) to[at] = load(F8, from + 8 * at);
+}
+
+INLINE void read_run(Kind kind, const char *from, int64_t ahead, int64_t stride, int64_t count, double *to,
+                     double *rests) {
     if (kind == F8 && stride == 8)
-        memcpy(to, from, count * 8);
+        copy_run(from, ahead, count, to);
     else if (kind == F8)
         for (int64_t at = 0; at < count; at++) to[at] = load(F8, from + at * stride);
     else if (kind == F4 && stride == 4)
@@ -110,22 +122,36 @@ INLINE void read_run(Kind kind, const char *from, int64_t stride, int64_t count,
         }
 }
 
+INLINE int find_corner(Field *field, const Job *job, Cells *cells) {
+    if (field_cells(field, job->patch, cells)) return -1;
+    for (int axis = 0; axis < 3; axis++) cells->base += job->first[axis] * cells->stride[axis];
+    return 0;
+}
+
+/* For each queued job in turn: its cells, from its first one on, and those that are likely to be read `next`. */
+static int open_job(const Scan *scan, Field *field, int32_t number, Cells *cells, Cells *next) {
+    const Job *job = &scan->queue[number].job;
+    if (!number && find_corner(field, job, next)) return -1;
+    *cells = *next;
+    next->base += job->size[0] * cells->stride[0];
+    return number + 1 < scan->queued ? find_corner(field, &scan->queue[number + 1].job, next) : 0;
+}
+
 /* If `rests` is given, it is pointed at room after the values as soon as an array of 64-bit integers is met. */
 static int read_chunk(const Scan *scan, Field *field, double *values, double **rests) {
+    Cells cells, next;
     for (int32_t number = 0, at = 0; number < scan->queued; number++) {
         const Job *job = &scan->queue[number].job;
-        Cells cells;
-        if (field_cells(field, job->patch, &cells)) return -1;
+        if (open_job(scan, field, number, &cells, &next)) return -1;
         if (rests && !*rests && is_wide(cells.kind))
             *rests = memset(values + scan->cells, 0, scan->cells * sizeof *values);
         int64_t width = job->size[0], rows = job->size[1], *stride = cells.stride;
         if (stride[1] == width * stride[0]) width *= rows, rows = 1;
-        const char *corner =
-            cells.base + job->first[0] * stride[0] + job->first[1] * stride[1] + job->first[2] * stride[2];
         for (int64_t k = 0; k < job->size[2]; k++)
             for (int64_t j = 0; j < rows; j++, at += width) {
                 double *own = rests && *rests ? *rests + at : NULL;
-                read_run(cells.kind, corner + k * stride[2] + j * stride[1], stride[0], width, values + at, own);
+                const char *row = cells.base + k * stride[2] + j * stride[1];
+                read_run(cells.kind, row, next.base - cells.base, stride[0], width, values + at, own);
             }
     }
     return 0;
@@ -190,11 +216,35 @@ static void fold_rows(Scan *scan, const Column *column, const Job *job, int32_t 
         }
 }
 
+static void take_summary(Scan *scan, const Job *job, const Summary *summary, bool masked) {
+    if (scan->known && job->whole && !masked) scan->known[job->tile] = true, scan->summaries[job->tile] = *summary;
+    fold(scan, job, summary);
+}
+
+/* Most extremes are of plain doubles, which need no copy. Returns 1 if that has done for all the jobs that are queued. */
+static int search_in_place(Scan *scan) {
+    Summary found[CHUNK_JOBS];
+    Cells cells, next;
+    if (!scan->sign || field_is_derived(scan->field) || scan->question->body.flags & ON_GLOBE) return 0;
+    for (int32_t number = 0; number < scan->queued; number++) {
+        const Job *job = &scan->queue[number].job;
+        if (open_job(scan, scan->field, number, &cells, &next)) return -1;
+        Rows rows = {cells.base, cells.stride[1], next.base - cells.base, job->size[0], job->size[1]};
+        bool plain = !scan->queue[number].masked && cells.kind == F8 && cells.stride[0] == 8 && job->size[2] == 1;
+        if (!plain || !quick_extreme(&rows, scan->sign, &found[number])) return 0;
+    }
+    for (int32_t at = 0; at < scan->queued; at++) take_summary(scan, &scan->queue[at].job, &found[at], false);
+    scan->queued = scan->cells = 0;
+    return 1;
+}
+
 /* Reads and summarises the jobs that are queued. */
 static int flush(Scan *scan) {
     Column column = {0};
     if (!scan->queued) return 0;
     if (breathe(scan->mesh->breath)) return -1;
+    int searched = search_in_place(scan);
+    if (searched) return searched < 0 ? -1 : 0;
     if (apply_conditions(scan) || (scan->field && column_read(&column, scan, scan->field))) return -1;
     for (int32_t number = 0, at = 0; number < scan->queued; number++) {
         const Job *job = &scan->queue[number].job;
@@ -203,9 +253,7 @@ static int flush(Scan *scan) {
             fold_rows(scan, &column, job, at, masked);
         } else {
             Summary summary = summarise_job(scan, &column, job, at, masked);
-            if (scan->known && job->whole && !masked)
-                scan->known[job->tile] = true, scan->summaries[job->tile] = summary;
-            fold(scan, job, &summary);
+            take_summary(scan, job, &summary, masked);
         }
         at += job_cells(job);
     }

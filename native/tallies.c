@@ -40,34 +40,54 @@ INLINE Doubles greater(Doubles a, Doubles b) {
 #endif
 }
 
-/* The first of the greatest sign * value, among values that are all finite. */
-static int32_t quick_extreme(const double *values, int32_t count, double sign) {
-    int32_t best_at = 0, at = 0;
-    double best = sign * values[0];
-    for (; at + STRETCH <= count; at += STRETCH) {
-        Doubles tops[LANES] = {{best, best}, {best, best}, {best, best}, {best, best}};
-        for (int32_t within = at; within < at + STRETCH; within += 2 * LANES)
-            for (int lane = 0; lane < LANES; lane++)
-                tops[lane] = greater(sign * *(const Doubles *)(values + within + 2 * lane), tops[lane]);
-        Doubles both = greater(greater(tops[0], tops[1]), greater(tops[2], tops[3]));
-        if (both[0] > best || both[1] > best) best = both[0] > both[1] ? both[0] : both[1], best_at = at;
+/* The greatest sign * value of a row, whose values are added to `sums`. It asks for the lines `ahead` of its own. */
+INLINE double row_extreme(const char *row, int32_t width, double sign, int64_t ahead, Doubles sums[LANES]) {
+    Doubles tops[LANES];
+    int32_t at = 0;
+    for (int lane = 0; lane < LANES; lane++) tops[lane] = (Doubles){-INFINITY, -INFINITY};
+    for (; at + 2 * LANES <= width; at += 2 * LANES) {
+        __builtin_prefetch(row + 8 * at + ahead, 0, 2);
+        for (int lane = 0; lane < LANES; lane++) {
+            Doubles values = LOAD(Doubles, row + 8 * at + 16 * lane);
+            sums[lane] += values, tops[lane] = greater(sign * values, tops[lane]);
+        }
     }
-    for (; at < count; at++)
-        if (sign * values[at] > best) best = sign * values[at], best_at = at;
-    while (best_at < count - 1 && sign * values[best_at] != best) best_at++;
-    return best_at;
+    Doubles both = greater(greater(tops[0], tops[1]), greater(tops[2], tops[3]));
+    for (; at < width; at++) {
+        Doubles value = {load(F8, row + 8 * at), load(F8, row + 8 * at)};
+        sums[0] += value, both = greater(sign * value, both);
+    }
+    return both[0] > both[1] ? both[0] : both[1];
+}
+
+/* Finds the first of the greatest sign * value in rows of doubles, in one pass. False if some may not be finite. */
+bool quick_extreme(const Rows *rows, int sign, Summary *summary) {
+    Doubles sums[LANES] = {0};
+    int32_t best_row = 0, at = 0, width = rows->width;
+    double best = -INFINITY;
+    for (int32_t row = 0; row < rows->count; row++) {
+        double top = row_extreme(rows->first + row * rows->pitch, width, sign, rows->ahead, sums);
+        best_row = top > best ? row : best_row, best = top > best ? top : best;
+    }
+    const char *row = rows->first + best_row * rows->pitch;
+    while (at < width - 1 && sign * load(F8, row + 8 * at) != best) at++;
+    *summary = (Summary){{sign * load(F8, row + 8 * at), 0}, rows->count * width, 0, best_row * width + at, 0};
+    Doubles sum = (sums[0] + sums[1]) + (sums[2] + sums[3]);
+    return isfinite(sum[0] + sum[1]);
 }
 
 /* `rests` is only for 64-bit integers, and `keep` is NULL if all count. With no values, cells are only counted. */
 Summary summarise(const double *values, const double *rests, const uint8_t *keep, int32_t count, int sign) {
-    if (!keep && !rests) {
+    Summary summary;
+    if (!keep && !rests && sign && count) {
+        int32_t width = count % STRETCH ? count : STRETCH;
+        if (quick_extreme(&(Rows){(const char *)values, 8 * width, 0, width, count / width}, sign, &summary))
+            return summary;
+    } else if (!keep && !rests && !sign) {
         double sum = values ? quick_sum(values, count) : 0;
-        if (isfinite(sum)) {
-            int32_t at = sign ? quick_extreme(values, count, sign) : 0;
-            return (Summary){{sign ? sign * values[at] : sum, 0}, count, 0, at, 0};
-        }
+        if (isfinite(sum)) return (Summary){{sum, 0}, count};
     }
-    Summary summary = {{sign ? -INFINITY : 0, 0}};
+    summary = (Summary){{sign ? -INFINITY : 0, 0}};
     for (int32_t at = 0; at < count; at++) {
         if (keep && keep[at] == LEFT_OUT) continue;
         Pair value = {values ? values[at] : 0, rests ? rests[at] : 0};
