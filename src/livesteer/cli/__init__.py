@@ -14,12 +14,27 @@ _FAMILIES = (
     "demo",
     "cluster",
     "recovery",
+    "backup",
     "client",
     "bulk",
     "console",
     "config",
 )  # modules with a list COMMANDS
-_LAUNCHING = ("demo", "run", "init", "gateway", "station", "agent", "log", "ready", "ps", "replace", "spare", "tend")
+_LAUNCHING = (
+    "demo",
+    "run",
+    "init",
+    "gateway",
+    "station",
+    "agent",
+    "log",
+    "ready",
+    "ps",
+    "replace",
+    "spare",
+    "tend",
+    "backup",
+)
 
 
 class _Commands(click.Group):
@@ -27,7 +42,7 @@ class _Commands(click.Group):
         return [str(command.name) for family in _FAMILIES for command in _commands_of(family)]
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        families = _FAMILIES[:3] if cmd_name in _LAUNCHING else _FAMILIES[3:]
+        families = _FAMILIES[:4] if cmd_name in _LAUNCHING else _FAMILIES[4:]
         commands = (command for family in families for command in _commands_of(family))
         return next((command for command in commands if command.name == cmd_name), None)
 

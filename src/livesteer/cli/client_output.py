@@ -14,7 +14,7 @@ import numpy as np
 from livesteer.client import Reply, display
 from livesteer.client.declared import outline
 from livesteer.client.display import spans
-from livesteer.model.entries import Command, Outcome
+from livesteer.model.entries import LOST, Command, Outcome
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
 
@@ -130,7 +130,7 @@ def show_history(records: Sequence[api.Record]) -> None:
     rows = [
         (
             str(record.index),
-            time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(record.command.logged_at)),
+            time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(at)) if (at := record.command.logged_at) else "",
             record.command.user,
             _call(record.command),
             fate(record.outcome),
@@ -141,6 +141,8 @@ def show_history(records: Sequence[api.Record]) -> None:
 
 
 def _call(command: Command) -> str:
+    if not command.key and command.name == LOST:
+        return "(lost: the backup that the log was restored from lacked it)"
     head = f"{name_in(command.key)}.{command.name} {_arguments(command.args)}".lstrip(".").rstrip()
     return f"{head} ({'; '.join(map(_call, command.parts))})" if command.parts else head
 

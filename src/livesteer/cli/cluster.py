@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from livesteer.cli import launch_options as options
+from livesteer.cli.backup import restored
 from livesteer.launch import process_list, roles, system
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
@@ -64,8 +65,11 @@ ASK_S = 5.0
 @click.option(
     "--resume", is_flag=True, help="Move the folder's run to these hosts, keeping its log, tokens and budget."
 )
+@click.option("--from", "source", type=options.FILE, help="With --resume: start the log anew from this backup.")
 @click.option("--force", is_flag=True, help="Replace the folder's run with a new one. Its log stays on disk.")
-def init(folder: Path, https: bool | None, ca: Path | None, resume: bool, force: bool, **given: Any) -> None:
+def init(
+    folder: Path, https: bool | None, ca: Path | None, resume: bool, source: Path | None, force: bool, **given: Any
+) -> None:
     """Write a new run's folder: addresses, secrets and a first token.
 
     Put it on a shared file system, or copy it to every machine. With no hosts, all addresses are on loopback.
@@ -73,17 +77,22 @@ def init(folder: Path, https: bool | None, ca: Path | None, resume: bool, force:
     from livesteer.client.places import load_connection
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
 
+    if source and not resume:
+        raise UsageError("--from goes on with the backup's run, so give --resume too")
     cluster = _plan(**given)
     check_replaceable(folder, *(f"{HOSTS}/{kind}" for kind in (*KINDS, "spare")))
     claims = click.get_current_context().with_resource(Claims())
     with suppress(FileNotFoundError):  # which loading the run explains
-        claims.folder(folder if resume else private_folder(folder))
+        claims.folder(folder if resume and not source else private_folder(folder))
     if resume:
-        cluster = _moved(old := load_cluster(folder), cluster)
+        old = None if source and not (folder / FILE_NAME).exists() else load_cluster(folder)
         if https is None and not ca and (folder / CONNECTION).exists():
             before = load_connection(folder)
             https, ca = before.gateways[0].startswith("https:"), Path(before.ca) if before.ca else None
-        _check_not_running(old, cluster)
+        if old:
+            cluster = cluster if source else _moved(old, cluster)
+            _check_not_running(old, [] if source else [it.tree for it in cluster.gateways])
+        cluster = restored(source, folder, old, cluster) if source else cluster
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
     # Named after the run, so that no file of the user's has the name.
@@ -108,22 +117,25 @@ def _copy_into(folder: Path, source: str | None, name: str) -> str | None:
 
 
 def _moved(old: Cluster, new: Cluster) -> Cluster:
+    cure = "To change that, run `livesteer backup FILE`, and add --from FILE"
     if old.log.peers != new.log.peers:
-        raise UsageError(f"the run's log members can't be moved, added or removed; they are {old.log.peers or 'none'}")
+        raise UsageError(
+            f"the run's log members can't be moved, added or removed; they are {old.log.peers or 'none'}. {cure}"
+        )
     if len(new.gateways) != len(old.gateways):
-        raise UsageError(f"the run has {len(old.gateways)} gateways, and resumes only with as many")
+        raise UsageError(f"the run has {len(old.gateways)} gateways, and resumes only with as many. {cure}")
     if new.log.endpoints and not old.log.endpoints:
-        raise UsageError("the run's log is in SQLite, and can't be moved to etcd")
+        raise UsageError(f"the run's log is in SQLite, and can't be moved to etcd. {cure}")
     kept = [name for name in ("budget", "shared_cores", "gather_dir") if not options.is_given(name)]
     kept += ["run_id", "secret", "heartbeat_s", "silence_s", *([] if new.log.endpoints else ["log"])]
     return replace(new, budget_id=options.budget_id(old), **{name: getattr(old, name) for name in kept})
 
 
-def _check_not_running(old: Cluster, new: Cluster) -> None:
+def _check_not_running(old: Cluster, staying: list[str]) -> None:
     """A job that is submitted twice would otherwise take the log from the first, and its clients' addresses too."""
     from livesteer.wire import secure
 
-    for address in (was.tree for was, now in zip(old.gateways, new.gateways, strict=True) if was.tree != now.tree):
+    for address in (it.tree for it in old.gateways if it.tree not in staying):
         with suppress(OSError), secure.connect_blocking(secure.run_keys(old), address, 2.0):
             raise UsageError(f"the run's gateway is still running at {address}; end it, and its job, first")
 

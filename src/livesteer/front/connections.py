@@ -326,7 +326,7 @@ class Connections:
             gateway.cluster.run_id,
             caller.user,
             caller.can_steer,
-            gateway.log.position,
+            gateway.log.birth,
             gateway.fit,
             gateway.run_state.is_whole,
         )

@@ -382,7 +382,7 @@ async def _submit(
     if named is None:
         key = str(uuid.uuid4())
         failure = api.Failure(0, BadRequest.code, NAMELESS.format(key), final=True)
-        return _failure(failure, idempotency_key=key, born=log.position)
+        return _failure(failure, idempotency_key=key, born=log.birth)
     client, seq = named
     submit = api.Submit(
         0, client, options.born, seq, target, name, args, options.incarnation, void=options.void, untyped=untyped or {}

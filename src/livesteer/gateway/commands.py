@@ -66,6 +66,7 @@ class Commands:
             raise Unauthorized(f"the token of {caller.user} may watch, but not steer")
         if not 0 < len(request.client) <= CLIENT_ID_MAX or not 0 < request.seq < 2**53 or request.born < 0:
             raise BadRequest(f"a command needs a client id of up to {CLIENT_ID_MAX} characters, and a number from 1")
+        self._tickets.check_not_lost(request.acked, request.proof)
         self._check_log(request)
         command = body = refusal = None
         kinds: frozenset[str] = frozenset()
@@ -80,7 +81,14 @@ class Commands:
         size += len(body or b"")
         client = f"{len(caller.user)}:{caller.user}:{request.client}"
         submission = Submission(
-            client, request.born, request.seq, digest, body, refusal, partial(_older_digests, request), kinds
+            client,
+            request.born or bool(request.acked),
+            request.seq,
+            digest,
+            body,
+            refusal,
+            partial(_older_digests, request),
+            kinds,
         )
 
         def refuse(error: SteeringError) -> None:

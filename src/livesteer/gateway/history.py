@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from livesteer.model.entries import SCHEDULE, Command, Entry
+from livesteer.model.entries import LOST, SCHEDULE, Command, Entry
 from livesteer.model.errors import BadRequest
 from livesteer.wire import api, codec
 
@@ -32,7 +32,7 @@ async def read_history(log: CommandLog, request: api.History) -> api.Records:
         entries = await log.entries(after := head - count, count, HISTORY_BYTES_MAX)
     known = {it.index: it for it in await log.outcomes(after, len(entries))} if entries else {}
     commands = {entry.index: _decode_command(entry.body) for entry in entries}
-    actions = await log.actions([index for index, it in commands.items() if not it.key and it.name == SCHEDULE])
+    actions = await log.actions([index for index, it in commands.items() if not it.key and it.name in (SCHEDULE, LOST)])
     records = []
     for index, by in commands.items():
         own = log.at_end(known[index]) if index in known else None

@@ -142,7 +142,7 @@ class Recorder:
         log = self._log
         if progress and progress.run_id == log.run_id and progress.index > log.head:
             await log.refresh(reserved=True)
-            if progress.index > log.head:
+            if progress.index > log.head and not log.may_lack(progress):
                 self.distrust(f"a checkpoint holds command {progress.index}")
                 raise BadRequest(self.broken)
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import hmac
+import re
 from hashlib import blake2b
 from typing import TYPE_CHECKING
 
@@ -21,6 +22,7 @@ from livesteer.wire import api, codec
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
+_EPOCH = re.compile(r"([0-9]{1,9})\.")
 _decode_command = codec.decoder(Command).decode
 
 
@@ -33,7 +35,17 @@ class Tickets:
     def sign(self, index: int, client: str, seq: int) -> str:
         """Names the command, so it can be checked by itself."""
         claim = f"{index}:{seq}:{client}"
-        return f"{blake2b(claim.encode(), key=self._key, digest_size=12).hexdigest()}:{claim}"
+        epoch = f"{self._log.epoch}." if self._log.epoch else ""
+        return f"{epoch}{blake2b(claim.encode(), key=self._key, digest_size=12).hexdigest()}:{claim}"
+
+    def check_not_lost(self, index: int, proof: str) -> None:
+        """Refuses a client whose acked command a restore has dropped. Its proof is void, since the secret is new."""
+        named = _EPOCH.match(proof)
+        if proof and self._log.has_lost(int(named[1]) if named else 0, index):
+            raise BadRequest(
+                f"the log has been restored from a backup that lacks this client's command {index}; "
+                "look at the run and its history, and connect again"
+            )
 
     async def weigh(self, proof: str) -> None:
         """Distrust the log if it lacks the command that this proves it had."""
@@ -60,6 +72,7 @@ class Tickets:
     async def _check(self, request: api.Await) -> None:
         """Raises unless the log holds the command that is awaited."""
         log, index, recorder = self._log, request.index, self._recorder
+        self.check_not_lost(index, request.proof)
         if request.client:
             if not await self._holds(index, request.client, request.seq):
                 await self.weigh(request.proof)

@@ -23,11 +23,11 @@ from msgspec.structs import replace
 
 from livesteer.log import chain, resume
 from livesteer.log.history import History, outcome_bytes
-from livesteer.log.records import Damaged, tag_of
+from livesteer.log.records import EPOCH_BITS, Damaged, tag_of
 from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Submission, answer_to, clip
 from livesteer.log.state import State
 from livesteer.log.store import RefusedStore, Store, cancel
-from livesteer.model.cluster import Topology
+from livesteer.model.cluster import Restore, Topology
 from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Hold, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
 
@@ -169,6 +169,24 @@ class CommandLog:
     @property
     def position(self) -> int:
         return self._state.position
+
+    @property
+    def epoch(self) -> int:
+        return len(self._state.control.restores)
+
+    @property
+    def birth(self) -> int:
+        """What a client that takes its name now gives as `born`."""
+        return self.epoch << EPOCH_BITS | self.position
+
+    def may_lack(self, progress: Progress) -> bool:
+        """Whether a restore can be why this checkpoint holds more commands than the log."""
+        control = self._state.control
+        return self.epoch > 0 and (control.restores[-1] == self.head or progress.attempt <= control.last_old_attempt)
+
+    def has_lost(self, epoch: int, index: int) -> bool:
+        """Whether a restore has dropped the entry that had this index in that epoch."""
+        return any(index > head for head in self._state.control.restores[epoch:])
 
     @property
     def head(self) -> int:
@@ -359,6 +377,12 @@ class CommandLog:
     def is_abandoned(self) -> bool:
         return self._state.control.abandoned == self.attempt
 
+    async def begin_epoch(self, epoch: int, attempt: int) -> Restore:
+        """Makes a copy of a backup the start of a log. The run is known to have had this epoch and attempt."""
+        await self._enqueue(lambda draft: draft.begin_epoch(epoch, attempt))
+        await self.store.save_snapshot(self.position, self._state.snapshot())
+        return Restore("", self.epoch, self.position)
+
     async def refresh(self, reserved: bool = False) -> None:
         """Returns once the state holds everything that any gateway had committed before the call."""
         await self._enqueue(lambda draft: None, reserved=reserved)
@@ -498,7 +522,7 @@ class CommandLog:
     def _apply(self, found: list[bytes], answers: Sequence[Any] = ()) -> None:
         for stored in found:
             record, entries = self._state.apply(stored)
-            self._history.add(entries, record.outcomes)
+            self._history.add(entries, record.all_outcomes())
             self._written[record.writer] = self.position
             self._claims.pop(record.writer, None)
             idle = self._snapshotter is None or self._snapshotter.done()

@@ -53,6 +53,10 @@ def unpack(pack: Pair) -> tuple[int, list[bytes]]:
         raise Damaged(f"the pack {pack.key!r} of the command log is damaged; restore the log from a copy") from None
 
 
+async def _packed(records: list[bytes]) -> bytes:
+    return await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(records))
+
+
 class _Lacking(Damaged):
     pass
 
@@ -60,9 +64,9 @@ class _Lacking(Damaged):
 class EtcdStore(Store):
     shared = True
 
-    def __init__(self, etcd: Etcd, run_id: str) -> None:
-        self.etcd = etcd
-        self._prefix, self._closed = key_prefix(run_id), closed_key(run_id)
+    def __init__(self, etcd: Etcd, log_id: str, reads_if_closed: bool = False) -> None:
+        self.etcd, self._reads_if_closed = etcd, reads_if_closed
+        self._prefix, self._closed = key_prefix(log_id), closed_key(log_id)
         self._head = self._prefix + b"head"
         self._pack: tuple[int, list[bytes]] = (0, [])  # the one read last: its first position, and its records
         self._loose_max = LOOSE_READ_MAX  # as many as should fit in an answer, to judge by the last
@@ -75,10 +79,23 @@ class EtcdStore(Store):
         return key_of(self._prefix, kind, position)
 
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
-        follows = holds(self._head, b"%d %s" % (position - 1, link)) if position > 1 else absent(self._head)
         writes = [put(self._key(b"r", position), record), put(self._head, b"%d %s" % (position, tag_of(record)))]
-        answer = await self._transact_or_read(position, LOOSE_READ_MAX, writes, [follows, absent(self._closed)])
+        answer = await self._transact_or_read(position, LOOSE_READ_MAX, writes, self._follows(position, link))
         return [record] if answer.succeeded else self._found(answer, position, READ_RECORDS_MAX)
+
+    async def extend(self, position: int, records: list[bytes], link: bytes) -> bool:
+        """Appends one pack, and returns whether the log ended where it was thought to."""
+        last, pack = position + len(records) - 1, await _packed(records)
+        writes = [put(self._key(b"p", last), pack), put(self._head, b"%d %s" % (last, tag_of(records[-1])))]
+        return (await self.etcd.transact(writes, self._follows(position, link))).succeeded
+
+    def _follows(self, position: int, link: bytes) -> list[Any]:
+        follows = holds(self._head, b"%d %s" % (position - 1, link)) if position > 1 else absent(self._head)
+        return [follows, absent(self._closed)]
+
+    async def last_position(self) -> int:
+        head = await self._get(self._head)
+        return int(head[0].value.partition(b" ")[0]) if head else 0
 
     async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
         if found := self._from_pack(position, count_max):
@@ -123,7 +140,7 @@ class EtcdStore(Store):
 
     def _found(self, answer: Transaction, position: int, count_max: int) -> list[bytes]:
         closed, head, pack, loose = (result.response_range.kvs for result in answer.responses)
-        if closed:
+        if closed and not self._reads_if_closed:
             raise Unavailable("the log's members are starting, and too few hold the log so far")
         last = int(head[0].value.partition(b" ")[0]) if head else 0
         if loose:
@@ -176,18 +193,22 @@ class EtcdStore(Store):
         if not oldest:
             return False
         first = int(oldest[0].key.rpartition(b"/")[2])
-        records = await self._collect(first, min(last_max - first + 1, PACK_RECORDS_MAX))
-        pack = await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(records))
+        records = await self.one_pack(self, first, last_max)
+        pack = await _packed(records)
         last = first + len(records) - 1
         writes = [put(self._key(b"p", last), pack), delete(oldest[0].key, self._key(b"r", last + 1))]
         await self._write(writes, present(oldest[0].key))
         return True
 
-    async def _collect(self, first: int, count: int) -> list[bytes]:
+    @staticmethod
+    async def one_pack(store: Store, first: int, last_max: int) -> list[bytes]:
+        """As many records from `first` on as a pack holds."""
         records: list[bytes] = []
-        size = 0
+        size, count = 0, min(last_max - first + 1, PACK_RECORDS_MAX)
         while len(records) < count:
-            for record in await self.read(first + len(records), count - len(records)):
+            if not (found := await store.read(first + len(records), count - len(records))):
+                raise Damaged(f"record {first + len(records)} has gone from the command log; restore the log")
+            for record in found:
                 size += len(record)
                 if records and size > PACK_BYTES_MAX:
                     return records

@@ -196,6 +196,11 @@ class Etcd:
             raise Unavailable(f"{next(iter(rejected.values()))}. No other endpoint answers")
         raise Unavailable(f"etcd at {', '.join(self.endpoints)} can't be reached, or has no quorum ({why})")
 
+    async def all_refuse(self) -> bool:
+        """Whether every endpoint fails at once, which saves waiting for `call` to give up."""
+        tries = [asyncio.wait_for(self.call_one(url, "maintenance/status", b"{}"), 1.0) for url in self.endpoints]
+        return all(isinstance(it, Unavailable) for it in await asyncio.gather(*tries, return_exceptions=True))
+
     async def call_one(self, endpoint: str, method: str, body: bytes) -> bytes:
         """One try at one endpoint, with no timeout of its own."""
         if self._place.user and not self._headers:

@@ -89,7 +89,7 @@ def _inherited() -> dict[str, str]:
 
 def member_folder(cluster: Cluster, folder: str | Path, index: int) -> Path:
     """All that member `index` keeps on disk."""
-    return Path(folder).absolute() / f"log-{cluster.run_id}-member{index}"
+    return Path(folder).absolute() / f"log-{cluster.log_id}-member{index}"
 
 
 def etcd_pid(cluster: Cluster, folder: str | Path, index: int) -> int | None:
@@ -196,7 +196,7 @@ class EtcdProcess:
             "listen-peer-urls": _listen_url(peer, self._listen),
             "initial-advertise-peer-urls": peer,
             "initial-cluster": f"member{self._index}={peer}",
-            "initial-cluster-token": self._cluster.run_id,
+            "initial-cluster-token": self._cluster.log_id,
             **options,
         }
         return _inherited() | {f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in settings.items()}

@@ -5,11 +5,12 @@ from __future__ import annotations
 import asyncio
 import glob
 import hashlib
+import logging
 import os
 import sqlite3
 import tempfile
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 
 from livesteer.log import chain, marks
@@ -17,8 +18,10 @@ from livesteer.log.command_log import CommandLog
 from livesteer.log.disk import sync_folder
 from livesteer.log.opening import etcd_name, etcd_store, log_path, marks_in, with_credentials_in
 from livesteer.log.records import decode_record, first_link, tag_of
+from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted
+from livesteer.log.state import State
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.entries import Blob
@@ -26,6 +29,7 @@ from livesteer.model.errors import Unavailable, UsageError
 from livesteer.wire import blobs, packed
 
 _GATEWAYS_S = 3.0
+logger = logging.getLogger(__name__)
 
 
 async def export(log: CommandLog, path: str | Path) -> None:
@@ -34,7 +38,7 @@ async def export(log: CommandLog, path: str | Path) -> None:
 
 
 async def export_run(folder: str | Path, path: str | Path, data: str | Path | None = None, arrays: bool = True) -> None:
-    """Exports the log of the run in `folder`. It needs no gateway, but a log on etcd needs its members.
+    """Exports the log of the run in `folder`. It needs no running role.
 
     `data` is the gateway's --data, or the folder that holds a SQLite log. If a large array is neither there nor on a
     running gateway, the file is written without it, and UsageError says so.
@@ -43,18 +47,56 @@ async def export_run(folder: str | Path, path: str | Path, data: str | Path | No
     heeded = marks_in(Path(folder), cluster)
     homes = [Path(it) / cluster.run_id for it in (data, Path(folder) / "runs") if it]
     folders = [found for home in homes for found in sorted(home.glob(f"*/{blobs.FOLDER}"))]
-    if cluster.log.endpoints:
-        store = etcd_store(cluster, 0)
-    else:
-        log = _find_log(cluster, folder, data)
-        check_not_parted(log, heeded)
-        store = SqliteStore(log, cluster.run_id, read_only=True, marks=heeded)
-    try:
+    async with AsyncExitStack() as stack:
+        try:
+            if cluster.log.endpoints:
+                store = await _open_etcd(stack, cluster, Path(folder), data, Path(path).absolute().parent)
+            else:
+                store = _open_file(stack, _find_log(cluster, folder, data), cluster, heeded)
+            if cluster.restore and not await store.record_at(cluster.restore.position):
+                raise Unavailable("the log has yet to be started from its backup")
+        except (Unavailable, UsageError):
+            if not _is_only_a_seed(cluster, Path(folder), heeded):
+                raise
+            store = _open_file(stack, seed_path(Path(folder), cluster), cluster, [])
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
         await _copy(store, cluster.run_id, Path(path), folders, cluster, arrays)
-    finally:
-        await store.close()
+
+
+def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded: list[Path]) -> Store:
+    check_not_parted(log, heeded)
+    store = SqliteStore(log, cluster.run_id, read_only=True, marks=heeded)
+    stack.push_async_callback(store.close)
+    return store
+
+
+async def _open_etcd(
+    stack: AsyncExitStack, cluster: Cluster, folder: Path, data: str | Path | None, room: Path
+) -> Store:
+    """The running log, or else the furthest of its members' disks."""
+    from livesteer.log import stopped
+
+    store = etcd_store(cluster, 0)
+    stack.push_async_callback(store.close)
+    try:
+        if cluster.log.peers and await store.etcd.all_refuse():
+            raise Unavailable("none of the log's members is running")
+        await store.read(1, 1)
+        return store
+    except Unavailable as error:
+        if not cluster.log.peers:
+            raise
+        if not (disks := stopped.find_disks(cluster, [Path(it) for it in (data, folder / "runs", folder) if it])):
+            raise Unavailable(f"{error}, and none has its disk here; give a member's --data, on its machine") from None
+    return await stack.enter_async_context(stopped.furthest(cluster, folder, disks, room))
+
+
+def _is_only_a_seed(cluster: Cluster, folder: Path, heeded: list[Path]) -> bool:
+    """Whether no gateway that uses this folder has written to the log since it was restored."""
+    if is_so := seed_path(folder, cluster).exists() and not marks.read_marks(heeded):
+        logger.warning("the log has not been used from %s since it was restored, so its backup is copied", folder)
+    return is_so
 
 
 def _find_log(cluster: Cluster, folder: str | Path, data: str | Path | None) -> Path:
@@ -122,6 +164,9 @@ async def _copy(
 async def _copy_records(source: Store, copy: SqliteStore, run_id: str, arrays: _Arrays) -> None:
     link = first_link(run_id)
     await copy.extend(1, [], link)  # an empty log is a file too
+    with suppress(Unavailable):  # It only saves time. Read first, it can't be ahead of the records.
+        if snapshot := await source.load_snapshot():
+            await copy.save_snapshot(State.restore(snapshot).position, snapshot)
     async for position, found in chain.pages(source.read, run_id):
         await copy.extend(position, found, link)
         link = tag_of(found[-1])

@@ -116,7 +116,7 @@ class History:
     def __init__(self, store: Store, state: State, run_id: str) -> None:
         self.state, self.run_id, self._store = state, run_id, store
         self._entries = _Series(store, lambda record: record.head, Record.entries, lambda entry: len(entry.body))
-        self._outcomes = _Series(store, lambda record: record.saved, lambda record: record.outcomes, outcome_bytes)
+        self._outcomes = _Series(store, lambda record: record.saved, Record.all_outcomes, outcome_bytes)
 
     def add(self, entries: list[Entry], outcomes: list[Outcome]) -> None:
         self._entries.add(entries)

@@ -65,9 +65,11 @@ class _Keeper:
         while True:
             await self._unsynced.wait()
             self._unsynced.clear()
-            await self._writer.run(self._renew)
             await self._syncer.run(partial(self._try, MarkFile.sync))
             await asyncio.sleep(SYNC_S)
+            await self._writer.run(self._renew)
+            if self._file.is_new:
+                await self._syncer.run(partial(self._try, MarkFile.sync))
 
     def _write(self) -> None:
         wanted = self._wanted

@@ -82,7 +82,8 @@ def lost(what: str, unmet: dict[Path, Mark]) -> Damaged:
         f"the command log has been lost or rolled back: it held {mark.head} commands in {mark.position} records, in "
         f"{mark.place.decode(errors='replace')}, and {what} lacks the last of those. It was damaged, emptied or "
         "replaced by an older copy, or --data is not what it was. Put the newest copy back or mend --data, and start "
-        f"again. To give up what is lost, stop all roles and delete {' and '.join(map(str, unmet))}"
+        f"again. If it is gone, use `livesteer init --resume --from BACKUP`. "
+        f"To give up what is lost, stop all roles and delete {' and '.join(map(str, unmet))}"
     )
 
 
@@ -94,22 +95,22 @@ class MarkFile:
         self._place = os.fsencode(place)[len(self._data) - _PLACE_BYTES_MAX :]
         self._fd: int | None = None
         self._slot = 0
-        self._is_new = False
+        self.is_new = False
 
     def write(self, position: int, link: bytes, head: int) -> None:
         body = msgspec.msgpack.encode(Mark(position, link, head, self._place, self._data))
         body = (len(body).to_bytes(2) + body).ljust(_SLOT_BYTES - TAG_BYTES, b"\0")
         if self._fd is None:
             self.path.parent.mkdir(mode=0o700, exist_ok=True)
-            self._fd, self._is_new = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600), True
+            self._fd, self.is_new = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600), True
         os.pwrite(self._fd, body + tag(body), self._slot * _SLOT_BYTES)
         self._slot ^= 1
 
     def sync(self) -> None:
         with open(self.path, "rb", 0) as file:
             os.fsync(file.fileno())
-        if self._is_new:
-            self._is_new = False
+        if self.is_new:
+            self.is_new = False
             sync_folder(self.path.parent)
 
     def forget_if_replaced(self) -> None:

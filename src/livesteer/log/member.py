@@ -108,7 +108,7 @@ class Member:
         self._client = connect(self._cluster)
         self._voice = Voice(self._client, self._url, self._cluster)
         self._others = Others(self._client.session, self._cluster, self._index, self._voice)
-        self._copy = OwnCopy(self._voice, self._cluster.run_id)
+        self._copy = OwnCopy(self._voice, self._cluster)
         self._task = asyncio.create_task(self._supervise())
 
     async def close(self) -> None:

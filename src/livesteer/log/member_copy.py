@@ -20,13 +20,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import chain, wal
-from livesteer.log.etcd import LOOSE_READ_MAX, key_of, key_prefix, unpack
+from livesteer.log.etcd import LOOSE_READ_MAX, EtcdStore, key_of, key_prefix, unpack
 from livesteer.log.etcd_client import Pair, Range, TooLarge, connect
 from livesteer.log.etcd_process import LOOPBACK, EtcdProcess
 from livesteer.log.marks import Mark
 from livesteer.log.member_disk import copy_for_restart
 from livesteer.log.membership import Voice
 from livesteer.log.records import TAG_BYTES, Damaged, tag_of
+from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable
 
@@ -71,8 +72,8 @@ class Reading(Struct, frozen=True):
 class OwnCopy:
     """The records on one running etcd. It needs no quorum, and may be a learner."""
 
-    def __init__(self, voice: Voice, run_id: str) -> None:
-        self._voice, self._run_id, self._prefix = voice, run_id, key_prefix(run_id)
+    def __init__(self, voice: Voice, cluster: Cluster) -> None:
+        self._voice, self._run_id, self._prefix = voice, cluster.run_id, key_prefix(cluster.log_id)
 
     async def check(self) -> Tags:
         """Raises Damaged unless every record is there and sound."""
@@ -135,6 +136,17 @@ class Trials:
                 raise
         return await self._read(data)  # another program may have taken one of the ports
 
+    @asynccontextmanager
+    async def serving(self, reading: Reading) -> AsyncIterator[Store]:
+        """For reading only."""
+        async with self._running(reading.copy, {}) as voice:
+            alone = replace(self._cluster, log=replace(self._cluster.log, endpoints=[voice.url]))
+            store = EtcdStore(connect(alone), alone.log_id, reads_if_closed=True)
+            try:
+                yield store
+            finally:
+                await store.close()
+
     async def new_log(self) -> Path:
         data = await self._empty("new")
         async with self._running(data, {}) as voice:
@@ -145,7 +157,7 @@ class Trials:
         copy = await self._empty(data.name)
         tail = await to_the_end(copy_for_restart, data, copy)
         async with self._running(copy, {"force-new-cluster": "true"}) as voice:
-            tags = await OwnCopy(voice, self._cluster.run_id).check()
+            tags = await OwnCopy(voice, self._cluster).check()
             await voice.move_to(self._peer)
             return Reading(tags, tail, await voice.close_log(), copy)
 

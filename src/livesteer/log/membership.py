@@ -75,8 +75,8 @@ class Voice:
     """Calls to one member's etcd."""
 
     def __init__(self, client: Etcd, url: str, cluster: Cluster) -> None:
-        self._client, self._url = client, url
-        self._closed = closed_key(cluster.run_id)
+        self._client, self.url = client, url
+        self._closed = closed_key(cluster.log_id)
         self._leaving = self._closed + b"/leaving"
         self._places = self._closed + b"/places"
         self._cluster = cluster
@@ -85,16 +85,16 @@ class Voice:
     async def ask(self, method: str, request: Any, timeout_s: float = ASK_S) -> bytes:
         try:
             async with asyncio.timeout(timeout_s):
-                return await self._client.call_one(self._url, method, msgspec.json.encode(request))
+                return await self._client.call_one(self.url, method, msgspec.json.encode(request))
         except TimeoutError:
-            raise Unavailable(f"{self._url} did not answer in {timeout_s:g} s") from None
+            raise Unavailable(f"{self.url} did not answer in {timeout_s:g} s") from None
 
     async def call(self, method: str, request: Any, timeout_s: float = ASK_S) -> bytes | None:
         """None if it failed, or may have."""
         try:
             return await self.ask(method, request, timeout_s)
         except SteeringError as error:
-            logger.debug("%s at %s: %r", method, self._url, error)
+            logger.debug("%s at %s: %r", method, self.url, error)
             return None
 
     async def serves(self) -> bool:

@@ -5,12 +5,13 @@ from __future__ import annotations
 import asyncio
 import logging
 import os
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from livesteer.log import chain, marks
+from livesteer.log import chain, marks, restoring
 from livesteer.log.command_log import CommandLog
 from livesteer.log.marker import Marker
 from livesteer.log.records import Damaged
@@ -19,6 +20,9 @@ from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable, UsageError
 from livesteer.wire import blobs, packed
+
+if TYPE_CHECKING:
+    from livesteer.log.etcd import EtcdStore
 
 ETCD_FILES = ("ca_file", "cert_file", "key_file")  # fields of LogPlace
 
@@ -29,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 
 def log_path(cluster: Cluster, folder: str | Path) -> Path:
-    return Path(folder) / f"log-{cluster.run_id}.sqlite"
+    return Path(folder) / f"log-{cluster.log_id}.sqlite"
 
 
 def with_credentials_in(folder: Path, cluster: Cluster) -> Cluster:
@@ -39,16 +43,16 @@ def with_credentials_in(folder: Path, cluster: Cluster) -> Cluster:
     return replace(cluster, log=replace(cluster.log, **paths)) if paths else cluster
 
 
-def etcd_store(cluster: Cluster, gateway_index: int) -> Store:
+def etcd_store(cluster: Cluster, gateway_index: int) -> EtcdStore:
     from livesteer.log.etcd import EtcdStore
     from livesteer.log.etcd_client import connect
 
-    return EtcdStore(connect(cluster, gateway_index), cluster.run_id)
+    return EtcdStore(connect(cluster, gateway_index), cluster.log_id)
 
 
 def marks_in(folder: Path, cluster: Cluster) -> list[Path]:
     return [
-        marks.mark_in(folder, cluster.run_id, index)
+        marks.mark_in(folder, cluster.log_id, index)
         for index in range(max(len(cluster.gateways), len(cluster.log.peers), 1))
     ]
 
@@ -59,7 +63,8 @@ def etcd_name(cluster: Cluster) -> str:
 
 async def open_for_gateway(cluster: Cluster, run_folder: Path, data: Path, index: int) -> CommandLog:
     """A damaged log is left as it is. Its gateway still answers queries, and tells everybody else why it can't."""
-    _unpack_arrays(log_path(cluster, data), data / blobs.FOLDER)
+    for path in (log_path(cluster, data), restoring.seed_path(run_folder, cluster)):
+        _unpack_arrays(path, data / blobs.FOLDER)
     try:
         return await open_log(with_credentials_in(run_folder, cluster), data, index, run_folder, waits=False)
     except Damaged as error:
@@ -67,7 +72,7 @@ async def open_for_gateway(cluster: Cluster, run_folder: Path, data: Path, index
 
 
 def _unpack_arrays(log: Path, folder: Path) -> None:
-    """From an export that has been put back as the log. This comes before opening, which must be the last reader."""
+    """From a backup, or an export that is the log again. This comes before opening, which must be the last reader."""
     try:
         for digest in packed.digests(log):
             if not (folder / str(digest)).exists() and (data := packed.unpack(log, digest)):
@@ -88,16 +93,27 @@ async def open_log(
     if len(cluster.gateways) > 1 and not cluster.log.endpoints:
         raise UsageError("several gateways need a log on etcd; name its endpoints under `log` in cluster.json")
     is_marked = run_folder or cluster.log.peers  # The run's own members rely on every gateway's marks.
-    kept = [marks.mark_in(run_folder or Path(folder), cluster.run_id, gateway_index)] if is_marked else []
+    kept = [marks.mark_in(run_folder or Path(folder), cluster.log_id, gateway_index)] if is_marked else []
     heeded = marks_in(run_folder, cluster) if run_folder else []
-    if cluster.log.endpoints:
-        store, place = etcd_store(cluster, gateway_index), etcd_name(cluster)
+    store: Store
+    etcd = etcd_store(cluster, gateway_index) if cluster.log.endpoints else None
+
+    async def vet() -> None:
+        if etcd:
+            await chain.check_marks(etcd, marks.read_marks(heeded), etcd_name(cluster))
+        if etcd and cluster.restore:
+            await restoring.plant(run_folder or Path(folder), cluster, etcd)
+
+    if etcd:
+        store, place = etcd, etcd_name(cluster)
     else:
         path = log_path(cluster, folder).absolute()
+        if cluster.restore and not (path.exists() or marks.read_marks([marks.mark_beside(path), *heeded])):
+            restoring.plant_file(run_folder or Path(folder), cluster, path)
         store, place = SqliteStore(path, cluster.run_id, marks=heeded), str(path)
         kept.insert(0, marks.mark_beside(path.resolve()))
     try:
-        log = await _open_when_there(store, cluster, gateway_index, heeded, waits)
+        log = await _open_when_there(store, cluster, gateway_index, heeded, waits, vet)
     except BaseException:
         await store.close()
         raise
@@ -106,17 +122,13 @@ async def open_log(
 
 
 async def _open_when_there(
-    store: Store, cluster: Cluster, writer: int, heeded: Sequence[Path], waits: bool
+    store: Store, cluster: Cluster, writer: int, heeded: Sequence[Path], waits: bool, vet: Callable[[], Awaitable[None]]
 ) -> CommandLog:
-    async def vet() -> None:
-        await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
-
     clock = asyncio.get_running_loop().time
     began = clock()
     while True:
         try:
-            if store.shared:
-                await vet()
+            await vet()
             return await CommandLog.open(store, cluster.run_id, writer)
         except Unavailable as error:
             if isinstance(error, Damaged) or not store.shared:

@@ -15,12 +15,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.model.cluster import Topology
-from livesteer.model.entries import FORMAT, Entry, Hold, Outcome, chain, genesis, unknown_kind
+from livesteer.model.entries import FORMAT, LOST, Command, Entry, Hold, Outcome, chain, genesis, unknown_kind
 from livesteer.model.errors import Unavailable
 
 MARKED_FORMAT = 3  # the first with revisions and marks of closing
 FIRM_CLOSINGS_FORMAT = 4  # the first whose closings only `close()` repeats
 TAG_BYTES = 8
+EPOCH_BITS = 40  # a client's birth is a position, with the epoch above these bits
+_LOST_BODY = msgspec.msgpack.encode(Command("", LOST, {}, parts=(Command("", LOST, {}),)))
 
 
 class Damaged(Unavailable):
@@ -62,6 +64,9 @@ class Control(Struct, frozen=True, omit_defaults=True):
     skipping: dict[int, int] = {}
     topology: Topology | None = None  # after the newest replacement of a host
     abandoned: int = 0  # an attempt that has lost a node for good, so the next need not wait for its end
+    restores: tuple[int, ...] = ()  # for each epoch that is over, how many entries the next began with
+    last_old_attempt: int = 0  # as far as the newest restore knew
+    gap: tuple[int, int] = (0, 0)  # the first and last entry of the newest Gap
 
     def amend(self, outcome: Outcome) -> Outcome:
         """A saved outcome, as it stands after the moves and skips."""
@@ -87,6 +92,14 @@ class Control(Struct, frozen=True, omit_defaults=True):
         return Outcome(outcome.index, None, "not_applied", error=error, action=outcome.action)
 
 
+class Gap(Struct, frozen=True, array_like=True):
+    """Entries and outcomes that a backup lacked, and whose effects the checkpoint that the run went on from holds."""
+
+    head: int  # the entries up to this one
+    hash: bytes  # which that one had
+    saved: int  # the outcomes up to this one
+
+
 class Record(Struct, frozen=True, array_like=True):
     link: bytes  # the tag of the record before, or the run's first link
     writer: int
@@ -99,6 +112,7 @@ class Record(Struct, frozen=True, array_like=True):
     actions: list[Outcome] = []  # each replaces what was known of the action that its entry scheduled
     revisions: list[Outcome] = []  # each replaces an entry's saved outcome
     kinds: tuple[str, ...] = ()  # that a reader must know, and no earlier record has named
+    gap: Gap | None = None  # A record that has one has no decisions.
 
     def entries(self) -> Iterator[Entry]:
         index, hash = self.head, self.hash
@@ -106,6 +120,13 @@ class Record(Struct, frozen=True, array_like=True):
             if isinstance(decision.result, bytes):
                 index, hash = index + 1, chain(hash, decision.result)
                 yield Entry(index, decision.result, hash)
+        if gap := self.gap:
+            yield from (Entry(index, _LOST_BODY, gap.hash) for index in range(self.head + 1, gap.head + 1))
+
+    def all_outcomes(self) -> list[Outcome]:
+        if not self.gap:
+            return self.outcomes
+        return [Outcome(index, None, "lost") for index in range(self.saved + 1, self.gap.saved + 1)] + self.outcomes
 
 
 def tag(data: bytes) -> bytes:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
-from livesteer.log.records import Control
+from livesteer.log.records import Control, Gap
 from livesteer.log.rules import Draft
 from livesteer.model.entries import BACKLOG_MAX, CANCEL, RAN, Command, Entry, Hold, Outcome, Progress, times_differ
 from livesteer.model.errors import BadRequest
@@ -51,10 +51,35 @@ async def begin_attempt(
     if nonce in control.nonces:
         return control.attempt - control.nonces[::-1].index(nonce)
     skip = with_own_skips(control, progress, skip)
-    fork(draft, await _read_past(history, progress, skip), progress, skip, revise)
+    past = await _read_past(history, progress, skip)
+    before = draft.head, draft.saved
+    try:
+        if progress and progress.run_id == past.run_id and control.restores[-1:] == (draft.head,):
+            past = _catch_up_with(draft, past, progress)
+        fork(draft, past, progress, skip, revise)
+    except BadRequest:
+        (draft.head, draft.saved), draft.control, draft.gap, draft.actions = before, control, None, {}
+        raise
     holds = _holds(draft, reached)
     draft.control = replace(draft.control, nonces=(*control.nonces, nonce)[-NONCES_MAX:], holds=holds)
     return draft.control.attempt
+
+
+def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
+    """A restored log that has taken no command yet takes a newer checkpoint's word for what its backup lacks."""
+    state, control = draft.state, draft.control
+    attempt = max(control.attempt, progress.attempt)
+    draft.control = replace(control, attempt=attempt, skipped=control.skipped.union(progress.skipped))
+    listed = {it.index for it in progress.known_outcomes() if it.action}
+    for index in state.scheduled - progress.schedules.keys() - listed:
+        if index <= progress.index:
+            draft.actions[index] = Outcome(index, None, "skipped" if index in progress.skipped else "lost", action=True)
+    if progress.index > state.head:
+        draft.control = replace(draft.control, gap=(state.head + 1, progress.index))
+        draft.head, draft.saved = progress.index, max(state.saved, progress.first_listed() - 1)
+        draft.gap = Gap(draft.head, progress.hash, draft.saved)
+        return past._replace(hash=progress.hash)
+    return past
 
 
 def _holds(draft: Draft, reached: int) -> tuple[Hold, ...]:
@@ -90,6 +115,11 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
     skipped = control.skipped | set(skip)
     if strays := [index for index in skip if not 1 <= index <= draft.head]:
         raise BadRequest(f"cannot skip command {strays[0]}: the log holds {draft.head} commands, numbered from 1")
+    if (progress.index if progress else 0) < control.gap[1]:
+        raise _contradiction(
+            f"the log was restored from a backup that lacked commands {control.gap[0]} to {control.gap[1]}, so "
+            "nothing can be repeated from before them"
+        )
     news: list[Outcome] = []
     if progress is not None:
         _check_entries(draft, past, progress)

@@ -14,7 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import forgotten, records
-from livesteer.log.records import Decision, Record, Refusal
+from livesteer.log.records import EPOCH_BITS, Decision, Gap, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.cluster import Layout, Topology
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, times_differ
@@ -94,6 +94,7 @@ class Draft:
         self.actions: dict[int, Outcome] = {}
         self._revisions: dict[int, Outcome] = {}
         self.kinds: set[str] = set()  # that a reader of this record must know
+        self.gap: Gap | None = None
         self._seqs: dict[str, int] = {}
         self._receipts: dict[tuple[str, int], StoredAnswer] = {}
 
@@ -105,13 +106,18 @@ class Draft:
         hash = state.hash if self._decisions else b""
         news = self._decisions, self._outcomes, control, list(self.actions.values()), list(self._revisions.values())
         kinds = tuple(sorted(self.kinds - state.kinds))
-        return records.seal_bytes(Record(state.link, writer, state.head, state.saved, hash, *news, kinds))
+        return records.seal_bytes(Record(state.link, writer, state.head, state.saved, hash, *news, kinds, self.gap))
 
     def submit(self, submission: Submission) -> int:
         client, seq, digest = submission.client, submission.seq, records.tag(submission.digest)
         if seq < 1 or len(client) > CLIENT_CHARS_MAX:
             raise Refused(
                 BadRequest.code, f"seq starts at 1, and a client's name has {CLIENT_CHARS_MAX} letters at most"
+            )
+        if 0 < submission.born < len(self.control.restores) << EPOCH_BITS and not self._has_answered(client, seq):
+            raise Forgotten(
+                "the log has been restored from a backup since this client took its name, so it can't tell whether an "
+                "earlier copy of this command has applied; take a new name"
             )
         last = self._last_seq(submission)
         if seq > last + 1:
@@ -131,16 +137,20 @@ class Draft:
             raise Forgotten(f"command {seq} is too far behind this client's newest, {last}; look in the history")
         return answer_to(submission, receipt)
 
+    def _has_answered(self, client: str, seq: int) -> bool:
+        return client in self.state.clients and seq <= self.state.clients[client].seq
+
     def _last_seq(self, submission: Submission) -> int:
+        born = submission.born - (submission.born and len(self.control.restores) << EPOCH_BITS)
         if submission.client in self._seqs:
             return self._seqs[submission.client]
         if known := self.state.clients.get(submission.client):
             return known.seq
-        if submission.born < self.state.horizon and forgotten.may_hold(self.state.dropped, submission.client):
+        if born < self.state.horizon and forgotten.may_hold(self.state.dropped, submission.client):
             raise Forgotten("the log no longer remembers this client; look in the history, and take a new name")
-        if submission.born > self.state.position:
+        if born > self.state.position:
             raise Unavailable(
-                f"this client has seen position {submission.born} of the log, which ends at {self.state.position}: "
+                f"this client has seen position {born} of the log, which ends at {self.state.position}: "
                 "the log has lost records; restore it, or start a new run"
             )
         return 0
@@ -228,6 +238,14 @@ class Draft:
         abandoned = self.control.attempt if layout.nodes_lost > before.nodes_lost else self.control.abandoned
         self.control = replace(self.control, topology=topology, abandoned=abandoned)
         return topology
+
+    def begin_epoch(self, epoch: int, attempt: int) -> None:
+        control = self.control
+        restores = control.restores + (self.head,) * (max(epoch - len(control.restores), 0) + 1)
+        attempt = max(attempt, control.attempt)
+        self.control = replace(
+            control, restores=restores, attempt=attempt, last_old_attempt=attempt, nonces=(), topology=None
+        )
 
     def _fence(self, attempt: int) -> None:
         if attempt != self.control.attempt:

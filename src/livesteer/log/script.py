@@ -90,7 +90,7 @@ class WholeLog:
     def _take(self, stored: bytes) -> None:
         record, entries = self._state.apply(stored)
         self._entries += entries
-        self._outcomes += record.outcomes
+        self._outcomes += record.all_outcomes()
         if stored[0] == 1:
             self._of_format_1 = len(self._outcomes)
         self._actions.update({it.index: it for it in record.actions})

@@ -125,8 +125,8 @@ class State(Struct):
             self.head += accepted
             self._remember(decision, self.head if accepted else 0)
         if entries:
-            self.hash = entries[-1].hash
-        self.saved += len(record.outcomes)
+            self.head, self.hash = entries[-1].index, entries[-1].hash
+        self.saved = (record.gap.saved if record.gap else self.saved) + len(record.outcomes)
         if stored[0] < records.FIRM_CLOSINGS_FORMAT:
             self.last_closing = max([it.index for it in record.outcomes if it.closing], default=self.last_closing)
         self.revised.update({it.index: it for it in record.revisions})

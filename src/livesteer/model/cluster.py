@@ -64,6 +64,14 @@ class Topology(Struct, frozen=True):
     layout: Layout
 
 
+class Restore(Struct, frozen=True, forbid_unknown_fields=True):
+    """The log was last started from a backup, and then ended at this position."""
+
+    id: str
+    epoch: int  # the number of restores so far
+    position: int
+
+
 class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     """All parts of a process share one, which only `adopt` changes. So read an address when you dial it."""
 
@@ -83,6 +91,12 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     home: int = 0  # the inode of the folder that the file was written in, by which a copy knows that it is one
     standbys: list[Address] = []  # stations with no cell, numbered after the others, for agents that lose theirs
     layout: Layout = Layout()
+    restore: Restore | None = None
+
+    @property
+    def log_id(self) -> str:
+        """Names all that is kept for the log, so that a restored one never meets what an earlier one has left."""
+        return f"{self.run_id}-{self.restore.epoch}-{self.restore.id}" if self.restore else self.run_id
 
     @property
     def topology(self) -> Topology:
@@ -135,7 +149,7 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
 
     def node_dir(self, node: str) -> Path:
         """Where one node's ranks and agent meet."""
-        return Path(self.shm_dir) / f"livesteer-{self.run_id}-{node}"
+        return Path(self.shm_dir) / f"livesteer-{self.log_id}-{node}"
 
 
 def load_cluster(folder: str | Path) -> Cluster:

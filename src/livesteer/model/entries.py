@@ -27,6 +27,7 @@ BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes t
 SCHEDULES_MAX = 1000  # whose actions have yet to run
 GROUP, SCHEDULE, CANCEL = "all", "schedule", "cancel"  # the commands of the run itself, whose key is empty
 KINDS = frozenset({GROUP, SCHEDULE, CANCEL})  # what this release can read, besides the commands of objects
+LOST = "lost"  # stands in the history for a command that a restored log lacks, and its checkpoint holds
 STOP = "stop"  # the effect that ends a job, and so is not given again to a later attempt
 WAIT_FOR_TURN_S = 0.25  # the longest that a gateway keeps a command out of the log before it refuses it
 
@@ -88,7 +89,17 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
 
 # Where ranks differ, a command's fate is the earliest of theirs in this list.
 Fate = Literal[
-    "skipped", "cancelled", "rejected", "failed", "partial", "applied", "missed", "deleted", "scheduled", "not_applied"
+    "skipped",
+    "cancelled",
+    "rejected",
+    "failed",
+    "partial",
+    "applied",
+    "missed",
+    "deleted",
+    "scheduled",
+    "not_applied",
+    "lost",
 ]
 FATES: tuple[Fate, ...] = get_args(Fate)
 RAN = ("applied", "partial", "missed", "failed")
@@ -113,6 +124,8 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     rank had its target. rejected: a check failed, so no rank applied it. failed: the solver's code raised on `ranks`.
     skipped: a resume left it behind. not_applied: the run ended first; this one is never saved. An action may also be
     scheduled, which means still to run, or cancelled. `pieces` is None when some node could not be heard.
+
+    lost: a backup lacked it, and the run went on from a checkpoint that doesn't list it.
 
     `error` is for people, and nothing is decided by its words.
     """

@@ -30,7 +30,7 @@ COPIED_BYTES_PER_S = 20e6  # closing counts only the time by which arrays come s
 class RunFolder:
     def __init__(self, lookout: Lookout, cluster: Cluster) -> None:
         self._lookout, self._folder = lookout, lookout.folder
-        self._marks = [marks.mark_in(self._folder, cluster.run_id, it) for it in range(len(cluster.gateways))]
+        self._marks = [marks.mark_in(self._folder, cluster.log_id, it) for it in range(len(cluster.gateways))]
         self._cluster, self._arrays_s = cluster, _ARRAYS_S
 
     def acked_after(self, index: int, digest: bytes) -> list[Entry]:

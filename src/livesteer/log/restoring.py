@@ -1,0 +1,117 @@
+"""Starting a log from a backup, under a new epoch. A run is restored, or moved to other hosts or another store, so.
+
+`make_seed` copies the backup into the run's folder, and ends it with a record that begins the epoch. The new log has a
+name of its own, so its store starts empty, and what the last one left is never touched. Gateways `plant` the seed there
+before they open it. The copy is of the whole file, with any tables that this module doesn't know.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import secrets
+import shutil
+import sqlite3
+import tempfile
+from contextlib import closing
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+from msgspec.structs import replace
+
+from livesteer.log.command_log import CommandLog
+from livesteer.log.disk import sync_folder
+from livesteer.log.records import first_link, tag_of
+from livesteer.log.sqlite import SqliteStore
+from livesteer.log.sqlite_files import check_not_parted, reading
+from livesteer.model.cluster import Cluster, Restore
+from livesteer.model.errors import Unavailable, UsageError
+
+if TYPE_CHECKING:
+    from livesteer.log.etcd import EtcdStore
+
+_RIVAL_S = 0.5  # another gateway that has planted nothing for this long is taken to have stopped
+
+
+class Seed(NamedTuple):
+    run_id: str
+    restore: Restore
+    head: int
+    attempt: int
+
+
+def seed_path(folder: Path, cluster: Cluster) -> Path:
+    return folder / f"restored-{cluster.log_id}.sqlite"
+
+
+async def make_seed(backup: Path, folder: Path, old: Cluster | None, attempt: int) -> Seed:
+    """`old` is the folder's run, if it has one, and `attempt` the newest that the folder knows of."""
+    try:
+        with tempfile.TemporaryDirectory(dir=folder, prefix=".restore-") as scratch:
+            run_id = _copy(backup, copy := Path(scratch) / "log")
+            if old and old.run_id != run_id:
+                raise UsageError(f"{backup} is from run {run_id}, and {folder} holds {old.run_id}; give another --dir")
+            store = SqliteStore(copy, run_id)
+            try:
+                log = await CommandLog.open(store, run_id)
+                restore = await log.begin_epoch(old.restore.epoch if old and old.restore else 0, attempt)
+                await log.close()
+            finally:
+                await store.close()
+            if Path(f"{copy}-wal").exists():
+                raise OSError(f"{folder} has no room for it")
+            restore = replace(restore, id=secrets.token_hex(3))
+            os.replace(copy, seed_path(folder, Cluster(run_id, "", [], [], [], restore=restore)))
+        sync_folder(folder)
+    except (sqlite3.Error, OSError, Unavailable) as error:
+        raise UsageError(f"cannot restore from {backup}: {error}") from error
+    return Seed(run_id, restore, log.head, log.attempt)
+
+
+def _copy(backup: Path, path: Path) -> str:
+    check_not_parted(backup)
+    path.touch(0o600)
+    uri = f"{path.absolute().as_uri()}?vfs=unix-none"
+    with reading(backup) as source, closing(sqlite3.connect(uri, uri=True)) as copy:
+        (run_id,) = source.execute("SELECT max(id) FROM run").fetchone()
+        copy.execute("PRAGMA locking_mode = EXCLUSIVE")
+        source.backup(copy)
+    return str(run_id)
+
+
+def _find_seed(folder: Path, cluster: Cluster) -> Path:
+    if not (seed := seed_path(folder, cluster)).is_file():
+        raise Unavailable(f"the log starts from {seed}, which is missing; copy it here with the rest of the folder")
+    return seed
+
+
+def plant_file(folder: Path, cluster: Cluster, path: Path) -> None:
+    draft = shutil.copy(_find_seed(folder, cluster), path.with_suffix(".draft"))
+    with open(draft, "rb") as file:
+        os.fsync(file.fileno())
+    os.replace(draft, path)
+
+
+async def plant(folder: Path, cluster: Cluster, store: EtcdStore) -> None:
+    """Returns once etcd has all of the seed. Any gateway may go on from where another has stopped."""
+    assert cluster.restore
+    end = cluster.restore.position
+    if (last := await store.last_position()) >= end:
+        return
+    seed = SqliteStore(_find_seed(folder, cluster), cluster.run_id, read_only=True)
+    try:
+        while last < end:
+            link = tag_of(await seed.record_at(last) or b"") if last else first_link(cluster.run_id)
+            if await store.extend(last + 1, records := await store.one_pack(seed, last + 1, end), link):
+                last += len(records)
+            else:
+                last = await _wait_for_rival(store, last, end)
+    finally:
+        await seed.close()
+
+
+async def _wait_for_rival(store: EtcdStore, last: int, end: int) -> int:
+    await store.read(last + 1, 1)  # which raises while the log is closed
+    while last < (last := await store.last_position()) < end:
+        await asyncio.sleep(_RIVAL_S)
+    return last

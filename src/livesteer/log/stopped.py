@@ -1,0 +1,55 @@
+"""Reading the log from the disks of the run's own members, while those have no quorum. The disks stay as they are."""
+
+from __future__ import annotations
+
+import asyncio
+import glob
+import logging
+import tempfile
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+
+from livesteer.log.etcd_process import member_folder
+from livesteer.log.member_copy import Reading, Trials
+from livesteer.log.member_disk import Disk
+from livesteer.log.member_marks import SharedMarks
+from livesteer.log.store import Store
+from livesteer.model.cluster import Cluster
+from livesteer.model.errors import SteeringError, Unavailable
+
+logger = logging.getLogger(__name__)
+
+
+def find_disks(cluster: Cluster, roots: Sequence[Path]) -> dict[Path, int]:
+    """The data folders that may have voted, each with its member. A root is a --data, or a folder in one."""
+    found: dict[Path, int] = {}
+    for index in range(len(cluster.log.peers)):
+        name = glob.escape(member_folder(cluster, "", index).name)
+        for home in [it for root in roots for depth in range(3) for it in root.glob("*/" * depth + name)]:
+            found |= {data.resolve(): index for data in Disk(home).counted()}
+    return found
+
+
+@asynccontextmanager
+async def furthest(cluster: Cluster, folder: Path, disks: dict[Path, int], room: Path) -> AsyncIterator[Store]:
+    """The furthest of these disks. Its copy is kept in `room` meanwhile."""
+    with tempfile.TemporaryDirectory(dir=room, prefix=".export-") as scratch:
+
+        async def read(data: Path) -> tuple[Reading, Trials, int] | None:
+            trials = Trials(cluster, disks[data], Path(tempfile.mkdtemp(dir=scratch)))
+            try:
+                return await trials.read(data), trials, disks[data]
+            except (SteeringError, OSError) as error:
+                logger.warning("%s is damaged, or can't be copied and read: %s", data, error)
+                return None
+
+        sound = [it for it in await asyncio.gather(*map(read, disks)) if it]
+        if not sound:
+            raise Unavailable("the log's members have no quorum, and none of their disks here can be read")
+        unread = sorted({*range(len(cluster.log.peers))} - {index for _, _, index in sound})
+        if 2 * len(unread) > len(cluster.log.peers) and not await SharedMarks(folder, cluster).speak_for(unread):
+            logger.warning("the disks of log members %s were not read, and may hold later commands", unread)
+        reading, trials, _ = max(sound, key=lambda it: it[0].rank)
+        async with trials.serving(reading) as store:
+            yield store

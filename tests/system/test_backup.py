@@ -1,0 +1,97 @@
+"""Backing a run up, and going on from that on other ports and stores, as docs/log.md tells an operator to."""
+
+from __future__ import annotations
+
+import shutil
+
+import pytest
+
+import livesteer
+from livesteer.model.cluster import load_cluster
+from tests.found.deployment_support import deployment
+from tests.found.test_closings_resumes_and_replays import Job, connect, patiently, replayed
+
+
+@pytest.fixture
+def site(tmp_path):
+    with deployment(tmp_path) as made:
+        yield made
+
+
+def start(site, gateways, *options):
+    cluster = site.init("--budget", 0.5, "--gateway-hosts", ",".join(["127.0.0.1"] * gateways), *options)
+    counts = {"log": len(cluster["log"]["peers"]), "gateway": gateways, "station": 1}
+    roles = [
+        site.role(kind, "--index", index, name=f"{kind}{index}") for kind in counts for index in range(counts[kind])
+    ]
+    return [*roles, site.role("agent")]
+
+
+def add(job, step, run, amount):
+    """While the solver stands at that step."""
+    job.reach(step)
+    ticket = run["water"].add("level", amount)
+    job.leave(step)
+    assert ticket.wait().status == "applied"
+    return ticket
+
+
+def test_a_run_moves_between_hosts_stores_and_folders_with_every_command(site):
+    options, resume = (), None
+    for move, (gateways, ending) in enumerate([(3, "a disk is lost"), (1, "killed"), (3, "live"), (1, "ended")]):
+        roles, step = start(site, gateways, *options), 30 * move
+        job = Job(site, f"job{move}", last=step + 40, resume=resume, checkpoints=[step + 15], pauses=[step + 20])
+        job.reach(step + 20)
+        with connect(site) as run:
+            assert add(job, step + 20, run, 1000.0).index == move + 1
+        assert job.state()["level"] == step + 40 + 1000 * (move + 1)
+        if ending != "live":
+            (site.end if ending == "ended" else site.kill)(*roles)
+        if ending == "a disk is lost":
+            shutil.rmtree(next(site.folder.glob("runs/*/log0")))
+        site.must("livesteer", "backup", "backup", "--dir", site.folder)
+        if ending == "live":
+            code, said = site.call("livesteer", "init", "--dir", site.folder, "--resume", "--from", "backup")
+            assert code == 2 and "still running" in said
+            site.kill(*roles)
+            site.folder = site.home / "elsewhere"
+        options, resume = ("--resume", "--from", "backup"), f"step{step + 15}"
+    assert replayed(site, last=130)["level"] == 4130
+
+
+@pytest.mark.parametrize("gateways", [1, 3])
+def test_a_run_goes_on_from_a_checkpoint_that_is_newer_than_its_backup(site, gateways):
+    roles = start(site, gateways)
+    port = load_cluster(site.folder).layout.port
+    job = Job(site, "first", last=10**6, checkpoints=[5, 100], pauses=[10, 40, 70, 100])
+    job.reach(10)
+    with connect(site) as early, connect(site) as late:
+        add(job, 10, early, 1000.0)
+        site.must("livesteer", "backup", "backup", "--dir", site.folder)
+        add(job, 40, late, 2000.0)
+        job.reach(70)
+        plan = late.schedule("job", "drain", {}, at_step=250)
+        job.leave(70)
+        plan.wait()
+        job.reach(100)
+        site.kill(job.process, *roles)
+        shutil.rmtree(site.folder / "runs")
+
+        start(site, gateways, "--resume", "--from", "backup", "--port", port)
+        job = Job(site, "second", last=250, resume="step100", pauses=[110, 140])
+        job.reach(110)
+        with connect(site) as new:
+            with pytest.raises(livesteer.BadRequest, match="backup that lacks this client's command 3"):
+                late["water"].add("level", 1.0)
+            assert add(job, 110, new, 4000.0).index == 4
+            with pytest.raises(livesteer.BadRequest, match="backup that lacks"):
+                late["water"].add("level", 1.0)
+            assert add(job, 140, early, 8000.0).index == 5
+            assert [it.index for it in new.schedules()] == [3]
+            assert job.state()["level"] == 15250 / 2
+            history = [(it.index, it.command.name, it.outcome.status) for it in patiently(new.history)]
+    assert [name for _, name, _ in history] == ["add", "lost", "lost", "lost", "add", "add"]
+    assert {status for _, _, status in history} == {"applied"}
+    assert "lacked commands 2 to 3" in Job(site, "older", last=20, resume="step5").result()
+    assert "lacked commands 2 to 3" in replayed(site, last=250)
+    assert replayed(site, last=250, resume="step100")["level"] == 15250 / 2
