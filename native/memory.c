@@ -151,22 +151,32 @@ PyObject *py_arrive(PyObject *module, PyObject *const *args, Py_ssize_t given) {
     return fits ? Py_NewRef(last ? Py_True : Py_False) : PyErr_Format(PyExc_ValueError, "there is no such mark");
 }
 
+/* False if one of the rows is not there. */
+static bool stream_rows(char *to, const Py_buffer *from, Py_ssize_t size, const Py_buffer *rows) {
+    for (Py_ssize_t at = 0; at < rows->len / 8; at++) {
+        int64_t row = LOAD(int64_t, (const char *)rows->buf + 8 * at);
+        if (row < 0 || row >= from->shape[0]) return false;
+        stream(to + at * size, (const char *)from->buf + row * size, size);
+    }
+    return true;
+}
+
 PyObject *py_stream(PyObject *module, PyObject *args) {
-    PyObject *target, *source, *rows = NULL;
-    Py_buffer to = {0}, from = {0}, chosen = {.buf = "\1", .len = 1};
-    if (!PyArg_ParseTuple(args, "OO|O", &target, &source, &rows)) return NULL;
-    if (PyObject_GetBuffer(target, &to, PyBUF_ANY_CONTIGUOUS | PyBUF_WRITABLE) ||
-        PyObject_GetBuffer(source, &from, PyBUF_ANY_CONTIGUOUS) ||
-        (rows && PyObject_GetBuffer(rows, &chosen, PyBUF_SIMPLE))) {
-    } else if (to.len != from.len || (chosen.len ? to.len % chosen.len : to.len)) {
-        PyErr_SetString(PyExc_ValueError, "the arrays must be of one size, with a flag for each row");
-    } else {
+    PyObject *target, *source, *given = NULL;
+    Py_buffer to = {0}, from = {0}, rows = {0};
+    if (!PyArg_ParseTuple(args, "OO|O", &target, &source, &given)) return NULL;
+    if (!PyObject_GetBuffer(target, &to, PyBUF_ANY_CONTIGUOUS | PyBUF_WRITABLE) &&
+        !PyObject_GetBuffer(source, &from, given ? PyBUF_C_CONTIGUOUS : PyBUF_ANY_CONTIGUOUS) &&
+        !(given && PyObject_GetBuffer(given, &rows, PyBUF_SIMPLE))) {
+        Py_ssize_t size = given && from.ndim ? from.len / most(from.shape[0], 1) : 0;
         order_stores();
-        for (Py_ssize_t row = 0, size = to.len / most(chosen.len, 1); row < chosen.len; row++)
-            if (((char *)chosen.buf)[row]) stream((char *)to.buf + row * size, (char *)from.buf + row * size, size);
+        if (given ? !size || to.len != rows.len / 8 * size : to.len != from.len)
+            PyErr_SetString(PyExc_ValueError, "the arrays must be of one size");
+        else if (!given) stream(to.buf, from.buf, to.len);
+        else if (!stream_rows(to.buf, &from, size, &rows)) PyErr_SetString(PyExc_IndexError, "there is no such row");
         order_stores();
     }
-    PyBuffer_Release(&to), PyBuffer_Release(&from), PyBuffer_Release(&chosen);
+    PyBuffer_Release(&to), PyBuffer_Release(&from), PyBuffer_Release(&rows);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 

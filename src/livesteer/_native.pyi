@@ -98,8 +98,8 @@ def fingerprint(boxes: _Buffer, /) -> int:
 def overlap(boxes: _Buffer, /) -> tuple[int, int] | None:
     """Two boxes of one level that overlap. They must be sorted by level, and then by their lowest x."""
 
-def stream(to: np.ndarray, source: np.ndarray, rows: np.ndarray = ..., /) -> None:
-    """Copy between contiguous arrays of one size and order, past the caches. `rows` flags those to copy."""
+def stream(to: np.ndarray | memoryview, source: np.ndarray, rows: np.ndarray = ..., /) -> None:
+    """Copy between contiguous arrays of one size and order, past the caches. `rows` lists the source's, as int64."""
 
 def spans(arrays: Sequence[np.ndarray], /) -> bytes:
     """The first address of each array that has any cells, and the one after its last, as int64."""

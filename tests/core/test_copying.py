@@ -33,11 +33,13 @@ def test_a_whole_array_is_copied_whatever_its_strides(order, view):
     assert np.array_equal(to, source) and block[0] == block[-1] == 0
 
 
-@pytest.mark.parametrize("order", "CF")
 @pytest.mark.parametrize("width", [3, 803])
-@pytest.mark.parametrize("view", [np.asarray, np.asfortranarray, np.flipud, lambda it: it[:, ::2]])
-def test_only_the_chosen_rows_are_copied(order, width, view):
-    source, chosen = view(noise(40 * width, 1).reshape(40, width)), noise(40, 2) < 100
-    to = np.zeros(source.shape, source.dtype, order)
-    copying.copy_rows(to, source, chosen)
-    assert np.array_equal(to, source * chosen[:, None])
+def test_listed_rows_are_copied_end_to_end(width):
+    source, rows = noise(40 * width, 1).reshape(40, width), np.array([39, 0, 7, 7])
+    stream(to := np.zeros((4, width), source.dtype), source, rows)
+    assert np.array_equal(to, source[rows])
+    for rows[2] in (-1, 40):
+        with pytest.raises(IndexError):
+            stream(to, source, rows)
+    with pytest.raises(ValueError, match="one size"):
+        stream(to[:3], source, rows)

@@ -1,16 +1,15 @@
 """A large lent static field that keeps being edited: what that costs, and that frames and the solver stay right."""
 
 import os
-import time
 from time import thread_time
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from livesteer import Field
-from livesteer.rank import publisher
-from tests.core.scene import Scene, field
+from livesteer.agent.bulk.holds import Hold
+from livesteer.frames.reader import FrameLost
+from tests.core.scene import KEY, Scene, field
 
 CELLS = 256  # which makes a field 3 MB
 
@@ -74,6 +73,7 @@ def test_frames_hold_their_own_step_through_any_edits_layouts_and_bindings(tmp_p
     for value in range(150):
         shown = field(frame, "bed")
         before = shown.copy()
+        was_owned = owned
         for event in random.choice(12, random.integers(3)):
             rows = random.choice(6, random.integers(3), replace=False)
             if event < len(forms):
@@ -89,7 +89,10 @@ def test_frames_hold_their_own_step_through_any_edits_layouts_and_bindings(tmp_p
                 expected[...] = -value
         assert np.array_equal(bed, expected)
         newer = scene.advance() if random.random() < 0.8 else scene.publish()
-        assert np.array_equal(shown, before) and frame.intact()
+        assert np.array_equal(shown, before) or not frame.intact()
+        again = frame.apart()
+        for read in (field(again, "bed"), again.pieces(KEY).storages("bed")[0]):
+            assert np.array_equal(np.asarray(read)[was_owned], before[was_owned]) and again.intact()
         frame = newer
         assert np.array_equal(field(frame, "bed")[owned], expected[owned]) and not scene.frames.problem()
 
@@ -125,32 +128,55 @@ def test_a_large_write_to_rows_that_were_not_named_is_right_at_once(tmp_path):
     scene, bed = edited(tmp_path)
     scene.water.edit("bed", [0])[...] = 5
     assert (field(scene.advance(), "bed") == 5).all() and (bed == 5).all()
+    assert "after it was published" in scene.frames.problem()
 
 
-def test_a_small_one_is_kept_and_is_found_in_the_stated_time_though_edits_go_on(tmp_path, monkeypatch):
-    clock = SimpleNamespace(now=time.monotonic())
-    monkeypatch.setattr(publisher, "monotonic", lambda: clock.now)
+def test_a_small_one_is_kept_and_shown(tmp_path):
     scene, bed = edited(tmp_path)
     bed[5, 200, 7] = 7
-    for _ in range(round((0.5 + bed.nbytes / 4e6) / 0.05) + 1):
-        clock.now += 0.05
-        scene.water.edit("bed", [0])[0] = scene.step
-        frame = scene.advance()
-        assert bed[5, 200, 7] == 7
-    assert field(frame, "bed")[5, 200, 7] == 7 and "no call of water.edit" in scene.frames.problem()
+    scene.water.edit("bed", [0])[0] = scene.step
+    assert bed[5, 200, 7] == field(scene.advance(), "bed")[5, 200, 7] == 7
 
 
-def test_the_copies_are_bounded_and_are_given_up_when_edits_cease(tmp_path):
+@pytest.mark.parametrize("edits", [1, 5, 6, 100])
+def test_the_last_frame_of_a_run_that_hangs_outlasts_any_edits_in_bounded_memory(tmp_path, edits):
     scene, bed = edited(tmp_path)
-    for _ in range(60):
-        scene.water.edit("bed", [1])[1] = scene.step
+    before, pages = bed.copy(), sum(scene.writer.control.pages)
+    for value in range(edits):
+        scene.water.edit("bed", [value % 6])[value % 6] = value + 1
+    assert np.array_equal(scene.read(scene.serial, "bed"), before)
+    assert sum(scene.writer.control.pages) - pages < 2.5 * bed.nbytes
+
+
+@pytest.mark.parametrize("edited_first", [False, True])
+def test_a_gather_keeps_its_step_through_later_edits(tmp_path, edited_first):
+    scene, bed = edited(tmp_path)
+    frame, before = scene.advance(), bed.copy()
+    field(frame, "bed")
+    if edited_first:
+        scene.water.edit("bed", [2])[2] = 9
+    hold = Hold(frame, KEY, ["bed"], 600.0)
+    hold.pin()
+    held = field(hold.frame, "bed")
+    for value in range(20):
+        scene.water.edit("bed", [value % 6])[value % 6] = value + 10
         scene.advance()
-    assert sum([pages >= bed.nbytes for pages in scene.writer.control.pages]) <= 3 + 3
-    for _ in range(40):
-        frame = scene.advance()
-    assert np.array_equal(field(frame, "bed"), bed)
-    bed[2, 2, 2] = 9  # it shows only if frames name the array itself again
-    assert field(frame, "bed")[2, 2, 2] == 9
+    with hold.reading():
+        assert np.array_equal(held, before)
+
+
+def test_a_frame_whose_former_rows_are_gone_is_lost(tmp_path):
+    scene, _ = edited(tmp_path)
+    frame = scene.advance().apart()
+    scene.water.edit("bed", [1])[1] = 1
+    reading = frame.apart()
+    assert (reading.pieces(KEY).storages("bed")[0][1] == -1).all() and reading.intact()
+    for _ in range(8):
+        scene.advance()
+    taken = [scene.publisher.empty((CELLS, CELLS), float) for _ in range(10)]
+    assert taken and not reading.intact()
+    with pytest.raises(FrameLost):
+        field(frame, "bed")
 
 
 def test_with_no_room_for_a_copy_frames_name_the_array(tmp_path, monkeypatch):

@@ -200,8 +200,8 @@ def test_the_last_proved_frame_outlasts_any_number_that_another_rank_missed(tmp_
     assert (scene.read(5, "level") == 5).all() and scene.copies == 3 + 1
 
 
-@pytest.mark.parametrize("every", [1, 5])
-def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_one_for_an_edited_static_field(tmp_path, every):
+@pytest.mark.parametrize("every", [1, 3])
+def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_none_for_an_edited_static_field(tmp_path, every):
     scene = Scene(tmp_path, cells=160)
     for _ in range(60):
         scene.compute()
@@ -210,7 +210,7 @@ def test_lent_frames_take_one_buffer_beyond_the_solvers_two_and_one_for_an_edite
             assert (scene.read(scene.serial, "level") == (scene.step - 1) // every * every).all()
         if not scene.step % every:
             scene.publish(lasting=every > 1)
-    assert scene.copies == 3 + 2
+    assert sum([it >= scene.water["bed"].nbytes for it in scene.writer.control.pages]) == 3 + 1
 
 
 @pytest.mark.parametrize(("levels", "copies"), [(1, 3), (2, 4)])
@@ -284,7 +284,7 @@ def test_a_quiet_frame_is_read_from_one_rank_and_the_others_only_when_a_query_ne
     scenes[1].water.set_layout([0], scenes[1].lo[:1], scenes[1].lo[:1] + 32)
     assert advance().pieces(KEY).count == 7
     unread = advance()
-    for _ in range(5):
+    for _ in range(control.FRAME_RING):
         scenes[1].advance()
     with pytest.raises(FrameLost):
         unread.pieces(KEY).storages("level")[1]
@@ -295,7 +295,7 @@ def test_a_header_that_was_overwritten_before_it_was_needed_is_a_lost_frame(tmp_
     scene = Scene(tmp_path)
     scene.advance()
     unread = scene.advance()
-    for _ in range(4):
+    for _ in range(control.FRAME_RING):
         scene.advance()
     with pytest.raises(FrameLost):
         field(unread, "bed")

@@ -47,7 +47,7 @@ class Answerer:
 
     def answer(self, batch: tree.Batch) -> list[tree.Answers]:
         """On the event loop. Raises Later."""
-        ask, frame, until = batch.ask, None, monotonic() + _HURRY_S
+        ask, until = batch.ask, monotonic() + _HURRY_S
 
         def hurry() -> None:
             if monotonic() > until:
@@ -58,15 +58,12 @@ class Answerer:
                 if batch.attempt != self._frames.attempt:
                     raise Abort
                 return self.messages(batch, self._serve(service, ask, self.frame_of(batch) if batch.serial else None))
-            frame = self.frame_of(batch)
-            return self.messages(batch, self.read(batch, frame, hurry, batches.BATCH_BYTES_MAX))
+            return self.messages(batch, self._read_quickly(batch, hurry))
         except Later:
             raise
         except TooSlow:
             return [replace(self.refuse(batch), slow=True)]
         except Abort:
-            if frame:
-                self._frames.discard(frame)
             return self.messages(batch, None)
 
     def resume(self, batch: tree.Batch, later: Later) -> list[tree.Answers]:
@@ -114,6 +111,20 @@ class Answerer:
     def refuse(self, batch: tree.Batch, but: bytes = b"") -> tree.Answers:
         ranks = _without(self._frames.ranks, but)
         return tree.Answers(batch.gateway, batch.attempt, batch.serial, (batch.number, batch.number), (1, 0), ranks)
+
+    def _read_quickly(self, batch: tree.Batch, hurry: Callable[[], None]) -> tuple[bytes, bytes] | None:
+        """It tries twice, since a field may only have been edited, or be one that only earlier batches read."""
+        for again in (False, True):
+            frame = self.frame_of(batch)
+            if again and frame.ranks != self._frames.ranks:
+                break
+            try:
+                return self.read(batch, frame, hurry, batches.BATCH_BYTES_MAX)
+            except TooSlow:
+                raise
+            except Abort:
+                self._frames.discard(frame)
+        return None
 
     def _serve(
         self, service: Service, ask: tree.Ask, frame: NodeFrame | None, spent_s: float = 0.0

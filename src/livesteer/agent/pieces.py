@@ -83,7 +83,7 @@ class PublishedMesh(MeshPieces):
 
     def storages(self, field: str) -> _ByPart:
         if field not in self._found:
-            self._found[field] = _ByPart(self._frames, self.owners, reader.storage, self._key, field, self._reads)
+            self._found[field] = _ByPart(self._frames, self.owners, reader.storage, self._key, field, self._reads, True)
         return self._found[field]
 
     def bounds(self, field: str, side: int) -> _ByPart:

@@ -35,7 +35,7 @@ SINGLE_FRAME_UNTIL = 14
 STEP_S, RESERVED_UNTIL = 15, 16
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum
-_SIZES = [512, FRAME_RING * FRAME_ROW.size, SLOTS * 8, SLOTS * 8, receipts.BYTES]
+_SIZES = [512, FRAME_RING * FRAME_ROW.size, SLOTS * 8, SLOTS * 8, SLOTS * 8, receipts.BYTES]
 _SIZES += [SLOTS * 8, SLOTS * 8, len(RESERVED_SPANS) * RESERVES * 8, PROBLEM_BYTES]
 CONTROL_BYTES = -(-sum(_SIZES) // 65536) * 65536
 
@@ -48,13 +48,14 @@ class Control:
         if fd is not None:
             attach_file(memory, fd, 0)
         ends = np.cumsum(_SIZES).tolist()
-        words, self.ring, generations, pins, rings, offsets, pages, reserves, self._problem = (
+        words, self.ring, generations, editions, pins, rings, offsets, pages, reserves, self._problem = (
             memory[end - size : end] for size, end in zip(_SIZES, ends, strict=True)
         )
         self.ints = words.cast("q")
         self.floats = words.cast("d")
         self.serials = self.ring.cast("q")[:: FRAME_ROW.size // 8]  # 0 while a row is being written
         self.generations = generations.cast("q")
+        self.editions = editions.cast("q")  # by slot; see `edits`
         self.pins = pins.cast("d")  # by slot: keep the buffer until this monotonic time
         self.receipts = receipts.ReceiptRings(rings)
         self.offsets = offsets.cast("q")  # by slot

@@ -32,6 +32,7 @@ class Ref(Struct, frozen=True, array_like=True, gc=False):
     starts: bytes | None = None  # int64, if the array is patches end to end
     sample: tuple[bytes, int, int] | None = None  # if it is read in place: rows, ghosts, and their checksum
     lent: bool = False  # the solver computed in it, and will want it again in a step or two
+    edition: int = 0  # of a lent one; see `edits`
 
 
 class Block(Struct, frozen=True, array_like=True, gc=False):

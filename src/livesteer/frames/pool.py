@@ -24,7 +24,7 @@ from weakref import WeakSet, WeakValueDictionary, finalize
 import numpy as np
 
 from livesteer._native import guard_forks
-from livesteer.frames import copying
+from livesteer.frames import copying, edits
 from livesteer.frames.arena import HUGE_BYTES, Arena, address_of
 from livesteer.frames.control import (
     CONTROL_BYTES,
@@ -46,6 +46,8 @@ UNTIL_DROPPED = 1 << 62  # as the last frame that names a buffer
 _IDLE_S, _IDLE_FRAMES = 10.0, 32
 _KINDS_MAX = 256
 _SMALL_BYTES = 1 << 20
+_RECORDED_BYTES_MIN = 1 << 19  # a smaller array is copied whole as quickly
+_RECORDS_MAX = 32
 _UNMAPPED = memoryview(b"")
 
 
@@ -54,7 +56,7 @@ class Buffer:
 
     __slots__ = (
         *("committed", "first", "free", "freed_at", "generation", "in_place"),
-        *("form", "form_shape", "forerunner", "kind"),
+        *("form", "form_shape", "forerunner", "kind", "records"),
         *("last", "lent", "memory", "offset", "slot", "span"),
     )
 
@@ -66,13 +68,14 @@ class Buffer:
         self.in_place = False
         self.lent: np.ndarray | None = None
         self.forerunner: tuple[Buffer, int] | None = None  # where that array lay before an edit, and its generation
+        self.records: list[tuple[Buffer, int, int]] = []  # of its edits, each with its generation and size
         self.kind: Any = None  # of the array that it was last lent as
         self.form, self.form_shape = b"", cast(Any, None)  # how frames describe that, while it has this shape
 
     def offset_of(self, view: np.ndarray) -> int:
         """Of a view of the lent array."""
         assert self.lent is not None
-        if not view.size or (view.nbytes == self.lent.nbytes and view.flags.forc):
+        if view is self.lent or not view.size or (view.nbytes == self.lent.nbytes and view.flags.forc):
             return 0
         return int(view.ctypes.data - self.lent.ctypes.data)
 
@@ -87,11 +90,13 @@ class Pool:
         self.allocating_s = 0.0  # CPU time so far, on that and on other work that doesn't recur with every frame
         self._control, self._ints = control, control.ints
         self._pins, self._generations = control.pins, control.generations
+        self.editions = control.editions
         self._arena = Arena(fd, writable=True)
         self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
         self._reserves: dict[int, list[Buffer]] = {}
         self._kinds: dict[tuple[Any, Any], tuple[tuple[int, ...], np.dtype, int, int]] = {}  # as `_weigh` found
         self._slots = self._trimmed = 0
+        self.trim_from = _IDLE_FRAMES  # the serial from which to call `trim` again
         self._end, self._trim_at = CONTROL_BYTES, monotonic() + _IDLE_S
         self.forked = False  # this is a child process, which must not use it
         self._loans = np.zeros(2 * SLOTS, np.uintp).data  # by slot: its address, and how many bytes are lent
@@ -124,13 +129,6 @@ class Pool:
         if buffer.last == UNTIL_DROPPED:
             buffer.last = newest
         buffer.free.append(buffer)
-
-    def reuse(self, buffer: Buffer) -> bool:
-        """Let its owner write to it again for the frame that has begun, unless a frame or a reader still needs it."""
-        if _is_named(buffer, self.kept.unproved) or self._pins[buffer.slot] > monotonic():
-            return False
-        self._renew(buffer)
-        return True
 
     def store(self, data: bytes) -> Buffer:
         buffer = self.take(len(data) or 1)
@@ -168,6 +166,37 @@ class Pool:
             buffer.lent, self._loans[2 * buffer.slot + 1] = None, 0
             self.drop(buffer)
 
+    def save_rows(self, buffer: Buffer, array: np.ndarray, rows: np.ndarray) -> bool:
+        """Let the solver write to these rows of a lent array, by keeping them for the frames that name it.
+
+        False if the frames need all of it: it is pinned, or its records would outgrow it.
+        """
+        slot, needed = buffer.slot, self.kept.unproved
+        if array.nbytes < _RECORDED_BYTES_MIN or not array.flags.c_contiguous or self._is_pinned(slot):
+            return False
+        total = size = edits.record_bytes(len(rows), array.nbytes // len(array))
+        earlier, buffer.records = buffer.records, []
+        for it in earlier:
+            if it[0].generation == it[1] and it[0].first == buffer.first and _is_named(it[0], needed):
+                buffer.records.append(it)
+                total += it[2]
+        if total > array.nbytes or len(buffer.records) >= _RECORDS_MAX:
+            return False
+        try:
+            record = self.take(size)
+            self.drop(record)
+            edits.write(record.memory, before := self.editions[slot], array, buffer.offset_of(array), rows)
+        except (OSError, IndexError):
+            return False
+        record.first, record.last = buffer.first, min(buffer.last, max(needed, default=0))
+        buffer.records.append((record, record.generation, size))
+        self.editions[slot] = edits.edition_of(record.slot, record.generation)
+        full_fence()
+        if self._is_pinned(slot):  # by a reader that may have seen the edition before
+            self.editions[slot] = before
+            return False
+        return True
+
     def leave_to_frames(self, old: Buffer) -> None:
         """Put a copy behind a lent array, so that the solver may write to it and frames still have what they name.
 
@@ -198,12 +227,16 @@ class Pool:
 
     def trim(self) -> None:
         """Now and then, return the pages of buffers that have lain idle since the last time."""
-        if self.kept.newest >= self._trimmed + _IDLE_FRAMES and (now := monotonic()) > self._trim_at:
+        self.trim_from = self.kept.newest + _IDLE_FRAMES
+        if (now := monotonic()) > self._trim_at:
             reserves = () if now < self._control.floats[RESERVED_UNTIL] else self._reserves.values()
             self._give_up(
                 [it for free in (*self._free.values(), *reserves) for it in free if it.freed_at <= self._trimmed]
             )
             self._trimmed, self._trim_at = self.kept.newest, now + _IDLE_S
+
+    def _is_pinned(self, slot: int) -> bool:
+        return bool(until := self._pins[slot]) and until > monotonic()
 
     def _take_forerunner(self, buffer: Buffer, size: int) -> Buffer | None:
         """An array that is edited at every step alternates between two buffers, at the expense of the older frame."""
@@ -313,7 +346,10 @@ class Pool:
 
 
 def _is_named(buffer: Buffer, serials: tuple[int, ...]) -> bool:
-    return any([0 < buffer.first <= serial <= buffer.last for serial in serials])
+    for serial in serials:  # noqa: SIM110
+        if 0 < buffer.first <= serial <= buffer.last:
+            return True
+    return False
 
 
 def _end_loans(arena: Arena, lent: dict[int, Buffer], guards: list[object]) -> None:

@@ -21,7 +21,7 @@ import numpy as np
 from msgspec import Struct
 
 from livesteer._native import checksum
-from livesteer.frames import head
+from livesteer.frames import edits, head
 from livesteer.frames.arena import Arena, attach_file, private_memory
 from livesteer.frames.control import FRAME_RING, FRAME_ROW, REVISED, Control, span_of
 from livesteer.frames.fence import fence
@@ -92,6 +92,8 @@ class RankReader:
         self.control, self._arena = Control(fd), Arena(fd, writable=False)
         self.ints, self.floats = self.control.ints, self.control.floats
         self.generations, self._ring, self._serials = self.control.generations, self.control.ring, self.control.serials
+        self.editions = self.control.editions
+        self._patches: dict[bytes, list[np.ndarray]] = {}  # by form
         self._memories: dict[int, memoryview] = {}  # by slot
         self._arrays: dict[bytes, np.ndarray] = {}  # by form
         self._contents, self._revision = Contents(rank, (), {}), 0
@@ -131,9 +133,37 @@ class RankReader:
                 return np.ndarray(form.shape, form.dtype, ref.data)
             if len(self._arrays) >= _ARRAYS_MAX:
                 self._arrays = {}
+                self._patches = {}
             memory = self._memory(ref.slot, form.room)
             array = self._arrays[ref.form] = np.ndarray(form.shape, form.dtype, memory, form.offset, form.strides)
         return array
+
+    def before_edits(self, ref: Ref, edition: int, reads: Reads, listed: bool) -> Storage:
+        """A lent array as its frame had it, now that it is at a later edition. Raises FrameLost.
+
+        If it may be `listed`, nothing is copied.
+        """
+        array, form, records, held = self.array(ref), _decode_form(ref.form), [], []
+        while edition != ref.edition:
+            slot, generation = edits.place_of(edition)
+            edition, count, offset, row_bytes = edits.HEAD.unpack(self.copy(slot, generation, edits.HEAD.size))
+            memory = self._memory(slot, edits.record_bytes(count, row_bytes))
+            records.append(edits.read(memory, count, offset, row_bytes))
+            held.append(Ref(slot, generation, b""))
+        fence()
+        if not self.intact(held):
+            raise FrameLost
+        if listed and array.flags.c_contiguous:
+            patches = self._patches[ref.form] = self._patches.get(ref.form) or list(array)
+            if overlaid := edits.overlaid(patches, form.offset, records):
+                for it in held:
+                    reads.add(self, it)
+                return overlaid
+        copy = edits.restored(self._memory(ref.slot, form.room)[: form.room], records)
+        fence()
+        if not self.intact(held):
+            raise FrameLost
+        return np.ndarray(form.shape, form.dtype, copy, form.offset, form.strides)
 
     def intact(self, refs: Iterable[Ref]) -> bool:
         """Call `fence` between reading the arrays and this."""
@@ -206,13 +236,19 @@ class Reads:
         self._generations: list[tuple[memoryview, int, int]] = []
         self._samples: list[tuple[RankReader, Ref]] = []
 
-    def add(self, reader: RankReader, ref: Ref) -> None:
+    def add(self, reader: RankReader, ref: Ref) -> int:
+        """Returns the edition at which the array is to be read. One that was found before this call won't do."""
         self._generations.append((reader.generations, ref.slot, ref.generation))
         if ref.sample:
             self._samples.append((reader, ref))
+        if not ref.lent:
+            return 0
+        self._generations.append((reader.editions, ref.slot, edition := reader.editions[ref.slot]))
+        fence()
+        return edition
 
     def reused(self) -> bool:
-        """Whether a rank has said that one of them is gone."""
+        """Whether a rank has said that one of them is gone, or has been edited."""
         for generations, slot, generation in self._generations:  # noqa: SIM110
             if generations[slot] != generation:
                 return True
@@ -224,15 +260,16 @@ class Reads:
         return not self.reused() and all(starmap(RankReader.holds, self._samples))
 
 
-def storage(frame: RankFrame, key: str, field: str, reads: Reads) -> Storage:
-    """Raises FrameLost, or UsageError if the rank could not publish the field."""
+def storage(frame: RankFrame, key: str, field: str, reads: Reads, listed: bool = False) -> Storage:
+    """Raises FrameLost, or UsageError if the rank could not publish the field. A stack may come `listed`."""
     ref, reader = (frame.head or frame.read_head()).shares[key].fields[field], frame.reader
     if isinstance(ref, str):
         raise UsageError(ref)
     if ref.slot != INLINE:
         if reader.generations[ref.slot] != ref.generation:
             raise FrameLost
-        reads.add(reader, ref)
+        if (edition := reads.add(reader, ref)) != ref.edition:
+            return reader.before_edits(ref, edition, reads, listed)
     array = reader.array(ref)
     return array if ref.starts is None else Packed(array, np.frombuffer(ref.starts, np.int64))
 

@@ -18,7 +18,7 @@ from livesteer.frames.folder import AGENTS_SOCKET, NodeFolder
 from livesteer.frames.late_bell import hand_over
 from livesteer.frames.life import show_life
 from livesteer.frames.mailbox import Mailbox
-from livesteer.frames.pool import Pool
+from livesteer.frames.pool import Buffer, Pool
 
 OFFERS = 3
 _SUPERSEDED = (
@@ -65,6 +65,8 @@ class FrameWriter:
         width = FRAME_ROW.size // 8  # with cold caches, storing each word is quicker than packing them
         self._rows = [self.control.ring.cast("q")[at * width :][:width] for at in range(FRAME_RING)]
         self._times = self.control.ring.cast("d")[2::width]
+        self._heads: list[Buffer | None] = [None] * FRAME_RING  # each row's header has a buffer of its own
+        self._generations = self.control.generations
         self.ints[control.SIZE] = size
 
     def appear(self, have: int, applied: int) -> None:
@@ -97,13 +99,15 @@ class FrameWriter:
     ) -> None:
         """Raises OSError."""
         pool, serials, at, size = self.pool, self.control.serials, serial % FRAME_RING, len(head)
-        buffer, kept = pool.store(head), pool.kept
-        buffer.first = buffer.last = serial
-        pool.drop(buffer)
+        kept = pool.kept
         while serials[at] in kept.unproved and serials[at] not in (0, serial):
             at = (at + 1) % FRAME_RING
+        if (buffer := self._heads[at]) is None or buffer.committed < size:
+            buffer = self._enlarge(at, size)
         serials[at], row = 0, self._rows[at]
+        self._generations[buffer.slot] = buffer.generation = buffer.generation + 1
         fence()
+        buffer.memory[:size] = head
         row[1], self._times[at], row[3], row[4], row[5] = step, time, index, fleeting, revision
         row[6], row[7], row[8], row[9] = buffer.slot, buffer.generation, size, ordinal
         fence()
@@ -116,7 +120,8 @@ class FrameWriter:
         self.ints[NEWEST] = serial
         kept.finish(serial, lasting)
         self.offers[0], self.offers[1] = 0 if fleeting else serial, kept.lasting
-        pool.trim()
+        if serial >= pool.trim_from:
+            pool.trim()
 
     def sit_out(self, serial: int) -> None:
         """This rank has no such frame. Its earlier ones stay."""
@@ -171,6 +176,15 @@ class FrameWriter:
         self.mailbox.close()
         os.close(self._fd)
         self.folder.leave()
+
+    def _enlarge(self, at: int, size: int) -> Buffer:
+        new = self.pool.take(size + size // 4)
+        if old := self._heads[at]:
+            self.pool.withdraw(old)
+            self.pool.drop(old)
+        self._heads[at] = new
+        new.first = 1  # so that withdrawing it moves its generation
+        return new
 
     def _share(self) -> int:
         """Move into shared memory. Returns 0, or the number of the error."""

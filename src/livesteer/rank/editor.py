@@ -1,11 +1,12 @@
 """Makes an array that frames still name safe to write to.
 
 The solver always keeps its array, at the same address and with the same values, just as it does unsteered. Frames keep
-the old pages of a lent array, and lose one that is read in place.
+the former rows or the old pages of a lent array, and lose one that is read in place.
 """
 
 from __future__ import annotations
 
+from collections.abc import Set
 from time import thread_time
 from typing import Any
 
@@ -31,26 +32,38 @@ class Editor:
         else:
             buffers = [it for it in dict.fromkeys(map(self._pool.find, _arrays(values))) if it]
             reach = [*_arrays(values), *[it.lent for it in buffers]]
-        if buffers:
-            for key, showing in self._showings.items():
-                showing.note_edit(buffers, field if key == edited.key else None, rows)
-            if named := [it for it in buffers if it.first]:
-                self._free(named)
+        if named := [it for it in buffers if it.first]:
+            rows = range(len(values))[rows] if type(rows) is slice else rows
+            self._free(named, values, _as_rows(rows) if type(values) is np.ndarray else None)
         for owner in self._owners.values():
             for name in list(owner.unchanged):
                 if _overlap(owner.static_values[name], reach):
                     owner.unchanged.discard(name)
 
-    def _free(self, named: list[Buffer]) -> None:
+    def _free(self, named: list[Buffer], values: Any, rows: np.ndarray | None) -> None:
         pool, started, allocating_s = self._pool, thread_time(), self._pool.allocating_s
         for showing in self._showings.values():
-            showing.stop_watching(named)
+            showing.stop_watching(named, values, rows)
         for buffer in named:
             if buffer.in_place:
                 pool.withdraw(buffer)
-            else:
+            elif buffer.first and (rows is None or (len(rows) and not pool.save_rows(buffer, values, rows))):
+                for showing in self._showings.values():
+                    showing.stop_watching(named, values, None)
                 pool.leave_to_frames(buffer)
         self.spent_s += thread_time() - started - (pool.allocating_s - allocating_s)
+
+
+def _as_rows(rows: Any) -> np.ndarray | None:
+    """As flat int64. None stands for all rows, and so does anything that doesn't list some."""
+    if type(rows) is not np.ndarray:
+        try:
+            rows = np.asarray(list(rows) if isinstance(rows, Set) else rows)
+        except ValueError:
+            return None
+    if rows.dtype.kind == "b" and rows.ndim == 1:
+        return np.flatnonzero(rows)
+    return rows.astype(np.int64, copy=False).ravel() if rows.dtype.kind in "iu" or not rows.size else None
 
 
 def _arrays(storage: Any) -> list[np.ndarray]:

@@ -1,7 +1,7 @@
 """How one mesh or point set appears in frames.
 
 A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
-Static fields and tables are left as they are until they change. A lent one that keeps being edited gets a `Mirror`.
+Static fields and tables are left as they are until they change.
 
 Naming an array, or not copying it again, trusts the solver to say when it writes. That is audited. Every cell of a
 small static field is compared at each frame, and so is every cell of a shared array in the first frames that name it.
@@ -28,7 +28,6 @@ from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
 from livesteer.model.errors import UsageError
-from livesteer.rank.mirror import MIRRORED_BYTES_MIN, Mirror
 from livesteer.rank.objects import Fielded, Mesh
 from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
 from livesteer.rank.tripwire import Tripwires
@@ -42,7 +41,7 @@ _PROBATION_FRAMES = 3  # A call of `writing` that is missing or late is usually 
 _PATCH_BYTES = 256  # the least that a patch of a list counts for in a sweep
 NOTHING = Raw(msgpack.encode(None))
 _THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
-_EDITING_FRAMES = 32  # a field is mirrored while its rows are edited again within so many
+_AUDITED_EDITS = 17  # a prime, so that fields which are edited in turn all come up
 _to_bytes = np.ndarray.tobytes  # some subclasses refuse their own
 
 
@@ -88,8 +87,7 @@ class Showing:
         self._named_in_place: dict[str, int] = {}  # How many frames have named each field so, until its probation ends.
         self._unreadable: set[str] = set()  # The fields that have an error in `share`.
         self._wires = Tripwires()
-        self._mirrors: dict[str, Mirror] = {}
-        self._edited_at: dict[str, int] = {}  # the count of frames when some rows of a field were last edited
+        self._edits = 0
 
     def update(self, serial: int, lasting: bool) -> None:
         """Bring it up to date for a frame. Raises OSError if there is no room.
@@ -112,16 +110,12 @@ class Showing:
             self._store_table(serial)
         if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
             owner.unchanged -= self._copies.keys()
-        if self._mirrors and (self._thorough or not self._mirrors.keys() <= owner.unchanged):
-            self._end_stale_mirrors()
         self.fleeting = False
         for field, array in arrays.items():
             if field in owner.unchanged:
                 continue
             buffer = lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
-            if field in self._mirrors and (mirrored := self._mirror(field, array, serial)):
-                fields[field] = mirrored
-            elif buffer and field not in self.distrusted and not (lasting and buffer.in_place):
+            if buffer and field not in self.distrusted and not (lasting and buffer.in_place):
                 fields[field] = self._name(field, array, buffer, serial)
             elif type(array) is np.ndarray and array.nbytes <= INLINE_BYTES and field not in owner.static:
                 fields[field] = _inline(array)
@@ -148,7 +142,7 @@ class Showing:
             if buffer.generation != it.generation if buffer else field not in self._owner.unchanged:
                 del self._samples[field]
                 self._owner.unchanged.discard(field)
-            elif thorough or (buffer.last != UNTIL_DROPPED if buffer else field not in self._mirrors):
+            elif thorough or not buffer or field not in self._owner.unchanged:
                 found = _digest(it.arrays, it.rows) if it.whole else self._checksum(it.arrays, it.rows, it.generation)
                 if found != it.checksum:
                     self._distrust(field, buffer)
@@ -163,27 +157,25 @@ class Showing:
             elif it.buffer.generation == it.generation and digest(it.cells, it.owned) != it.digest:
                 self._distrust(it.field, it.buffer)
 
-    def stop_watching(self, buffers: list[Buffer]) -> None:
-        """The solver is about to write to the arrays that are lent from these, so look at them for the last time."""
-        self.verify(buffers)
-        self.verify_stretches(buffers)
-        self._samples = {field: it for field, it in self._samples.items() if it.buffer not in buffers}
+    def stop_watching(self, buffers: list[Buffer], array: Any, rows: np.ndarray | None) -> None:
+        """The solver is about to write to these rows of an array that is lent from these buffers, or with None to any.
 
-    def note_edit(self, buffers: list[Buffer], field: str | None, rows: Any) -> None:
-        """The solver is about to write to what is lent from these. If that is a field of this object, to these rows."""
-        for name, mirror in self._mirrors.items():
-            for buffer in buffers:
-                if buffer.lent is mirror.lent:
-                    mirror.note_edit(rows if name == field else None)
-        owner, buffer = self._owner, buffers[0]
-        if rows is None or field is None or field not in owner.static or field in self.distrusted or buffer.in_place:
+        In the first edits, and now and then afterwards, the other rows are watched until the next frame.
+        """
+        if self.stretches:
+            self.verify_stretches(buffers)
+        if not (watched := [field for field, it in self._samples.items() if it.buffer in buffers]):
             return
-        gap = self._frames - self._edited_at.get(field, -math.inf)
-        array = owner.static_values[field]
-        self._edited_at[field] = self._frames
-        suits = isinstance(array, np.ndarray) and array.nbytes >= MIRRORED_BYTES_MIN
-        if suits and 0 < gap <= _EDITING_FRAMES and field not in self._mirrors and buffer.lent is not None:
-            self._mirrors[field] = Mirror(owner, field, buffer.lent, self._pool)
+        self.verify(buffers)
+        self._edits += 1
+        audited = rows is not None and (self._edits < _AUDITED_EDITS or not self._edits % _AUDITED_EDITS)
+        for field in watched:
+            if (it := self._samples.pop(field, None)) and audited and it.arrays[0] is array and not it.whole:
+                assert rows is not None
+                others = {*memoryview(it.rows).cast("q")}.difference((rows % len(array)).tolist())
+                it.rows = np.array(sorted(others), np.int64).tobytes()
+                it.checksum = self._checksum(it.arrays, it.rows, it.generation)
+                self._samples[field] = it
 
     def sweep_copies(self) -> Iterator[int]:
         """A lap for a `Sweep`, to be advanced before `update`. Anything may change while it is suspended."""
@@ -199,8 +191,6 @@ class Showing:
     def close(self) -> None:
         self._fields, self._copies, self.stretches, self._wires = (), {}, [], Tripwires()
         self.share.fields.clear()  # a sweep may be suspended in any of them
-        for field in list(self._mirrors):
-            self._end_mirror(field)
         while self._held:
             self._pool.drop(self._held.popitem()[1])
         for field in self._owner.stored:
@@ -247,7 +237,7 @@ class Showing:
             self._settle(field, array, buffer, None)
         elif self._thorough or buffer.first != serial:  # a solver that publishes it twice may mean to write to it
             self._sample(field, array, buffer)
-        return Ref(buffer.slot, buffer.generation, form, b"", None, None, True)
+        return Ref(buffer.slot, buffer.generation, form, b"", None, None, True, self._pool.editions[buffer.slot])
 
     def _copy(self, field: str, array: Any, serial: int) -> Ref:
         owner, buffer, starts = self._owner, None, None
@@ -276,29 +266,6 @@ class Showing:
         elif buffer:
             self._pool.drop(buffer)
         return ref
-
-    def _mirror(self, field: str, array: np.ndarray, serial: int) -> Ref | None:
-        """None if there is no room, or if the solver has also written to rows that it did not name."""
-        with suppress(OSError):
-            buffer, copy = self._mirrors[field].update(serial)
-            if self._checksum([array], self._rows, serial) == self._checksum([copy], self._rows, serial):
-                self._settle(field, array, None, None)
-                self._copies[field] = copy, None
-                form = encode_form(buffer.slot, buffer.committed, 0, copy.dtype, copy.shape, copy.strides)
-                return Ref(buffer.slot, buffer.generation, form, b"", None)
-        self._end_mirror(field)
-        return None
-
-    def _end_stale_mirrors(self) -> None:
-        for field, mirror in list(self._mirrors.items()):
-            if self._frames > self._edited_at[field] + _EDITING_FRAMES or not mirror.is_current():
-                self._end_mirror(field)
-
-    def _end_mirror(self, field: str) -> None:
-        if mirror := self._mirrors.pop(field, None):
-            mirror.close()
-            self._copies.pop(field, None)
-            self._owner.unchanged.discard(field)
 
     def _take(
         self, shape: tuple[int, ...], dtype: np.dtype, strides: tuple[int, ...] | None, serial: int
@@ -365,6 +332,8 @@ class Showing:
         return len(rows) <= _SMALL_PATCHES and sum([array[row].nbytes for row in rows.tolist()]) < _SMALL_BYTES
 
     def _checksum(self, arrays: list[np.ndarray], rows: bytes, seed: int) -> int:
+        if len(arrays) == 1:
+            return checksum(arrays[0], rows, self._ghosts, seed)
         return sum([checksum(it, rows, self._ghosts, seed + at) for at, it in enumerate(arrays)])
 
     def _compare_copy(self, field: str, first: int, end: int, number: int) -> int:
@@ -374,8 +343,7 @@ class Showing:
             array = owner.array(field)
         except UsageError:  # Clients get this error.
             return 0
-        mirror = self._mirrors.get(field)  # edits don't renew its other rows, so they must not cut its laps short
-        if field not in self._copies or not (mirror.is_shown() if mirror else field in owner.unchanged):
+        if field not in self._copies or field not in owner.unchanged:
             return 0
         copy, starts = self._copies[field]
         if starts is not None and (8 * end > len(starts) or (number and end > first + 1)):
@@ -391,7 +359,7 @@ class Showing:
                 return 0
             cells, owned = array[index], b""
             if starts is None:
-                owned = mirror.vouched_for(index[0]) if mirror else self._owned_among(len(array), index[0])
+                owned = self._owned_among(len(array), index[0])
             if same_cells(cells, copy[index], owned):
                 return max(cells.nbytes, CALL_BYTES, _PATCH_BYTES * (end - first))
         self._distrust(field, None)
@@ -427,7 +395,6 @@ class Showing:
         else:
             cause = f"is static, and was written to with no call of {edit} before"
         self.distrusted.add(field)
-        self._end_mirror(field)
         owner.unchanged.discard(field)
         self._samples.pop(field, None)
         self._hold(field, None)

@@ -45,7 +45,7 @@ class Hold:
     chunks: NodeChunks
 
     def __init__(self, frame: NodeFrame, key: str, fields: list[str], lease_s: float) -> None:
-        self.frame, self.key, self.fields = frame, key, fields
+        self.frame, self.key, self.fields = frame.apart(), key, fields
         self.refs = frame.refs(key, fields)
         self._reads = Reads()  # apart from the frame's, since its other fields will be overwritten meanwhile
         for reader, ref in self.refs:
