@@ -23,8 +23,8 @@ from bench.workload import Load
 
 RANK = Setting(nodes=1, ranks_per_node=1, patches=488, work=5.0, budget=0.5)
 TIMED = [
-    "steering:Steering.agree,apply,publish,empty,release,writing fielded:Fielded.edit objects:Mesh.set_layout,set_bounds"
-    " objects:Points.set_rows",
+    "steering:Steering.agree,apply,publish,empty,release,writing fielded:Fielded.edit"
+    " objects:Mesh.set_layout,set_bounds objects:Points.set_rows",
     "publisher:Publisher.publish,withdraw",
     "showing:Showing.update,verify_stretches sweep:Sweep.advance ..frames.writer:FrameWriter.begin,publish,prove"
     " node:Node.finish showing:Showing.stop_watching ..frames.pool:Pool.save_rows",

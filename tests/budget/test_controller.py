@@ -167,45 +167,60 @@ def test_no_reading_gives_a_rate_or_a_spacing_that_stops_service(periods):
     ("step_s", "frame_s", "signals", "frame_steps"),
     [
         (0.1, 0.0015, Signals(watched=True), 1),
-        (0.1, 0.003, Signals(watched=True), 1),
-        (0.1, 0.003, Signals(watched=True, sharing=True), None),
+        (0.1, 0.0029, Signals(watched=True), 1),
         (0.1, 0.0015, Signals(watched=True, sharing=True), 1),
-        (0.1, 0.0038, Signals(watched=True), 2),
+        (0.1, 0.0032, Signals(watched=True), None),
         (0.1, 0.006, Signals(watched=True), None),
         (0.1, 0.0015, Signals(), None),
         (0.1, 0.0001, Signals(), 1),
         (0.1, 0.0001, Signals(watched=True, frameless=True), None),
         (0.025, 0.0004, Signals(watched=True), 1),
-        (0.025, 0.0008, Signals(watched=True), 2),
-        (0.025, 0.0008, Signals(watched=True, followed=True), 1),
+        (0.025, 0.0008, Signals(watched=True), None),
         (0.005, 0.00001, Signals(watched=True), round(FRESH_S / 0.005)),
     ],
 )
-def test_frames_are_kept_as_often_as_their_share_pays_for(step_s, frame_s, signals, frame_steps):
+def test_frames_are_kept_at_every_step_if_they_fit_their_share(step_s, frame_s, signals, frame_steps):
     run = Run(step_s=step_s)
     run.run(10, 0.0, signals=signals, frame_s=frame_s)
     assert (run.rhythm.frame_steps if run.rhythm.regular else None) == frame_steps
 
 
-@pytest.mark.parametrize(
-    ("upkeep", "demand", "frame_s", "frame_steps"),
-    [(0.05, 0.0, 0.0008, 1), (0.025, 0.0, 0.0018, 2), (0.01, 0.0, 0.0025, 1), (0.01, 10.0, 0.0025, 1)],
-)
-def test_a_long_step_is_left_out_only_for_dear_frames_that_upkeep_has_no_room_for(upkeep, demand, frame_s, frame_steps):
+@pytest.mark.parametrize(("upkeep", "demand"), [(0.05, 0.0), (0.01, 10.0)])
+def test_frames_that_fit_their_share_outlast_any_pressure_if_agents_have_cores(upkeep, demand):
     run = Run(upkeep=upkeep)
-    run.run(10, demand, signals=Signals(watched=True), frame_s=frame_s)
-    assert run.rhythm.regular and run.rhythm.frame_steps == frame_steps
-
-
-@pytest.mark.parametrize(("demand", "regular"), [(0.01, False), (0.032, True)])
-def test_frames_beyond_their_share_are_kept_if_the_ranks_answers_took_more(demand, regular):
-    run = Run()
     for _ in range(40):
-        run.period(demand * (not run.rhythm.regular), Signals(watched=True), frame_s=0.0055)
-    assert run.rhythm.regular == regular
-    run.run(2, 0.0, frame_s=0.0055)
-    run.run(2, 0.0, signals=Signals(watched=True), frame_s=0.008)
-    assert not run.rhythm.regular
+        run.period(demand, Signals(watched=True), frame_s=0.0025, frames=0.0125)
+        assert run.rhythm.regular and run.rhythm.frame_steps == 1
+
+
+def test_a_slow_period_now_and_then_changes_no_lane():
+    run = Run()
+    for period in range(200):
+        run.period(0.0, Signals(watched=True), frame_s=0.001 if period % 8 else 0.004)
+        assert run.rhythm.regular
+
+
+def _lanes(run: Run, periods: int, by_agents: float, by_ranks: float, frame_s: float = 0.0005) -> list[bool]:
+    """Whether frames were kept in each period, if queries take these shares. One that is not kept seems cheap."""
+    lanes = []
+    for _ in range(periods):
+        lanes.append(run.rhythm.regular)
+        spent = {"agents": by_agents * PERIOD_S} if lanes[-1] else {"answers": by_ranks * PERIOD_S}
+        run.period(0.0, Signals(watched=True, sharing=True), frame_s=frame_s if lanes[-1] else 0.0005, **spent)
+    return lanes
+
+
+@pytest.mark.parametrize(("by_agents", "by_ranks", "frame_s"), [(0.08, 0.03, 5e-4), (0.08, 0.002, 5e-4), (0, 0, 4e-3)])
+def test_frames_that_prove_too_dear_are_tried_ever_more_rarely(by_agents, by_ranks, frame_s):
+    lanes = _lanes(Run(), 2400, by_agents, by_ranks, frame_s)
+    assert not lanes[8] and sum(lanes) < 0.02 * len(lanes) and sum(lanes[1200:]) <= 8
+
+
+def test_agents_on_the_ranks_cores_answer_while_slack_hides_them_and_again_once_the_load_eases():
+    run = Run()
+    assert all(_lanes(run, 100, 0.02, 0.02))
+    assert not any(_lanes(run, 100, 0.08, 0.03)[6:])
+    assert all(_lanes(run, 100, 0.01, 0.004)[30:])
 
 
 @pytest.mark.parametrize(("step_s", "skipped"), [(0.1, 0), (0.011, 0), (0.0009, 10), (1e-6, 200)])

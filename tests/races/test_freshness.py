@@ -5,7 +5,6 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
-from livesteer.budget.rhythm import Rhythm
 from livesteer.budget.scheduler import Job
 from livesteer.gateway import Gateway
 from tests.races.support import answered, losing
@@ -180,8 +179,7 @@ def test_a_gap_holds_what_its_node_had_at_the_replys_step_though_a_later_one_is_
 
 
 @pytest.mark.parametrize("step_s", [0.1, 0.4])
-def test_no_reply_is_two_steps_behind_where_every_second_step_is_kept(boot, monkeypatch, step_s):
-    monkeypatch.setattr(Rhythm, "_plan_frames", lambda rhythm, *_: setattr(rhythm, "frame_steps", 2))
+def test_no_reply_is_two_steps_behind(boot, step_s):
     world = boot(step_s=step_s, unevenness=0, delay_s=0.003)
     user = world.user("ann").ready()
     world.run(20 * step_s)

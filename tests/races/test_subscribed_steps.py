@@ -1,16 +1,16 @@
-"""With no time to spare, the ranks keep or answer at each short step only while somebody subscribes."""
+"""Frames are kept at each step. With no time to spare, the ranks answer at each only while somebody subscribes."""
 
 import numpy as np
 import pytest
 
-from livesteer.budget import rhythm
+from livesteer.budget import lane_choice
 from livesteer.budget.sensor import Sensor
 from livesteer.wire.tree import FOLLOWED_S
 from tests.races.test_accounts import Binding
 
 
 @pytest.mark.parametrize("stations", [0, 2])
-def test_each_step_is_kept_while_somebody_subscribes_and_no_longer(boot, monkeypatch, stations):
+def test_each_step_is_kept_and_reaches_a_subscriber(boot, monkeypatch, stations):
     def kept_in(seconds):
         voter = world.job.ranks[0].steering._boundary._voter
         frames, first = voter.published, world.job.step
@@ -21,14 +21,13 @@ def test_each_step_is_kept_while_somebody_subscribes_and_no_longer(boot, monkeyp
         async for reply in user.run["row"].subscribe("sum", "level"):
             steps.append(reply.step)
 
-    # A frame costs more than its share of a 25 ms step, and less than that of 50 ms.
     monkeypatch.setattr(Sensor, "note_frame", lambda it, *_, **__: setattr(it, "frame_s", frame_s))
-    frame_s = (rhythm.FRAMES_SHARE + rhythm.FOLLOWED_SHARE) / 2 * 0.05 * 0.025
+    frame_s = 0.95 * lane_choice.FRAMES_SHARE * 0.05 * 0.025
     world, steps = boot(step_s=0.025, unevenness=0, stations=stations), []
     user = world.user("ann").ready()
     user.call(lambda run: run["row"].sum("level"))
     world.run(1)
-    assert 0.3 < kept_in(2) < 0.6
+    assert kept_in(2) == pytest.approx(1, abs=0.02)
     following = user.process.create_task(follow())
     world.run(1)
     steps.clear()
@@ -36,7 +35,7 @@ def test_each_step_is_kept_while_somebody_subscribes_and_no_longer(boot, monkeyp
     assert steps == list(range(steps[0], steps[-1] + 1)) and len(steps) > 350
     following.cancel()
     world.run(FOLLOWED_S + 1)
-    assert 0.3 < kept_in(2) < 0.6
+    assert kept_in(2) == pytest.approx(1, abs=0.02)
 
 
 @pytest.mark.parametrize("subscribed", [False, True])

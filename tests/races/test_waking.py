@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 
-from livesteer.budget import rhythm
+from livesteer.budget import lane_choice, rhythm
 from livesteer.wire import api, tree
 from tests.races.support import answered
 
@@ -20,6 +20,7 @@ def until_calm(world):
 def after_a_calm(boot, monkeypatch, step_s, **shape):
     monkeypatch.setattr(tree, "WATCHED_S", 1.0)
     monkeypatch.setattr(rhythm, "UNWATCHED_SHARE", 1e-9)
+    monkeypatch.setattr(lane_choice, "UNWATCHED_SHARE", 1e-9)
     world = boot(step_s=step_s, **shape)
     user = world.user("ann").ready()
     answered(world, user.ask())
@@ -91,6 +92,7 @@ def test_one_that_asks_for_a_later_step_wakes_the_ranks_too(boot, monkeypatch):
 def test_a_run_resumed_on_new_machines_is_woken_though_the_last_one_was_just_asked(boot, monkeypatch):
     """That ranks are being watched is kept in their node's memory, and the new nodes have none of it."""
     monkeypatch.setattr(rhythm, "UNWATCHED_SHARE", 1e-9)
+    monkeypatch.setattr(lane_choice, "UNWATCHED_SHARE", 1e-9)
     world = boot()
     user, run_state = world.user("ann").ready(), world.roles["gateway0"].run_state
     world.run(1)

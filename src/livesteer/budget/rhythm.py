@@ -10,20 +10,17 @@ import math
 
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.controller import Controller
-from livesteer.budget.reading import Reading, Spent
+from livesteer.budget.lane_choice import FRAMES_SHARE, UNWATCHED_SHARE, LaneChoice
+from livesteer.budget.reading import Reading
 
 PERIOD_S = 0.5  # the ranks compare their readings this often, or half as often where ballots are few
-FRESH_S = 0.05  # frames are never further apart than this, or than two steps
+FRESH_S = 0.05  # frames are this far apart where steps are too short to have one each
 # Shares of the budget.
 BALLOTS_SHARE = 0.1
 DRIFT_SHARE = 0.6  # for the waits of ranks that drift apart, before ballots grow longer than a few seconds
-FRAMES_SHARE = 0.4
-FOLLOWED_SHARE = 0.7  # in place of that, to show each short step while somebody subscribes
-UNWATCHED_SHARE = 0.04  # for frames that nobody has asked for, so that a hung or dead run can be inspected
+FOLLOWED_SHARE = 0.7  # for fetching arrays, in place of the frames' share, while somebody subscribes
 STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile code and fault pages in
 
-# Upkeep, reports and a frame at every step may take the first share. Once frames are thinned, they must fit the second.
-_FIXED_SHARE, _FIXED_SHARE_THINNED = 0.75, 0.7
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
 _BALLOT_GAP_S_MAX = 0.02
 _SPARE_COPY_GAP_S = 0.5
@@ -31,7 +28,6 @@ _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes te
 _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
-_RELAXED = 0.65  # the pressure under which there is room for a frame at every step again
 _STARVED_RATE = 0.25  # times the budget: at this rate answers are FRESH_S apart, and further as it falls
 _STARVED_GAP_S_MAX = 0.15
 _SKIPPED_MAX = 200
@@ -53,12 +49,8 @@ class Rhythm:
         self.answer_steps = 1  # how many steps apart the ranks answer, at least
         self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
-        self.frugal = False  # steering is at its target, so frames are only just fresh
-        self.sends_in_slack = False
         self.overdrawn = False  # commands have taken far more than their rate
-        self._handed_over = False  # the agents take too much of the ranks' cores
-        self._thinned = False  # frames are at least two steps apart, however long those are
-        self._answers_share = 0.0  # that the ranks' answers took when they last gave them, while the run is watched
+        self._lane = LaneChoice()
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
         self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
         self._uncopied_s = 0.0
@@ -78,12 +70,10 @@ class Rhythm:
         self._follow_steps(reading)
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
-        self.frugal = controller.pressure > (_RELAXED if self.frugal else 1.0)
         self._plan_answers(reading, allowance, step_s)
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
-        self._choose_lane(reading, controller)
-        self._plan_frames(reading, controller.recent, allowance.budget, step_s)
+        self._plan_frames(reading, controller, step_s)
         for_copies = max(allowance.background_rate - controller.recent.background, allowance.background_rate / 2)
         self._plan_copies(reading, allowance.budget, for_copies)
         self._plan_commands(reading, allowance, step_s)
@@ -129,37 +119,13 @@ class Rhythm:
         self.command_steps = math.ceil(FRESH_S / step_s) if self._commands_debt_s and reading.spent.commands else 1
         self.overdrawn = self._commands_debt_s > _OVERDRAWN_S * allowance.budget
 
-    def _choose_lane(self, reading: Reading, controller: Controller) -> None:
-        budget, recent = controller.allowance.budget, controller.recent
-        if self._handed_over:
-            self._handed_over = recent.quick > BALLOTS_SHARE * budget
-        else:
-            self._handed_over = self.frugal and recent.agents + recent.reports > FRAMES_SHARE * budget
-        if reading.signals.watched and reading.signals.sharing:
-            # The agents' answers take the ranks' cores too, so frames save only waiting.
-            affordable_s = FRAMES_SHARE * budget * max(self.step_s, FRESH_S)
-        elif reading.signals.watched:
-            # Frames may exceed their share where the ranks' own answers have proved dearer still.
-            self._answers_share = self._answers_share if self.regular else recent.answers
-            share = min(max(self._answers_share, FRAMES_SHARE * budget), FOLLOWED_SHARE * budget)
-            affordable_s = share * max(2 * self.step_s, FRESH_S)
-        else:
-            self._answers_share = 0.0
-            affordable_s = UNWATCHED_SHARE * budget * self.step_s
-        affordable = reading.frame_s <= affordable_s * (_HYSTERESIS if self.regular else 1)
-        self.regular = affordable and not reading.signals.frameless and not self._handed_over
-
-    def _plan_frames(self, reading: Reading, recent: Spent, budget: float, step_s: float) -> None:
+    def _plan_frames(self, reading: Reading, controller: Controller, step_s: float) -> None:
         """After a request has had to wait for a frame they are far apart, so that each outlasts a slow network."""
         self._unwanted_s = 0.0 if reading.signals.wanted else self._unwanted_s + reading.elapsed_s
-        affordable_s = _frames_share(reading) * budget * step_s
-        every = reading.frame_s <= affordable_s and step_s >= _FRAME_GAP_S and self._unwanted_s >= 1.0
-        self.frame_steps = 1 if every and not self.frugal else math.ceil(FRESH_S / step_s)
-        # Leaving out a long step makes replies older, so it is done only where requests would lack their least share.
-        share = reading.frame_s / step_s
-        room = (_FIXED_SHARE_THINNED if self._thinned else _FIXED_SHARE) * budget - recent.upkeep - recent.reports
-        self._thinned = share > max(room, FRAMES_SHARE * budget / 2)
-        self.frame_steps = max(self.frame_steps, 1 + self._thinned)
+        brief = step_s < _FRAME_GAP_S
+        self.frame_steps = math.ceil(FRESH_S / step_s) if brief or self._unwanted_s < 1.0 else 1
+        self._lane.settle(reading, controller, FRESH_S if brief else step_s)
+        self.regular = self._lane.keeps_frames
 
     def _plan_copies(self, reading: Reading, budget: float, rate: float) -> None:
         """A copy that is asked for is made as soon as the earlier ones have been paid for."""

@@ -4,8 +4,8 @@ A regrid or a small write changes a few rows of a large static field. The rank s
 solver then writes in place. So an edit costs only its rows, and the next frame costs nothing.
 
 An *edition* names a record, by its slot and generation. Each buffer's latest is in the control block, each record
-holds the one before, and a frame has the one that it was made at. A reader of an older frame follows the records back to
-that. It checks afterwards that the edition is still the same, as it does generations.
+holds the one before, and a frame has the one that it was made at. A reader of an older frame follows the records
+back to that. It checks afterwards that the edition is still the same, as it does generations.
 """
 
 from __future__ import annotations

@@ -171,7 +171,8 @@ class Pool:
 
         False if the frames need all of it: it is pinned, or its records would outgrow it.
         """
-        slot, needed = buffer.slot, self.kept.unproved
+        slot, kept = buffer.slot, self.kept
+        needed = kept.proved if self._ints[PROVED] >= kept.newest else kept.unproved
         if array.nbytes < _RECORDED_BYTES_MIN or not array.flags.c_contiguous or self._is_pinned(slot):
             return False
         total = size = edits.record_bytes(len(rows), array.nbytes // len(array))
@@ -188,7 +189,7 @@ class Pool:
             edits.write(record.memory, before := self.editions[slot], array, buffer.offset_of(array), rows)
         except (OSError, IndexError):
             return False
-        record.first, record.last = buffer.first, min(buffer.last, max(needed, default=0))
+        record.first, record.last = buffer.first, min(buffer.last, max(kept.unproved, default=0))
         buffer.records.append((record, record.generation, size))
         self.editions[slot] = edits.edition_of(record.slot, record.generation)
         full_fence()

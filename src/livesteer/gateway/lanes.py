@@ -10,9 +10,6 @@ from livesteer.wire import tree
 
 NEXT_BOUNDARY = tree.Mark(tree.BOUNDARY, -1, 0.0, 0)
 _LOSSES_MAX = 2  # of frames, after which the ranks answer, or keep one for the query
-_QUICK_STEP = 0.85  # of the mean, which regrids raise
-# The time for news of a frame to come up, and for a query to go down and back, is two trips within these bounds.
-_CROSSING_S_MIN, _CROSSING_S_MAX = 0.02, 0.04
 _WANT_AGAIN_S, _RECENT_S = 0.25, 0.1
 
 
@@ -47,27 +44,11 @@ class Lanes:
         elif run_state.regular and flight.losses < _LOSSES_MAX and not flight.path:
             if mark and (mark.serial <= flight.lost_serial or mark.serial == self.gone_serial):
                 return None
-            if self._is_about_to_go_stale(flight, now):
-                return None
         elif flight.needs_frame:
             mark = self._lasting(flight, now)
         else:
             return NEXT_BOUNDARY if self._is_near(flight, now) else None
         return mark if mark and flight.accepts(run_state.attempt, mark, ended and run_state.ends_with(mark)) else None
-
-    def _is_about_to_go_stale(self, flight: Flight, now: float) -> bool:
-        """Where only every second step is kept, a reply that crossed the next frame would be two steps behind.
-
-        So a query waits for that frame, from a little before it is due until it is a step late.
-        """
-        run_state = self._run_state
-        if max(run_state.steps_apart) != 2:
-            return False
-        step_s = run_state.vitals.step_s
-        quick_s = _QUICK_STEP * step_s
-        stale_at = run_state.mark_at + quick_s + max(quick_s, _RECENT_S)
-        crossing_s = min(max(2 * self.trip_s, _CROSSING_S_MIN), _CROSSING_S_MAX)
-        return stale_at - crossing_s < now < run_state.mark_at + 3 * step_s < flight.deadline - step_s
 
     def _last_kept(self, flight: Flight) -> tree.Mark | None:
         """The newest frame that the query has not found gone. No other will come."""

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections import deque
 from functools import lru_cache
 
 from livesteer.budget.allowance import Allowance
@@ -51,7 +50,6 @@ class RunState:
 
     def _forget_steps(self) -> None:
         self.mark: tree.Mark | None = None  # the newest frame
-        self.steps_apart = deque([1], maxlen=3)  # between each of the last frames and the one before
         self.lasting: tree.Mark | None = None  # the newest that the solver's writes don't spoil
         self.safe: tree.Mark | None = None  # the newest of those that no rank will drop if the run hangs
         self.step, self.time, self.applied = -1, 0.0, 0
@@ -64,7 +62,7 @@ class RunState:
         self.regular = False  # frames are fresh, so the agents answer
         self._stalls: set[str] = set()
         self.stuck = self.dead = False  # no step finishes; and a rank has died, so none will
-        self.stepped_at = self.allowance_at = self.mark_at = self.lasting_at = self._clock()
+        self.stepped_at = self.allowance_at = self.lasting_at = self._clock()
 
     @property
     def members(self) -> list[tree.Member]:
@@ -239,10 +237,7 @@ class RunState:
                 if (holding := child.holdings.get(serial)) and tree.is_one_step(holding.mark, mark or holding.mark):
                     ranks, mark, lasts = ranks | holding.ranks, holding.mark, lasts and holding.lasting
             if mark and (ranks == self.everyone or serial <= vitals.proved):
-                if self.mark and self.mark.serial == serial - 1:
-                    self.steps_apart.append(mark.ordinal - self.mark.ordinal)
                 self.mark = mark
-                self.mark_at = now
                 if ranks == self.everyone:
                     holdings = [it.holdings[serial] for it in children if serial in it.holdings]
                     self._weigh_meshes([it for it in holdings if tree.is_one_step(it.mark, mark)], mark.step)
