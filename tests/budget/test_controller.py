@@ -167,15 +167,15 @@ def test_no_reading_gives_a_rate_or_a_spacing_that_stops_service(periods):
     ("step_s", "frame_s", "signals", "frame_steps"),
     [
         (0.1, 0.0015, Signals(watched=True), 1),
-        (0.1, 0.0029, Signals(watched=True), 1),
+        (0.1, 0.0033, Signals(watched=True), 1),
         (0.1, 0.0015, Signals(watched=True, sharing=True), 1),
-        (0.1, 0.0032, Signals(watched=True), None),
+        (0.1, 0.0038, Signals(watched=True), None),
         (0.1, 0.006, Signals(watched=True), None),
         (0.1, 0.0015, Signals(), None),
         (0.1, 0.0001, Signals(), 1),
         (0.1, 0.0001, Signals(watched=True, frameless=True), None),
         (0.025, 0.0004, Signals(watched=True), 1),
-        (0.025, 0.0008, Signals(watched=True), None),
+        (0.025, 0.001, Signals(watched=True), None),
         (0.005, 0.00001, Signals(watched=True), round(FRESH_S / 0.005)),
     ],
 )

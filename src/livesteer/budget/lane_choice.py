@@ -11,11 +11,11 @@ from livesteer.budget.controller import Controller
 from livesteer.budget.reading import Reading
 
 # Shares of the budget.
-FRAMES_SHARE = 0.4  # Frames begin if they would take no more than this.
-KEEPING_SHARE = 0.6  # They end once they take more than this.
+FRAMES_SHARE = 0.5  # Frames begin if they would take no more than this.
 UNWATCHED_SHARE = 0.04  # For frames that nobody has asked for, so that a hung or dead run can be inspected.
 _LIGHT_SHARE = 0.2  # Queries that take the ranks less than this may fit an agent that shares their cores.
 
+_HYSTERESIS = 1.4  # Frames end once they take so many times their share.
 _PATIENCE_S = 0.75  # This is over one period, so that a single slow one changes nothing.
 _REST_S_MIN = 4.0
 _REST_S_MAX = 512.0
@@ -38,7 +38,7 @@ class LaneChoice:
         if signals.frameless:
             self.keeps_frames = False
         elif not signals.watched:
-            self.keeps_frames = share <= UNWATCHED_SHARE
+            self.keeps_frames = share <= UNWATCHED_SHARE * (_HYSTERESIS if self.keeps_frames else 1)
         elif self.keeps_frames:
             self._judge(reading, controller, share)
         else:
@@ -49,7 +49,7 @@ class LaneChoice:
         recent, budget = controller.recent, controller.allowance.budget
         in_lane = (recent.frames + recent.agents + recent.reports) / budget
         crowded = reading.signals.sharing and controller.pressure > 1 and in_lane > FRAMES_SHARE
-        if share <= KEEPING_SHARE and not crowded:
+        if share <= _HYSTERESIS * FRAMES_SHARE and not crowded:
             self._too_dear_s = max(self._too_dear_s - reading.elapsed_s / 4, 0.0)
             self._next_rest_s = max(self._next_rest_s - reading.elapsed_s / 4, _REST_S_MIN)
             return

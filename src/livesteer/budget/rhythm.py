@@ -10,7 +10,7 @@ import math
 
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.controller import Controller
-from livesteer.budget.lane_choice import FRAMES_SHARE, UNWATCHED_SHARE, LaneChoice
+from livesteer.budget.lane_choice import UNWATCHED_SHARE, LaneChoice
 from livesteer.budget.reading import Reading
 
 PERIOD_S = 0.5  # the ranks compare their readings this often, or half as often where ballots are few
@@ -18,7 +18,8 @@ FRESH_S = 0.05  # frames are this far apart where steps are too short to have on
 # Shares of the budget.
 BALLOTS_SHARE = 0.1
 DRIFT_SHARE = 0.6  # for the waits of ranks that drift apart, before ballots grow longer than a few seconds
-FOLLOWED_SHARE = 0.7  # for fetching arrays, in place of the frames' share, while somebody subscribes
+FETCHING_SHARE = 0.4  # for getting at the solver's arrays, when the ranks answer
+FOLLOWED_SHARE = 0.7  # in place of that, while somebody subscribes
 STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile code and fault pages in
 
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
@@ -33,10 +34,6 @@ _STARVED_GAP_S_MAX = 0.15
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
-
-
-def _frames_share(reading: Reading) -> float:
-    return FOLLOWED_SHARE if reading.signals.followed else FRAMES_SHARE
 
 
 class Rhythm:
@@ -105,10 +102,11 @@ class Rhythm:
     def _plan_answers(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Much of what a boundary's answers cost is the same for one query as for a hundred.
 
-        Fetching is, so it gets the share that frames would have had. And a rate that has had to fall very far shows
+        Fetching is, so it gets a share of its own. And a rate that has had to fall very far shows
         that refusing queries is saving little.
         """
-        fetching_s = min(reading.fetch_s / (_frames_share(reading) * allowance.budget), _SPAN_S_MAX)
+        share = FOLLOWED_SHARE if reading.signals.followed else FETCHING_SHARE
+        fetching_s = min(reading.fetch_s / (share * allowance.budget), _SPAN_S_MAX)
         starved_s = min(FRESH_S * _STARVED_RATE * allowance.budget / allowance.rate, _STARVED_GAP_S_MAX)
         self.answer_steps = max(math.ceil(fetching_s / step_s), int(starved_s / step_s), 1)
 
