@@ -181,7 +181,7 @@ def test_no_reading_gives_a_rate_or_a_spacing_that_stops_service(periods):
 )
 def test_frames_are_kept_at_every_step_if_they_fit_their_share(step_s, frame_s, signals, frame_steps):
     run = Run(step_s=step_s)
-    run.run(10, 0.0, signals=signals, frame_s=frame_s)
+    run.run(10, 0.0, signals=signals, frame_s=frame_s, frames=frame_s * PERIOD_S / step_s)
     assert (run.rhythm.frame_steps if run.rhythm.regular else None) == frame_steps
 
 
@@ -205,7 +205,8 @@ def _lanes(run: Run, periods: int, by_agents: float, by_ranks: float, frame_s: f
     lanes = []
     for _ in range(periods):
         lanes.append(run.rhythm.regular)
-        spent = {"agents": by_agents * PERIOD_S} if lanes[-1] else {"answers": by_ranks * PERIOD_S}
+        spent = {"agents": by_agents * PERIOD_S, "frames": frame_s * PERIOD_S / run.step_s}
+        spent = spent if lanes[-1] else {"answers": by_ranks * PERIOD_S}
         run.period(0.0, Signals(watched=True, sharing=True), frame_s=frame_s if lanes[-1] else 0.0005, **spent)
     return lanes
 

@@ -128,7 +128,18 @@ class SlowViews:
         worker.timer.cancel()
         self._idle.append(worker)
         self._send(link, batch, answer, cpu_s)
+        if answer is None and batch.ask:
+            self._refuse_hopeless(batch.ask.view, cpu_s)
         self._start_next()
+
+    def _refuse_hopeless(self, view: str, spent_s: float) -> None:
+        """A view has been given up after so long. Calls with less time left were admitted before that was known."""
+        waiting, self._waiting = self._waiting, []
+        for batch, link, until in waiting:
+            if batch.ask and batch.ask.view == view and until < self._loop.time() + spent_s:
+                self._send(link, batch, None)
+            else:
+                self._waiting.append((batch, link, until))
 
     def _send(self, link: Link, batch: tree.Batch, answer: tuple[bytes, bytes] | None, cpu_s: float = 0.0) -> None:
         """A view that was given up still says what it took, so that its gateway can charge whoever asked."""

@@ -47,6 +47,8 @@ class LaneChoice:
     def _judge(self, reading: Reading, controller: Controller, share: float) -> None:
         """The sensor leaves out what fits into the ranks' slack, so this follows that too."""
         recent, budget = controller.recent, controller.allowance.budget
+        felt = reading.spent.frames / (reading.elapsed_s or 1.0) / budget
+        share = min(share, max(felt, share / 2))
         in_lane = (recent.frames + recent.agents + recent.reports) / budget
         crowded = reading.signals.sharing and controller.pressure > 1 and in_lane > FRAMES_SHARE
         if share <= _HYSTERESIS * FRAMES_SHARE and not crowded:
