@@ -7,8 +7,8 @@ from tests.simulator.test_budget import BUDGET, STEP_S, started
 from tests.simulator.traffic import Stream, Team, any_command, measure, probe
 
 
-@pytest.mark.parametrize(("binding_s", "kept_min", "kept_max"), [(6e-4, 0.95, 1.01), (1e-3, 0.5, 0.8)])
-def test_agents_go_on_answering_from_frames_at_every_step_or_every_second_one(binding_s, kept_min, kept_max):
+@pytest.mark.parametrize("binding_s", [6e-4, 1e-3])
+def test_agents_go_on_answering_from_frames_at_every_step(binding_s):
     with started("tuned", Costs(query_s=8e-6, binding_s=binding_s)) as world:
         team = Team(world, "team", 40)
         queries, commands = Stream(team, probe, 400, burst=4), Stream(team, any_command, 4, burst=2)
@@ -19,5 +19,5 @@ def test_agents_go_on_answering_from_frames_at_every_step_or_every_second_one(bi
         kept = (voter.published - frames) / (world.job.step - first)
     assert queries.served == commands.served == 1
     assert queries.percentile(0.9) < STEP_S / 4
-    assert kept_min < kept < kept_max
+    assert 0.95 < kept < 1.01
     assert stretch.added < BUDGET
