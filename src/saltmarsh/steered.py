@@ -149,7 +149,7 @@ class Steered:
         return self._model.patches.fields[name]
 
     def _gauge_column(self, name: str) -> np.ndarray:
-        return self._model.gauges.columns[name]
+        return self._model.gauges.table[name]
 
     def _declare_turns(self, seconds: float) -> None:
         self._turns = self._steering.parameters(

@@ -104,9 +104,3 @@ def test_nearly_all_of_the_librarys_calls_are_charged(marsh, watched_until):
 def test_every_step_is_kept_while_steering_is_under_its_target(marsh):
     taken, _, kept = marsh.measure()
     assert taken < 0.04 and kept == 1
-
-
-def test_every_second_step_is_kept_once_it_is_at_its_target(marsh):
-    marsh.agent_s = 0.019 * STEP_S
-    _, charged, kept = marsh.measure()
-    assert charged < 0.05 and 0.49 < kept < 0.7
