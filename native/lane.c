@@ -89,17 +89,17 @@ static int move_in(const Output *spilt, PyObject *outbox, Py_buffer *memory, Lab
     return status;
 }
 
-/* Does nothing if the agent has stopped taking answers. */
-static int answer_gateway(Batch *batch, const Py_buffer *rings, PyObject *outbox, Py_buffer *memory, Label label) {
+/* The questions are taken from the board unless they are given. Does nothing if the agent has stopped taking answers. */
+static int answer_gateway(Batch *batch, const Py_buffer *rings, PyObject *outbox, Py_buffer *memory, Label label,
+                          Span questions) {
     if (memory->len < (Py_ssize_t)sizeof(Outbox) || (uintptr_t)memory->buf % 8) return malformed();
     Outbox *head = memory->buf;
     uint64_t written = head->written, untaken = written - OBSERVE(head->taken);
     if (untaken >= LABELS) return 0;
     label.start = untaken ? head->labels[(written - 1) % LABELS].end : (int64_t)sizeof *head;
     if (label.start < (int64_t)sizeof *head || label.start > memory->len) return malformed();
-    Span questions;
     label.answered = label.asked;
-    if (read_staged(rings, label.gateway, &label.answered, &batch->scratch, &questions)) return -1;
+    if (!questions.data && read_staged(rings, label.gateway, &label.answered, &batch->scratch, &questions)) return -1;
     batch->out = (Output){(char *)memory->buf + label.start, 0, memory->len - label.start};
     int status = batch_answer(batch, questions.data, questions.size);
     label.end = label.start + batch->out.size;
@@ -124,8 +124,11 @@ PyObject *py_answer_staged(PyObject *module, PyObject *args) {
     int status = 0;
     for (Py_ssize_t at = 0; !status && at < PyList_GET_SIZE(asked); at++) {
         PyObject *item = PyList_GET_ITEM(asked, at);
-        bool parsed = PyArg_Parse(item, "(LLL)", &label.gateway, &label.asked.first, &label.asked.last);
-        status = parsed ? answer_gateway(&batch, &rings, outbox, &memory, label) : -1;
+        const char *given = NULL;
+        Py_ssize_t size = 0;
+        bool parsed =
+            PyArg_ParseTuple(item, "LLL|y#", &label.gateway, &label.asked.first, &label.asked.last, &given, &size);
+        status = parsed ? answer_gateway(&batch, &rings, outbox, &memory, label, (Span){given, size}) : -1;
     }
     batch_close(&batch);
     PyBuffer_Release(&rings), PyBuffer_Release(&memory);

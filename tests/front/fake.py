@@ -72,7 +72,9 @@ class FakeGateway:
         self.world, self.log, self.cluster = world, log, Cluster(world.run_id, "", [], [], [])
         self.counters: Counter[str] = Counter()
         self.fit, self.run_state = True, FakeRunState(world)
-        self.subscriptions = Subscriptions(self.run_state, self.handle, self.counters)
+        self.subscriptions = Subscriptions(
+            self.run_state, SimpleNamespace(is_possible=False), self.handle, self.counters
+        )
         self.requests: list = []
         self.callers: list[Caller] = []
         self.intercept = lambda request, respond: False  # returns True to take a request over

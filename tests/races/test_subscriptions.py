@@ -1,12 +1,13 @@
 """Subscriptions through the real roles: sharing, exact steps, and what becomes of them when a role dies."""
 
 import asyncio
+from contextlib import suppress
 from itertools import pairwise
 
 import pytest
 
-from livesteer import BadRequest
-from livesteer.wire import api
+from livesteer import BadRequest, Unavailable
+from livesteer.wire import api, tree
 from tests.races.support import outcome
 
 LANES = ["", "boundary"]
@@ -17,9 +18,10 @@ def watching(user, view="sum", pause_s=0.0, **options):
     replies = []
 
     async def follow():
-        async for reply in user.run["row"].subscribe(view, field="level", **options):
-            replies.append(reply)
-            await asyncio.sleep(pause_s)
+        with suppress(Unavailable):
+            async for reply in user.run["row"].subscribe(view, field="level", **options):
+                replies.append(reply)
+                await asyncio.sleep(pause_s)
 
     user.process.create_task(follow())
     return replies
@@ -110,3 +112,51 @@ def test_a_mistaken_subscription_is_refused_and_leaves_nothing(boot):
     with pytest.raises(BadRequest, match="depth"):
         world.user("ann").ready().call(lambda run: anext(run["row"].subscribe("sum", field="depth")))
     assert not world.roles["gateway0"].subscriptions.topics
+
+
+def standing_on(world):
+    return [bool(it.steering._boundary._node.standing) for it in world.job.ranks]
+
+
+@pytest.mark.parametrize(
+    "shape", [{}, {"stations": 0}, {"stride": 10}, {"reduces": False}, {"lends": False}, {"delay_s": 0.06}]
+)
+def test_views_stand_on_the_nodes_and_every_due_step_comes_with_nothing_asked(boot, shape):
+    world, stride = boot(lane="boundary", **shape), shape.get("stride", 1)
+    user = world.user("ann").ready()
+    seen = {every: watching(world.user(f"user{every}").ready(), every=every * stride) for every in (1, 3, 7)}
+    probes = watching(user, "probe", at=(2.5, 0.5), every=2 * stride)
+    world.run(6)
+    counters = world.roles["gateway0"].counters
+    before = counters["batches_for_ranks"], counters["batches_for_agents"]
+    outcome(world, user.send())
+    world.run(15)
+    assert (counters["batches_for_ranks"], counters["batches_for_agents"]) == before
+    values = {it.step: it.value for it in seen[1]}
+    for every, replies in seen.items():
+        recent = replies[-250 // every : -1]
+        assert set(gaps(recent)) == {every * stride} and all([it.value == values[it.step] for it in recent])
+    assert set(gaps(probes[-100:])) == {2 * stride}
+    asked = user.call(lambda run: run["row"].sum("level"))
+    world.run(1)
+    assert [(it.value, it.index) for it in seen[1] if it.step == asked.step] == [(asked.value, asked.index)]
+
+
+@pytest.mark.parametrize("lost", [["ann"], ["gateway0"], ["agent0", "agent1", "agent2"]])
+def test_the_ranks_stop_answering_once_nobody_renews_the_questions(boot, lost):
+    world = boot(lane="boundary")
+    watching(user := world.user("ann").ready())
+    world.until(lambda: all(standing_on(world)), "nothing stands")
+    for name in lost:
+        user.call(lambda run: run.close()) if name == "ann" else world.kill(name)
+    world.until(lambda: not any(standing_on(world)), "questions still stand", tree.STANDS_S + 1)
+
+
+def test_gateways_keep_their_own_questions_standing(boot):
+    world = boot(lane="boundary", gateways=3)
+    seen = [watching(world.user(f"user{it}", (it,)).ready(), every=it + 1) for it in range(3)]
+    world.run(5)
+    world.kill("gateway0")
+    world.run(2 * tree.STANDS_S)
+    assert [set(gaps(it[-70:])) for it in seen[1:]] == [{2}, {3}]
+    assert all([set(it.steering._boundary._node.standing._sets) == {1, 2} for it in world.job.ranks])

@@ -228,7 +228,7 @@ class CoreWorld(World):
 
         def answer(board: Any, outbox: Any, asked: list[Any], *args: Any) -> None:
             for batches in asked:
-                work_on(board.questions(*batches)[2], costs.query_s)
+                work_on(batches[3] if batches[3:] else board.questions(*batches)[2], costs.query_s)
                 in_ranks(board, outbox, [batches], *args)
 
         def read(asked: Any, *args: Any) -> Any:

@@ -210,7 +210,7 @@ def watch_questions(note: Callable[[Board, tuple[int, int, bytes]], Any]) -> Any
 
     def before(board: Board, _: Any, asked: list[tuple[int, int, int]], *rest: Any) -> None:
         for batches in asked:
-            note(board, board.questions(*batches))
+            note(board, batches[1:] if batches[3:] else board.questions(*batches))
 
     return watch(lane, "answer_staged", before=before)
 

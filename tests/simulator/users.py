@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import dataclasses
+import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from random import Random
@@ -93,6 +95,10 @@ class User:
         self.process.create_task(self._ask(*group))
         return group[0]
 
+    def watch(self, view: str, first: int = 0, end: int = PATCHES, every: int = 1) -> asyncio.Task[None]:
+        """Subscribe for good. Each update is recorded as the reply to a query that was made when it was waited for."""
+        return self.process.create_task(self._watch(Asked(view, first, end, math.inf, 0.0), every))
+
     def send(self, command: str = "stir", first: int = 0, end: int = PATCHES, timeout_s: float = 5.0) -> Sent:
         self._numbers += 1
         self.sent.append(Sent(command, self._numbers, first, end, timeout_s, self.world.now))
@@ -132,6 +138,18 @@ class User:
             asked.reply, asked.error, asked.finished = reply, error, world.now
             world.mark("partial reply", reply and reply.missing)
             world.say(f"{asked.view} of {asked.began:.4f}: {error or reply!r} {_gaps(reply)}")
+
+    async def _watch(self, asked: Asked, every: int) -> None:
+        while True:
+            with contextlib.suppress(SteeringError):
+                began = self.world.now
+                options = {"every": every, "allow_partial": True, **_arguments(asked)}
+                async with contextlib.aclosing(self.run["row"].subscribe(asked.view, **options)) as updates:
+                    async for reply in updates:
+                        self.asked.append(dataclasses.replace(asked, began=began, finished=self.world.now, reply=reply))
+                        began = self.world.now
+                        await asyncio.sleep(1e-6)  # Calls that took no time at all would each precede the other.
+            await asyncio.sleep(0.5)
 
     async def _send(self, sent: Sent) -> None:
         world, args = self.world, {"number": sent.number, "first": sent.first, "end": sent.end}

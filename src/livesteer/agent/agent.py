@@ -19,6 +19,7 @@ from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.reports import Reporter
 from livesteer.agent.slow_views import SlowViews
 from livesteer.agent.staging import Stager
+from livesteer.agent.standing import NodeStanding
 from livesteer.frames import board, control, life
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
@@ -61,6 +62,7 @@ class Agent:
         self._ranks = NodeRanks(self.folder.path, len(cluster.gateways))
         other_folders = [cluster.node_dir(node) for node in cluster.nodes if node != self.node]
         self.meter = Meter(self._ranks, cluster.shared_cores, other_folders)
+        self._standing = NodeStanding(self.folder.path, self._ranks)
         self._stager = Stager(self._box)
         self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
         self.answerer = Answerer(self.node, self.frames)
@@ -230,6 +232,8 @@ class Agent:
                 self._ranks.board.ints[board.WANTED] += 1
                 self._ranks.board.ints[board.CALLS] += 1
                 self._ranks.note_watched()
+        elif isinstance(message, tree.Stand):
+            self._standing.take(message)
         elif isinstance(message, Rewind):
             self._reporter.receipts.rewind(message)
             self._look()

@@ -17,13 +17,13 @@ _WHOLE_BYTES_MAX = 4 * _PORTION_BYTES
 
 
 def in_portions(messages: list[tree.Answers], board: Board) -> list[tree.Answers]:
-    """Each message has one buffer from `join`. Gateways take turns."""
+    """Each message has one buffer from `join`. Gateways take turns, and standing questions go last."""
     if all([len(it.records[0]) <= _WHOLE_BYTES_MAX for it in messages]):
         return messages
     turns: list[tuple[int, float, tree.Answers]] = []
     for message in messages:
         portions, step = _cut(message, board), message.mark.step if message.mark else 0
-        turns += [(step, at / len(portions), it) for at, it in enumerate(portions)]
+        turns += [(step, at / len(portions) + (it.serial == tree.STANDING), it) for at, it in enumerate(portions)]
     return [it for *_, it in sorted(turns, key=lambda turn: turn[:2])]
 
 

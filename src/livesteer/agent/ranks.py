@@ -41,7 +41,7 @@ class NodeRanks:
         if attempt != self.attempt:
             self.close()
             self.attempt, self._catalogue, self._catalogue_word = attempt, Catalogue(), 0
-            for kind in ("board", "outbox", "objects"):
+            for kind in ("board", "outbox", "objects", "standing"):
                 for path in self._folder.glob(f"{kind}-*"):
                     if int(path.name.split("-")[1]) < attempt:
                         path.unlink(missing_ok=True)
@@ -113,8 +113,9 @@ class NodeRanks:
             asked, answered = (numbers[0], numbers[1]), (numbers[2], numbers[3])
             mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), _packed(ranks)
             records = [memoryview(batches.join(batches.fit(buffers)))]
+            serial = tree.STANDING if asked[0] < 0 else tree.BOUNDARY
             messages.append(
-                tree.Answers(gateway, self.attempt, tree.BOUNDARY, asked, answered, members, records, mark, allowance)
+                tree.Answers(gateway, self.attempt, serial, asked, answered, members, records, mark, allowance)
             )
         for box, count in taken:
             box.take(count)

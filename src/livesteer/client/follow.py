@@ -25,7 +25,7 @@ from livesteer.wire.link import Link
 
 PAUSE_S, PAUSE_S_MAX = 0.25, 2.0  # between tries to open
 AWAY_S = 0.5
-_FRESH_S, _WAITING_MAX = 0.1, 8  # Updates that come in a bunch are all given, unless the first has waited longer.
+_FRESH_S, _WAITING_MAX = 0.1, 16  # Updates that come in a bunch are all given, unless the first has waited longer.
 
 
 class Follower:

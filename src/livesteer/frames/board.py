@@ -36,6 +36,7 @@ HELD, IDLE_CORE = 5, 6
 PASSED = 56  # the ranks': 1 more than the last step at which any has gone on. It has a cache line to itself
 # Float words, all the agent's: the budget, and until when each of the budget's signals holds.
 BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, SHORT_UNTIL, PRESSED_UNTIL = range(8, 14)
+STANDING, STANDING_UNTIL = 48, 49  # the agent's: an integer that names its standing questions, and a float
 # The ranks' state, with the shares of its allowance last. A checksum follows: any rank may write it until the agent has
 # chosen one, and may be stopped or die halfway.
 _STATE = struct.Struct(f"qddqq7dq{len(KINDS)}d")

@@ -123,6 +123,16 @@ class Admission:
             bill.share = window, user, share
         return Turn.GO
 
+    def may_stand(self, flight: Flight, mark: tree.Mark, now: float) -> bool:
+        """Start a bill for one answer to a standing query, and say whether its user can afford another."""
+        self.begin(flight, mark, now)
+        return flight.bill.job.tier is Tier.PATIENT and not flight.slow and self.scheduler.has_room(flight.bill.job)
+
+    def charge(self, flight: Flight, cost_s: float, size: int) -> None:
+        """Settle that bill."""
+        self.scheduler.admit(flight.bill.job)
+        self.scheduler.done(flight.bill.job, cost_s + _QUERY_S + _BYTE_S * size, whole=True)
+
     def reserve(self, flight: Flight) -> bool:
         """Take memory for its reply, which is all that a query needs if it shares another's answer."""
         if has_room := flight.caller.memory.reserve(size := int(flight.bill.guessed_bytes), True):

@@ -23,6 +23,7 @@ from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
+from livesteer.gateway.standing import Standing
 from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
@@ -58,7 +59,10 @@ class Gateway:
         self._convoy = Convoy(self.children, lambda departures: self.queries.boarding.follow(departures))
         self.tallies = Tallies(self.children, self.index, self._convoy.add)
         self.queries = Queries(cluster, self.run_state, self.tallies, self.counters)
-        self.subscriptions = Subscriptions(self.run_state, self.handle, self.counters)
+        self.standing = Standing(
+            self.index, len(cluster.nodes), self.children, self.run_state, self.tallies, self.queries.admission
+        )
+        self.subscriptions = Subscriptions(self.run_state, self.standing, self.handle, self.counters)
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
         self._confirmed, self._budgets = Confirmed(log, self.run_state), Budgets(log, cluster.budget_id)
         self.gathers = Gathers(cluster, self.run_state, self.queries, self.tallies, self._confirmed, self.counters)
@@ -179,7 +183,10 @@ class Gateway:
                 self._convoy.hear(message)
             current = message.attempt == run_state.attempt
             news = mark and allowance and current and run_state.take_boundary(mark, allowance)
-            self.tallies.take(child, message)
+            if message.serial == tree.STANDING:
+                self.standing.take(message)
+            else:
+                self.tallies.take(child, message)
             if news:
                 self._run_state_changed()
         elif type(message) is tree.Departures:

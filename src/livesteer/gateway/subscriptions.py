@@ -1,15 +1,16 @@
 """Keeps subscribers supplied.
 
 A subscriber's first update is an ordinary query of its own, so its mistakes and its `seen` affect nobody else. Then it
-joins a topic. The gateway asks for each topic once when a step is due, with the budget that queries leave. It also asks
-whenever the run changes in a way that brings no step: a node is lost or returns, or the run resumes or ends.
+joins a topic, which is evaluated with the budget that queries leave. Unless the topic stands on the nodes, the gateway
+asks for it once when a step is due. It also asks whenever the run changes in a way that brings no step: a node is lost
+or returns, or the run resumes or ends.
 """
 
 from __future__ import annotations
 
 import asyncio
 import math
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -19,7 +20,10 @@ from msgspec.structs import replace
 
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.memory import Allowance, Memory
+from livesteer.gateway.offers import Offers
 from livesteer.gateway.run_state import RunState
+from livesteer.gateway.standing import Standing
+from livesteer.gateway.standing_topics import REVIEW_S, StandingTopics
 from livesteer.gateway.topics import Cadence, Subscriber, Topic, Update, query_for, questions_of
 from livesteer.model.errors import Overloaded, RankDied, Unavailable
 from livesteer.wire import api, codec, updates
@@ -27,7 +31,7 @@ from livesteer.wire import api, codec, updates
 SWEEP_S = 0.02
 _RETRY_S, _RETRY_S_MAX = 0.5, 2.0
 _AHEAD_STEPS = 2  # A query is made so long before its step, and waits for it in the gateway.
-_ASKS_IN_A_PASS, _OFFERS_IN_A_PASS = 8, 12  # Other clients are served between passes of the loop.
+_ASKS_IN_A_PASS = 8  # Other clients are served between passes of the loop.
 _LATEST_S, _LATEST_BYTES_MAX = 2.0, 16 << 20
 _RECENT_S = 0.1
 
@@ -35,18 +39,19 @@ Ask = Callable[[Caller, Any, Respond], None]
 
 
 class Subscriptions:
-    def __init__(self, run_state: RunState, ask: Ask, counters: Counter[str]) -> None:
+    def __init__(self, run_state: RunState, standing: Standing, ask: Ask, counters: Counter[str]) -> None:
         self.topics: dict[bytes, Topic] = {}
         self._run_state = run_state
         self._ask = ask
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._cadences: dict[Cadence, None] = {}
-        self._offers: OrderedDict[Subscriber, tuple[Update, bool]] = OrderedDict()  # still to be made, and if it is due
-        self._offerer: asyncio.Handle | None = None
+        self._offers = Offers(self._close_if_done)
         self._memory = Memory()  # for answers on their way, apart from what queries use
         self._callers: WeakValueDictionary[str, Caller] = WeakValueDictionary()
         self._condition = self._present_condition()
+        self._standing = StandingTopics(standing, self._patient, self._answered_unasked)
+        self._reviewed_at = 0.0
         self._sweeper: asyncio.Handle | None = None
         self._looker: asyncio.Handle | None = None
 
@@ -72,6 +77,7 @@ class Subscriptions:
                 del self._cadences[cadence], cadence.topic.cadences[cadence.every, cadence.interval_s]
                 if not cadence.topic.cadences:
                     del self.topics[cadence.topic.name]
+                    self._standing.withdraw(cadence.topic)
 
     def catch_up(self, subscriber: Subscriber) -> None:
         """Its sink can take the update that it is owed."""
@@ -169,6 +175,9 @@ class Subscriptions:
                     kept_bytes += latest.size
             elif topic.newest.missing and not topic.is_in_doubt and now > topic.rests_until + _LATEST_S:
                 topic.is_in_doubt, topic.rests_until = True, now  # Its ranks may only have been slow.
+        if now > self._reviewed_at + REVIEW_S:
+            self._reviewed_at = now
+            self._standing.review(self.topics.values(), self._run_state.vitals.step_s)
         self.run_state_changed()
 
     def _look(self) -> None:
@@ -177,6 +186,7 @@ class Subscriptions:
         run_state, now = self._run_state, self._loop.time()
         if (condition := self._present_condition()) != self._condition:
             self._condition = condition
+            self._standing.withdraw_all()
             for topic in self.topics.values():
                 topic.is_in_doubt = True
                 topic.rests_until = -math.inf
@@ -202,8 +212,12 @@ class Subscriptions:
             latest = topic.latest
             is_held = latest and latest.shown.step >= cadence.due_step  # It came before its interval was over.
             if latest and is_held and max(now, cadence.free_at) < latest.made_at + max(step_s, _RECENT_S):
-                self._spread(cadence, latest, to_all=False)
+                self._offers.add(cadence, latest, to_all=False)
+            elif step < cadence.due_step + cadence.patience:
+                continue
             elif not topic.asking and now >= topic.rests_until and cadence.is_wanted:
+                if cadence.patience:  # Its answers have stopped coming.
+                    self._standing.withdraw(topic)
                 due[topic] = min(max(cadence.due_step, 0), due.get(topic, 1 << 62))
         return due
 
@@ -231,31 +245,16 @@ class Subscriptions:
             topic.rests_until = now + _RETRY_S
         self._publish(topic, update, to_all=is_plain)
 
+    def _answered_unasked(self, topic: Topic, response: Any) -> None:
+        self._counters["standing_answers"] += 1
+        self._publish(topic, Update(response, self._loop.time()), to_all=False)
+
     def _publish(self, topic: Topic, update: Update, to_all: bool) -> None:
         """`to_all` also offers it to subscribers for whom no step is due."""
         self._counters["topics_evaluated"] += 1
         if topic.takes(update):
             for cadence in topic.cadences.values():
-                self._spread(cadence, update, to_all)
-
-    def _spread(self, cadence: Cadence, update: Update, to_all: bool) -> None:
-        """A subscriber that has yet to be offered the last update keeps its place, and gets this one instead."""
-        is_due, offers = cadence.takes(update.shown, self._loop.time()), self._offers
-        if is_due:
-            offers.update(dict.fromkeys(cadence.subscribers, (update, True)))
-        elif to_all:
-            offers.update({it: (update, it in offers and offers[it][1]) for it in cadence.subscribers})
-        if offers and not self._offerer:
-            self._offerer = self._loop.call_soon(self._make_offers)
-
-    def _make_offers(self) -> None:
-        offers = self._offers
-        self._offerer = self._loop.call_soon(self._make_offers) if len(offers) > _OFFERS_IN_A_PASS else None
-        for _ in range(min(len(offers), _OFFERS_IN_A_PASS)):
-            subscriber, (update, is_due) = offers.popitem(last=False)
-            subscriber.offer(update, is_due)
-            if update.shown.ended:
-                self._close_if_done(subscriber)
+                self._offers.add(cadence, update, to_all)
 
     def _failed(self, topic: Topic, failure: api.Failure, is_plain: bool, condition: tuple[object, ...]) -> None:
         """A run that lives is waited for in silence, however slow its steps. Only a plain query can tell."""

@@ -65,13 +65,27 @@ class Subscriber:
 class Cadence:
     """Its next update is the first from `due_step` on, and is not sent before `free_at`."""
 
-    __slots__ = ("due_step", "every", "free_at", "interval_s", "last", "subscribers", "topic")
+    __slots__ = (
+        "beat",
+        "beat_patience",
+        "due_step",
+        "every",
+        "free_at",
+        "interval_s",
+        "last",
+        "patience",
+        "subscribers",
+        "topic",
+    )
 
     def __init__(self, topic: Topic, every: int, interval_s: float, last: api.Shown, now: float) -> None:
         self.topic = topic
         self.every = every
         self.interval_s = interval_s
         self.subscribers: dict[Subscriber, None] = {}
+        self.beat: tuple[int, int] | None = None  # at which the ranks would answer it unasked
+        self.beat_patience = 0  # how far past `due_step` such an answer may come
+        self.patience = 0  # the same while they do come, and otherwise 0
         self._advance(last, now)
 
     @property
@@ -102,6 +116,8 @@ class Topic:
         self.timeout_s = 0.0  # the longest that a subscriber has allowed
         self.asking: object = None  # the query that is under way for it
         self.is_in_doubt = False  # Something may have changed without a step, so it is to be asked for as it is now.
+        self.stride = 0.0  # between the numbers of two steps, once that is known
+        self.barred_until = -math.inf  # from standing on the nodes
         self.rests_until = -math.inf  # after a failure
 
     @property
@@ -117,6 +133,8 @@ class Topic:
         """False if a later step has overtaken it."""
         shown, before = update.shown, self.newest
         if is_newest := (shown.attempt, shown.step) >= (before.attempt, before.step):
+            if shown.attempt == before.attempt and shown.ordinal > before.ordinal:
+                self.stride = (shown.step - before.step) / (shown.ordinal - before.ordinal)
             self.newest = shown
             self.latest = update
         return is_newest

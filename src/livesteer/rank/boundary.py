@@ -18,6 +18,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from math import inf
 from typing import Any
 
 import numpy as np
@@ -28,7 +29,7 @@ from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED
 from livesteer.frames.fence import fence
 from livesteer.frames.writer import FrameWriter
-from livesteer.rank import parting
+from livesteer.rank import parting, standing
 from livesteer.rank.accounts import Accounts
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Timed
@@ -57,7 +58,7 @@ class Boundary:
         *("_framed_at", "_gateways", "_gone_on", "_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects"),
         *("_ordinal", "_passed", "_passed_before", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
         *("_sensor", "_settled", "_shown", "_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter"),
-        *("_waiting", "_words", "_writer", "accounts", "excused", "lazy", "looking"),
+        *("_stood_at", "_waiting", "_words", "_writer", "accounts", "excused", "lazy", "looking"),
     )
 
     def __init__(
@@ -126,6 +127,7 @@ class Boundary:
         self._announced = 0
         # How many boundaries there have been, and had been at the last frame, answers and batch.
         self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
+        self._stood_at = 0  # and when standing questions last made the next one answer
         self._unfinished = 0  # batches in a row that the clock has ended with entries left over
         self._join_node()
 
@@ -212,6 +214,8 @@ class Boundary:
             if self._answering or self._keeping is not _NONE:
                 self._sensor.begin()
                 self._show(step, time, False)
+        if self._voter.standing_least < inf:
+            self._plan_standing()
         if self._bindings.bounded:
             self._bindings.end_bounds()
 
@@ -461,6 +465,20 @@ class Boundary:
             self._lane.answer(node, batches, (int(step), time, self._ledger.applied, self._ordinal))
             self._words[ANSWERING] = 0
 
+    def _plan_standing(self) -> None:
+        """After a `publish`, while some node has standing questions."""
+        self._vote_on_standing()
+        is_affordable = self._steps - self._stood_at >= self._rhythm.answer_steps
+        if is_affordable and standing.is_due(self._voter.standing_least, self._ordinal + 1):
+            self._stood_at = self._steps
+            self._asked = self._waiting = True
+            if self._agreed:
+                self._look()
+
+    def _vote_on_standing(self) -> None:
+        node = self._node
+        self._voter.standing = node.standing.vote(self._ordinal) if node and node.standing else inf
+
     def _announce(self, step: int, time: float, news: bool, listed: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
         writer, node, regular = self._writer, self._node, self._rhythm.regular
@@ -481,6 +499,8 @@ class Boundary:
     def _show_state(self, step: int, time: float) -> None:
         if node := self._node:
             self._follow_agent(node)
+            node.follow_standing(clock.now_s())
+            self._vote_on_standing()
             if node.speaks:
                 self._write_state(node, step, time)
 

@@ -32,7 +32,8 @@ class Lane:
     def answer(self, node: Node, batches: list[tuple[int, int, int]], mark: tuple[int, float, int, int]) -> None:
         """`mark` is the step, time, index and ordinal."""
         self._mark = mark
-        answer_staged(node.board, node.outbox, batches, mark, self._pieces_of)
+        asked = batches + node.standing.batches(mark[3]) if node.standing else batches
+        answer_staged(node.board, node.outbox, asked, mark, self._pieces_of)
         if self._holding:
             self._let_go()
 

@@ -5,11 +5,13 @@ from __future__ import annotations
 import contextlib
 
 from livesteer._native import arrive
-from livesteer.frames.board import CATALOGUE, LISTENER, PLACES, Board
+from livesteer.frames import standing
+from livesteer.frames.board import CATALOGUE, LISTENER, PLACES, STANDING, STANDING_UNTIL, Board
 from livesteer.frames.late_bell import LateBell
 from livesteer.frames.outbox import PLACE, Outbox
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
+from livesteer.rank.standing import StandingQuestions
 from livesteer.wire import codec
 
 
@@ -19,6 +21,8 @@ class Node:
         self._folder, self._attempt, self._rank, self._size = writer.folder, attempt, rank, size
         self._writer, self._gateways, self._catalogue = writer, gateways, Catalogue()
         self._catalogues, self._late_bell = 0, LateBell(self._folder.path)
+        self.standing: StandingQuestions | None = None
+        self._standing_word = 0
         self._open()
 
     def _open(self) -> None:
@@ -34,6 +38,13 @@ class Node:
         board = self.board
         self._writer.follow_agent(self._move)
         return self.board is not board
+
+    def follow_standing(self, now: float) -> None:
+        word = self.ints[STANDING] if self.board.floats[STANDING_UNTIL] > now else 0
+        if word != self._standing_word:
+            self._standing_word = word
+            sets = standing.read(self._folder.path, self._attempt) if word else None
+            self.standing = StandingQuestions(sets) if sets else None
 
     def _move(self) -> None:
         old_outbox = self.outbox

@@ -64,13 +64,18 @@ class Relay:
         else:
             self._send(collection)
 
+    def stand(self, gateway: Link, stand: tree.Stand) -> None:
+        self._gateways[stand.gateway] = gateway
+        for child in self._children.current:
+            self._convoy.take_along(child.link, stand)
+
     def take(self, child: Child, answers: tree.Answers) -> None:
         self._convoy.hear(answers)
         key = (answers.gateway, answers.serial, answers.asked[1])
         collection = self._open.get(key)
         if collection is None:
             collection = Collection(set())
-            if answers.serial == tree.BOUNDARY:
+            if answers.serial < 0:
                 collection.waiting = {it for it in self._children.current if it.heard}
             self._begin(key, collection)
         collection.waiting.discard(child)
@@ -78,6 +83,9 @@ class Relay:
         collection.size += sum(map(len, answers.records))
         if not collection.waiting:
             del self._open[key]
+            if answers.serial == tree.STANDING:  # An earlier step that came after this one would be a gap.
+                for earlier in [it for other, it in self._holding.items() if other[:2] == key[:2] and other < key]:
+                    self._send(earlier)
         else:
             self._holding[key] = collection
             self._timer = self._timer or self._loop.call_later(_HOLD_S, self._send_held)
@@ -110,7 +118,7 @@ class Relay:
         holding, self._holding, self._timer = self._holding, {}, None
         for key, collection in holding.items():
             self._send(collection)
-            if key[1] == tree.BOUNDARY:  # a node whose ranks had no room says nothing, so this may never be complete
+            if key[1] < 0:  # a node whose ranks had no room says nothing, so this may never be complete
                 self._open.pop(key, None)
 
     def _send(self, collection: Collection) -> None:

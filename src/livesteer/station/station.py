@@ -99,6 +99,8 @@ class Station:
     def _from_gateway(self, link: Link, message: Any) -> None:
         if type(message) is tree.Batch:
             self._relay.ask(link, message)
+        elif isinstance(message, tree.Stand):
+            self._relay.stand(link, message)
         elif isinstance(message, tree.Keep):
             for child in [it for it in self._children.current if it.heard][:2]:
                 child.link.send(message)

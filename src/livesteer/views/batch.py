@@ -130,10 +130,11 @@ def answer(
 
 
 def answer_staged(
-    board: Any, outbox: Any, asked: list[tuple[int, int, int]], mark: tuple[int, float, int, int], pieces_of: PiecesOf
+    board: Any, outbox: Any, asked: list[Any], mark: tuple[int, float, int, int], pieces_of: PiecesOf
 ) -> None:
     """As `answer`, for a rank at a boundary. For each gateway's first and last batch, it leaves a label in the outbox.
 
+    A fourth item of `asked` gives the questions, in place of the board.
     `mark` is the labels' step, time, index and ordinal. `pieces_of` is called once for each key in all the batches.
     """
     _native.answer_staged(

@@ -21,6 +21,8 @@ from livesteer.wire.receipts import Receipts, Rewind
 WATCHED_S = 60.0  # after a query or a command, in which the ranks keep fresh frames if they can afford them
 FOLLOWED_S = 5.0  # after a query that names a step, as a subscription's do, in which they show each if they can
 NODE, BOUNDARY = 0, -1  # in place of a frame's serial: a question for the agent itself, or for the ranks
+STANDING = -2  # the same, for answers to a StandingSet. Their `asked` is its version, negated, and the ordinal
+STANDS_S = 6.0  # A node drops a gateway's StandingSet unless it is renewed in this long.
 
 
 def stall_s(step_s: float) -> float:
@@ -201,6 +203,30 @@ class Answers(Message, gc=False):
         return (mark and (mark.step, mark.index)) == (theirs and (theirs.step, theirs.index))
 
 
+class StandingSet(Struct, frozen=True, array_like=True):
+    """Questions that the ranks answer at every step at which they are due."""
+
+    version: int
+    questions: list[bytes]
+    due: dict[int, dict[int, list[int]]]  # places in `questions`, by period and then by an ordinal's remainder
+
+    def is_due(self, ordinal: int) -> bool:
+        return any([ordinal % period in phases for period, phases in self.due.items()])
+
+    def questions_at(self, ordinal: int) -> bytes:
+        places = {place for period, phases in self.due.items() for place in phases.get(ordinal % period, ())}
+        return b"".join([self.questions[place] for place in sorted(places)])
+
+
+class Stand(Message):
+    """Renews a gateway's StandingSet on every node, or replaces it."""
+
+    gateway: int
+    attempt: int
+    change: StandingSet | None
+    short: bool = False  # as in a Batch
+
+
 class Keep(Message):
     """Asks the ranks for a lasting frame. It is enough that one node hears of it."""
 
@@ -326,5 +352,5 @@ Upward = (
     | Moved
     | Move
 )
-Downward = Beat | Batch | Keep | Entries | Rewind | Settings | Moved
+Downward = Beat | Batch | Stand | Keep | Entries | Rewind | Settings | Moved
 Verdict = Granted | Page | Denied
