@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from livesteer.agent import slack
 from livesteer.agent.bulk import pacing
 from livesteer.agent.meter import SPARE_SHARE, Meter
 from livesteer.budget import clock, cores
@@ -78,3 +79,24 @@ def test_what_was_owed_at_a_low_pace_is_paid_off_at_a_higher_one(tmp_path, monke
     assert sender.meter.bulk_pause_s(upload=False) > 90
     sender.pace = 0.04
     assert sender.meter.bulk_pause_s(upload=False) < 0.25
+
+
+@pytest.mark.parametrize("step_s", [0.05, 2.0])
+def test_a_gather_takes_its_pace_from_each_of_the_ranks_cores_from_the_start(tmp_path, monkeypatch, step_s):
+    here = [0]
+    monkeypatch.setattr(clock, "core", lambda: here[-1])
+    monkeypatch.setattr(slack, "move", here.extend)
+    monkeypatch.setattr(Meter, "_hear_ranks", lambda _: None)
+    monkeypatch.setattr(
+        Sender, "state", lambda _: SimpleNamespace(step_s=step_s, allowance=Allowance(1, 0.05, pace=0.04))
+    )
+    sender = Sender(tmp_path, monkeypatch, shared=True)
+    sender.meter._slack, sender.meter._ranks_cores = slack.Slack(frozenset(range(5))), frozenset(range(4))
+    sender.send(2)
+    for core in range(4):
+        assert 0.04 * 1.5 < sender.board.cores[cores.row_of(core) + cores.AGENT] < 0.04 * (2.1 + step_s / 2)
+
+
+@pytest.mark.parametrize(("allowed_s", "size"), [(1e-5, 256 << 10), (2e-3, 10**6), (0.1, pacing.SLICE_BYTES)])
+def test_a_slice_fits_in_what_one_step_allows(allowed_s, size):
+    assert pacing.Pacer(SimpleNamespace(shared=True, bulk_step_s=allowed_s)).slice_bytes == size

@@ -6,6 +6,7 @@ Gateways do that.
 
 from __future__ import annotations
 
+import math
 import threading
 from collections import Counter
 from collections.abc import Sequence
@@ -23,6 +24,7 @@ from livesteer.frames.reader import RankReader
 # On a core of its own an agent still shares caches and memory with the ranks. This much of its time counts as theirs.
 SPARE_SHARE = 0.03
 _AHEAD_S = 0.5  # bulk transfers may have so many seconds of their pace in hand
+_AHEAD_S_MIN = 0.03  # longer than a nap
 _SPELL_S_MAX = 0.02  # a longer one is charged only as it ends, and may have been on any core and in several steps
 _HALO_STEP_S_MIN = 0.005
 
@@ -65,7 +67,7 @@ class Meter:
                 box.ints[outbox.SHARERS] = sharers[affinity]
                 box.ints[outbox.SPARE] = not self.shared
 
-    def charge(self, kind: int = QUERIES) -> float:
+    def charge(self, kind: int = QUERIES, evenly: bool = False) -> float:
         """Add the calling thread's CPU time since its last charge. Returns the most that it can have cost the step."""
         now_s = clock.cpu_s()
         cpu_s = now_s - getattr(self._thread, "cpu_s", now_s)
@@ -80,7 +82,9 @@ class Meter:
             core, cost_s = clock.core(), cpu_s
             if core in self._ranks_cores and cpu_s < _SPELL_S_MAX:
                 word = cores.row_of(core) + AGENT
-            if self._slack:
+            if self._slack and evenly:
+                self._slack.deal(core, cpu_s, self._ranks_cores, self.bulk_step_s / 2)
+            elif self._slack:
                 self._slack.use(core, cpu_s)
         with self._lock:
             shared.cores[word] += cost_s
@@ -97,10 +101,18 @@ class Meter:
 
     def charge_bulk(self, upload: bool) -> None:
         """From the thread of a transfer. Later commands wait for an upload, so that never waits for a gather."""
-        cost_s = self.charge(THREADS)
+        cost_s = self.charge(THREADS, evenly=True)
+        if slack := self._slack:
+            cost_s /= slack.count_among(self._ranks_cores)
         if self._pay():
             with self._lock:
                 self._owed_s[upload] += cost_s
+
+    @property
+    def bulk_step_s(self) -> float:
+        """What transfers may take from each core in one step."""
+        state = self._ranks.state()
+        return math.inf if self.free else state.allowance.pace * state.step_s
 
     def bulk_pause_s(self, upload: bool) -> float:
         """How long until transfers may go on, if the pace stays as it is."""
@@ -114,11 +126,14 @@ class Meter:
 
     def _pay(self) -> float:
         """Returns the pace, which is 0 until the ranks have set one."""
-        pace = self._ranks.state().allowance.pace
+        state = self._ranks.state()
+        pace = state.allowance.pace
         with self._lock:
             before, self._paid_at = self._paid_at, clock.now_s()
             for upload, owed_s in self._owed_s.items():
-                self._owed_s[upload] = max(owed_s - pace * (self._paid_at - before), -pace * _AHEAD_S)
+                # A gather's nodes begin at different times, so their first bursts would each hold up a step.
+                ahead_s = _AHEAD_S if upload else min(max(state.step_s / 2, _AHEAD_S_MIN), _AHEAD_S)
+                self._owed_s[upload] = max(owed_s - pace * (self._paid_at - before), -pace * ahead_s)
         return pace
 
     def _hear_ranks(self) -> None:

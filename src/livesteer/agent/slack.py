@@ -3,6 +3,8 @@
 All ranks but the slowest wait in the reduction, and mostly the same ones from step to step. That wait is their core's
 slack, and what the agent takes within it delays nobody. So it runs on the core that has most slack left in this
 step, and so takes a little from each in turn, since the step waits only for the core that is furthest overdrawn.
+
+A transfer wants far more than the slack, so its threads take the same from every core that has ranks.
 """
 
 from __future__ import annotations
@@ -21,6 +23,7 @@ class Slack:
     def __init__(self, cores: frozenset[int]) -> None:
         self._slack_s = self._left_s = dict.fromkeys(cores, 0.0)
         self._step_s = self._step_ends_at = 0.0
+        self._turns = 0.0  # The visits that transfers have made to cores.
 
     def hear(self, waits: Iterable[tuple[int, float]], step_s: float) -> None:
         """Each rank's core and usual wait. A core on which none was seen may have a thread of the slowest."""
@@ -39,6 +42,17 @@ class Slack:
         left_s[core] = here_s = left_s[core] - cpu_s
         if here_s < (most_s := max(left_s.values())) - _VISIT_S:
             move([core for core, it in left_s.items() if it > most_s - _VISIT_S / 2])
+
+    def count_among(self, cores: frozenset[int]) -> int:
+        """Over how many of these `deal` spreads the work."""
+        return len(cores & self._slack_s.keys()) or 1
+
+    def deal(self, core: int, cpu_s: float, cores: frozenset[int], visit_s: float) -> None:
+        """Count a transfer's time, and keep the calling thread on the core whose turn it is."""
+        self._turns += min(cpu_s / max(visit_s, _VISIT_S / 4), 1.0)
+        usable = sorted(cores & self._slack_s.keys())
+        if usable and (due := usable[int(self._turns) % len(usable)]) != core:
+            move([due])
 
 
 def move(cores: Iterable[int]) -> None:

@@ -64,7 +64,7 @@ class NodeChunks:
         """A chunk's bytes, in lots. Those that must be copied come a slab at a time, so that no step pays for all."""
         first, end = self._items[number : number + 2]
         if runs := self._runs(field, slice(first, end)):
-            yield list(map(bulk.raw, runs))
+            yield runs
             return
         dtype = self.dtypes[field]
         count = max(1, SLAB_BYTES // (math.prod(self.shapes[number][1:]) * dtype.itemsize or 1))
@@ -76,7 +76,7 @@ class NodeChunks:
         """The bytes of a chunk's values."""
         return math.prod(head.shape) * sum(dtype.itemsize for dtype in self.dtypes.values())
 
-    def _runs(self, field: str, items: slice) -> list[np.ndarray]:
+    def _runs(self, field: str, items: slice) -> list[memoryview]:
         """The values where they lie, or nothing if they must be copied."""
         return []
 
@@ -112,16 +112,18 @@ class MeshChunks(NodeChunks):
         table["level"], table["rank"] = part.layout.level[patches], part.rank
         table["lo"], table["hi"] = part.layout.lo[patches], part.layout.hi[patches]
 
-    def _runs(self, field: str, items: slice) -> list[np.ndarray]:
+    def _runs(self, field: str, items: slice) -> list[memoryview]:
         part = self._parts[self._part[items.start]]
         storage = part.fields.get(field)
         if not isinstance(storage, np.ndarray) or self.spec.ghosts or not storage.flags.c_contiguous:
             return []
         rows = part.layout.row[self._patch[items]]
-        edges = [0, *(np.flatnonzero(np.diff(rows) != 1) + 1).tolist(), len(rows)]
-        if storage.dtype != self.dtypes[field] or len(rows) * storage[0].nbytes < _RUN_BYTES_MIN * (len(edges) - 1):
+        breaks, row_bytes = (rows[1:] != rows[:-1] + 1).nonzero()[0], storage[0].nbytes
+        if storage.dtype != self.dtypes[field] or len(rows) * row_bytes < _RUN_BYTES_MIN * (len(breaks) + 1):
             return []
-        return [storage[rows[first] : rows[end - 1] + 1] for first, end in pairwise(edges)]
+        firsts, lasts = [rows.item(0), *rows[breaks + 1].tolist()], [*rows[breaks].tolist(), rows.item(-1)]
+        data = bulk.raw(storage)
+        return [data[first * row_bytes : (last + 1) * row_bytes] for first, last in zip(firsts, lasts, strict=True)]
 
     def _copies(self, field: str, items: slice) -> Iterable[np.ndarray]:
         part, patches = self._parts[self._part[items.start]], self._patch[items]

@@ -11,7 +11,9 @@ from livesteer.agent.meter import Meter
 from livesteer.wire.splice import send_some
 
 # Each step waits for the busiest node, so many small bursts on all nodes cost less than a few long ones.
-SLICE_BYTES, SHARED_SLICE_BYTES = 4 << 20, 2 << 20
+SLICE_BYTES, _SHARED_UPLOAD_SLICE_BYTES = 4 << 20, 2 << 20
+_SLICE_BYTES_MIN = 256 << 10
+_SLICE_BYTES_PER_S = 5e8  # of the CPU time that one step allows; a slice takes about half of that
 _BUFFERS_MAX = 512
 _NAP_S, _SHARED_NAP_S = 0.004, 0.02  # each waking is charged, and frequent ones could take all of a small income
 _PAUSE_S_MAX = 1.0
@@ -29,7 +31,12 @@ class Pacer:
 
     @property
     def slice_bytes(self) -> int:
-        return SHARED_SLICE_BYTES if self.shared else SLICE_BYTES
+        """On many nodes some slice falls in every step, so a single one must fit in what a step allows."""
+        if not self.shared:
+            return SLICE_BYTES
+        if self._uploads:  # All nodes take it in the same few steps.
+            return _SHARED_UPLOAD_SLICE_BYTES
+        return int(min(max(_SLICE_BYTES_PER_S * self._meter.bulk_step_s, _SLICE_BYTES_MIN), SLICE_BYTES))
 
     def wait(self) -> None:
         """Blocks until a slice is affordable. The wait is bounded, so that the reader can tell it from silence."""
@@ -60,8 +67,8 @@ class Pacer:
                     break
             sent = write_some(batch)
             room -= sent
-            self._meter.charge_bulk(self._uploads)
             while pending and sent >= len(pending[-1]):
                 sent -= len(pending.pop())
             if sent:
                 pending[-1] = pending[-1][sent:]
+        self._meter.charge_bulk(self._uploads)

@@ -37,6 +37,7 @@ from livesteer.wire.splice import PageSender
 STREAMS_MAX = 64
 PORTS = range(8900, 9156)  # off loopback, a firewall needs to know them
 _LEND_BYTES_MIN = 512 << 10  # less is quicker to copy than to wait for
+_IN_FLIGHT_BYTES_MAX = 1 << 20
 _BEAT_S = 1.0
 _LOST = "it no longer keeps the step: the gather stalled, the agent restarted, or the ranks needed the memory"
 logger = logging.getLogger(__name__)
@@ -135,7 +136,9 @@ class BulkPort:
 
     def _read(self, hold: Hold, request: bulk.Read, stream: socket.socket) -> None:
         if self._pacer.shared:  # the budget holds it back; what many such streams have in flight adds up
-            stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, self._pacer.slice_bytes // 2)
+            stream.setsockopt(
+                socket.SOL_SOCKET, socket.SO_SNDBUF, min(self._pacer.slice_bytes // 2, _IN_FLIGHT_BYTES_MAX)
+            )
         else:
             lower_priority()
         lend = request.lend and stream.family == socket.AF_UNIX
