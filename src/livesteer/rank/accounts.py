@@ -31,30 +31,31 @@ class Accounts:
         self.due_s = 0.0  # how long the sensor's period is to be
         self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
-        # The agent's count of requests for a lasting frame: as last seen, and when the last one was kept.
-        self._wanted = 0
-        self._served = 0
+        self._node: Node | None = None
+        self._served = 0  # the agent's count of requests for a lasting frame, when the last one had been kept
         # The last step at which commands may have run: now, and when this rank last voted.
         self.commands_step = self._voted_step = -1
         self._lane = os.environ.get("LIVESTEER_LANE", "")
 
     def note_copy(self) -> None:
-        self._served = self._wanted
+        """Gateways repeat their request while the copy is made, and that must not bring a second."""
+        if self._node:
+            self._served = self._node.board.ints[board.WANTED]
         self.rhythm.note_copy()
 
     def cast(self, node: Node | None, cramped: bool) -> list[float]:
         """Votes, to be combined by minimum. A rank is `cramped` if it could not keep its last frame."""
         now = clock.now_s()
         self._voted_step = self.commands_step
+        self._node = node
         if not node:
             return [0.0, *self.sensor.cast_period(Signals(frameless=cramped or self._keeps_no_frames(now)), 1.0)]
         floats, words = node.board.floats, node.outbox.ints
         self.calls = node.board.ints[board.CALLS]
-        self._wanted = node.board.ints[board.WANTED]
         signals = Signals(
             watched=floats[board.WATCHED_UNTIL] > now,
             followed=floats[board.FOLLOWED_UNTIL] > now,
-            wanted=self._wanted != self._served,
+            wanted=node.board.ints[board.WANTED] != self._served,
             frameless=cramped or floats[board.FRAMELESS_UNTIL] > now or self._keeps_no_frames(now),
             short=floats[board.SHORT_UNTIL] > now,
             pressed=floats[board.PRESSED_UNTIL] > now,
