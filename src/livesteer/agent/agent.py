@@ -305,7 +305,7 @@ class Agent:
         figures = details.process_figures() | {
             "ranks": len(self.frames.readers),
             "ranks_running": count_running(self.frames.readers),
-            "step": self._ranks.state().step,
+            "step": self._ranks.newest_state().step,
             "shared_cores": self.meter.shared,
             "answered": self.answerer.answered,
             "frames_lost": self.answerer.lost,

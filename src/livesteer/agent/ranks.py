@@ -86,6 +86,12 @@ class NodeRanks:
     def state(self) -> LastBoundary:
         return self.board.read_state() if self.board else LastBoundary()
 
+    def newest_state(self) -> LastBoundary:
+        """With the last step that was answered, if that is later. Every gateway must hear of it, as clients have."""
+        state = self.state()
+        step, time = next(iter(self.outboxes.values())).last_answered() if self.outboxes else state[:2]
+        return state._replace(step=step, time=time) if step > state.step else state
+
     def catalogue(self) -> Catalogue:
         if self.board and (word := self.board.ints[board.CATALOGUE]) != self._catalogue_word:
             self._catalogue_word = word

@@ -58,7 +58,7 @@ class Reporter:
         frames, summaries = self._frames, []
         placed = frames.attempt, frames.ranks
         # In this order: a step that is reported as applied, or as fresh, has its frame and its objects before it.
-        ended, applied, state = frames.least(control.ENDED), frames.least(control.APPLIED), self._ranks.state()
+        ended, applied, state = frames.least(control.ENDED), frames.least(control.APPLIED), self._ranks.newest_state()
         newest = frames.least(control.NEWEST)
         for serial in range(max(self.reported + 1, newest - 1, 1), newest + 1):
             if frame := frames.frame(frames.attempt, serial):

@@ -40,7 +40,6 @@ STANDING, STANDING_UNTIL = 48, 49  # the agent's: an integer that names its stan
 # The ranks' state, with the shares of its allowance last. A checksum follows: any rank may write it until the agent has
 # chosen one, and may be stopped or die halfway.
 _STATE = struct.Struct(f"qddqq7dq{len(KINDS)}d")
-_MOMENT = struct.Struct("qddq")  # is the part that changes at every step
 _CHECKSUM = struct.Struct("I")
 _STATE_BYTES = slice(128, 128 + _STATE.size + _CHECKSUM.size)
 
@@ -84,8 +83,6 @@ class Board:
         parts = [memoryview(self._memory)[start : start + size] for start, size in zip(starts, sizes, strict=True)]
         self._state = LastBoundary()
         self._state_bytes = b""
-        self._allowance: Allowance | None = None  # as last written
-        self._allowance_bytes = b""
         self.ints, self.floats = parts[0].cast("q"), parts[0].cast("d")
         self.voted, self.finished = parts[1].cast("q"), parts[2].cast("q")  # by place
         self.cores = parts[3].cast("d")
@@ -93,11 +90,8 @@ class Board:
         self.staging = memoryview(self._memory)[sum(sizes[: len(sizes) - 2 * gateways]) :]  # All of the rings.
 
     def write_state(self, step: int, time: float, step_s: float, regular_from: int, allowance: Allowance) -> None:
-        if allowance is not self._allowance:
-            period, budget, rate, shares, *rates = astuple(allowance)
-            self._allowance = allowance
-            self._allowance_bytes = _STATE.pack(0, 0, 0, 0, period, budget, rate, *rates, *shares)[_MOMENT.size :]
-        data = _MOMENT.pack(step, time, step_s, regular_from) + self._allowance_bytes
+        period, budget, rate, shares, *rates = astuple(allowance)
+        data = _STATE.pack(step, time, step_s, regular_from, period, budget, rate, *rates, *shares)
         self._memory[_STATE_BYTES] = data + _CHECKSUM.pack(crc32(data))
 
     def read_state(self) -> LastBoundary:

@@ -64,6 +64,13 @@ class Outbox:
             found.append((words[:-2], self.memory[words[-2] : words[-1]]))
         return found
 
+    def last_answered(self) -> tuple[int, float]:
+        """For the agent: the step and time of the newest label, even if that has been taken. The step is -1 if none."""
+        written = self.ints[WRITTEN]
+        fence()
+        words = _LABEL.unpack_from(self.memory, 64 + (written - 1) % _LABELS * _LABEL.size)
+        return (words[5], words[6]) if written else (-1, 0.0)
+
     def take(self, count: int) -> None:
         fence()
         self.ints[TAKEN] += count

@@ -459,8 +459,6 @@ class Boundary:
         self._answered_at = self._steps
         self._publisher.fetching_s = 0.0
         if node := self._node:
-            if node.speaks:  # so that every gateway hears of a step that a client may have seen
-                self._write_state(node, step, time)
             self._words[ANSWERING] = _AT_QUERIES
             self._lane.answer(node, batches, (int(step), time, self._ledger.applied, self._ordinal))
             self._words[ANSWERING] = 0
@@ -502,11 +500,8 @@ class Boundary:
             node.follow_standing(clock.now_s())
             self._vote_on_standing()
             if node.speaks:
-                self._write_state(node, step, time)
-
-    def _write_state(self, node: Node, step: int, time: float) -> None:
-        allowance = self.accounts.controller.allowance
-        node.board.write_state(int(step), time, self._rhythm.step_s, self._regular_from, allowance)
+                allowance = self.accounts.controller.allowance
+                node.board.write_state(int(step), time, self._rhythm.step_s, self._regular_from, allowance)
 
     def _follow_agent(self, node: Node, moved: bool = False) -> None:
         if moved or node.follow_agent():

@@ -69,7 +69,7 @@ class Fielded(Steerable):
         self.static_values: dict[str, Any] = {}  # Where each static field was when it was last read.
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self.old_rules = False  # True while a command runs that was logged before format 3.
-        self._fitting: dict[str, Any] = {}  # The shape, or a list's shapes, with which each field fitted this table.
+        self._fitting: set[tuple[Any, ...]] = set()  # The shapes, or lists' shapes, that have fitted this table.
         self._owned = _NO_FLAGS
         self._lone_ndim = spec.dim if spec.kind == "mesh" else -1  # That of one patch which is not in a stack.
         self._bindings = publisher.bindings
@@ -153,7 +153,7 @@ class Fielded(Steerable):
                 if (
                     type(values) is np.ndarray
                     and values.dtype is self.dtypes[field]
-                    and values.shape == self._fitting.get(field)
+                    and values.shape in self._fitting
                     and (field not in self.static or values is self.static_values.get(field))
                 ):
                     found[field] = answers[binding] = values
@@ -293,10 +293,10 @@ class Fielded(Steerable):
         return self.misfit(field, str(problem))
 
     def _fitted(self, field: str, values: Any) -> Any:
-        shape = values.shape if type(values) is not list else list(map(getattr, values, repeat("shape"), repeat(None)))
-        if shape != self._fitting.get(field):
+        shape = values.shape if type(values) is not list else tuple(map(getattr, values, repeat("shape"), repeat(None)))
+        if shape not in self._fitting:
             self._check_fit(field, values)
-            self._fitting[field] = shape
+            self._fitting.add(shape)
         return values
 
     def _as_declared(self, field: str, values: Any, used_rows: Callable[[], np.ndarray] | None) -> Any:
