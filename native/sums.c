@@ -75,7 +75,6 @@ int sums_count(Sums *it, const double times[TIMES]) {
     it->most_s += times[TAKEN];
     double used_s = excess(own_row(it, table)[AGENT], it->seen.agent_s), idle_s = excess(times[BUSY], it->busy_s);
     it->seen.agent_s += used_s < idle_s ? used_s : idle_s;
-    it->slack_s += excess(it->left_at, it->cast_at);
     return 0;
 }
 

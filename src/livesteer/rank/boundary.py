@@ -34,7 +34,7 @@ from livesteer.rank.accounts import Accounts
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Timed
 from livesteer.rank.commands import NOTHING, Commands
-from livesteer.rank.due import Frame, Standing, decide
+from livesteer.rank.due import Frame, Standing, are_answers_due, decide
 from livesteer.rank.effects import Effects
 from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
@@ -108,7 +108,7 @@ class Boundary:
         self._asked = False  # there are questions to answer
         self._commanding = True  # `apply` has commands, schedules or declarations to see to
         self._settled = False  # the accounts have been settled, and not yet shown
-        self._waiting = True  # something may fall due even if no ballot brings news
+        self._waiting = True  # a frame or commands may fall due even if no ballot brings news
         self._skips = 0  # boundaries until the next with a ballot
 
         # This boundary's work, from `apply` to `publish`.
@@ -143,11 +143,11 @@ class Boundary:
         self._untimed.minimum(voter.votes)
         value = voter.count(True)
         self._voted = True
-        if voter.eventful or voter.asked or self._waiting or self._commanding:
+        if voter.eventful or self._waiting or self._commanding:
             self._decide()
-            self._look()
-        else:
-            self.looking = False
+        elif voter.asked:
+            self._asked |= are_answers_due(self._steps - self._answered_at, self._rhythm)
+        self._look()
         sensor.add_quick(sensor.left_at)
         return value
 
@@ -290,7 +290,6 @@ class Boundary:
 
     def _vote_alone(self, step: int) -> bool:
         """True if a ballot has been counted."""
-        self._take_outside_time()
         if self._voter.vote_alone(step):
             self._decide()
             return True
@@ -307,8 +306,8 @@ class Boundary:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
         frontier = voter.ballot.frontier
-        self._waiting = bool(voter.asked or rhythm.regular or rhythm.copy_due or frontier > applied or self._frame)
-        if not self._waiting:
+        self._waiting = bool(rhythm.regular or rhythm.copy_due or frontier > applied or self._frame)
+        if not (self._waiting or voter.asked):
             return
         standing = Standing(
             applied,
@@ -344,7 +343,7 @@ class Boundary:
         self.looking = self.looking and not votes[0]
         return bool(votes[0])
 
-    def _take_outside_time(self, cause: int = UPKEEP) -> None:
+    def _take_outside_time(self, cause: int) -> None:
         """What the solver's calls to bind, borrow and edit arrays have taken since the last boundary."""
         publisher = self._publisher
         if publisher.binding_s or publisher.lending_s:

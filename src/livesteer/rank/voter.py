@@ -199,22 +199,24 @@ class Voter(Votes):
             return False
         else:
             self._steps_left = self._accounts.rhythm.span_steps
-            self._cast_alone(step)
-            self._comm.minimum(self.votes)
-            self._count_alone()
+            self.cast(0.0, step, self._commands.habits, self._objects.changed)
+            with self._sensor.aside(UPKEEP):
+                self._comm.minimum(self.votes)
+                self.count(False)
         return True
 
     def start_next(self, step: int) -> None:
         """Cast a ballot that has a span, if they have one. Collective."""
         self._steps_left = self._accounts.rhythm.span_steps
         if self._start and self._steps_left:
-            self._cast_alone(step)
+            self.cast(0.0, step, self._commands.habits, self._objects.changed)
+            began = clock.now_s()
             self._request = self._start(self.votes)
             self.under_way = True
             if self._writer:
                 self._writer.ints[VOTING] = 0  # it waits for nobody yet
                 self._writer.pool.kept.offer()
-            self._sensor.end(UPKEEP)
+            self._sensor.add_quick(began)
 
     def finish(self) -> None:
         """Count the ballot that is under way, if there is one. Collective."""
@@ -222,12 +224,15 @@ class Voter(Votes):
         if self.under_way:
             if self._writer:
                 self._writer.ints[VOTING] = 1
-            self._sensor.begin()
-            self._request.Wait()
-            self._sensor.note_wait(*self._sensor.peek())
+            sensor, began = self._sensor, clock.now_s()
+            if not self._request.Test():
+                with sensor.aside(UPKEEP):
+                    self._request.Wait()
+                    sensor.note_wait(*sensor.peek())
             self._request = None
             self.under_way = False
-            self._count_alone()
+            self.count(False)
+            sensor.add_quick(began)
 
     def part(self, vote: int, value: float, short: bool, alone: bool) -> float:
         """Say that this rank ends, and return the least `value`. Collective, and no ballot may be under way.
@@ -263,14 +268,6 @@ class Voter(Votes):
     def _prove(self) -> None:
         if self._writer:
             self._writer.prove(int(self._proved), self._words[_OFFERS])
-
-    def _cast_alone(self, step: int) -> None:
-        self.cast(0.0, step, self._commands.habits, self._objects.changed)
-        self._sensor.begin()
-
-    def _count_alone(self) -> None:
-        self.count(False)
-        self._sensor.end(UPKEEP)
 
     def _cast_news(self) -> None:
         ledger = self._ledger
