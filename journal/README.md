@@ -105,6 +105,8 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [What a gather adds to the step](bulk-step-time.md)
 - [20 GB with no allocation, at an even pace](bulk-lean.md)
 - [One pace for bulk data](bulk-one-pace.md)
+- [Gathers from many nodes](bulk-scale.md)
+- [Nodes write their own Zarr chunks](bulk-by-nodes.md)
 - [Exports that readers can't misread](bulk-exports.md)
 
 ## Measuring and checking

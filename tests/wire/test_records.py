@@ -10,9 +10,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from livesteer.model.cluster import Cluster, split_address
-from livesteer.wire import codec, records, secure
+from livesteer.wire import bulk, codec, records, secure
 from livesteer.wire.link import Link, dial, frame
 from livesteer.wire.records import BadRecord, Opener, Sealer
+from livesteer.wire.sealed import SealedSocket
 from tests.front.fake import until
 
 KEY = bytes(range(32))
@@ -156,3 +157,29 @@ async def test_a_bad_record_ends_the_link():
     await far.lost.wait()
     listener.close()
     assert far.heard == b"a secret"
+
+
+async def test_threads_use_records_too_and_hide_their_bytes():
+    data, seen = b"a secret" * 200_000, bytearray()
+
+    def receive(stream):
+        bulk.receive_into(stream, got := memoryview(bytearray(len(data))))
+        return got
+
+    async def echo(stream):
+        with stream:
+            stream.settimeout(60)
+            await asyncio.to_thread(lambda: stream.sendall(receive(stream)))
+
+    def ask(address):
+        with secure.connect_blocking(secure.tree_keys(OURS), address, 60) as stream:
+            assert isinstance(stream, SealedSocket)
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)  # so that records are sent in parts
+            stream.sendmsg([data[:5], data[5:]])
+            return receive(stream)
+
+    listener = secure.listen_for_streams(secure.tree_keys(OURS), "127.0.0.1:0", None, echo)
+    async with await relayed(listener.address, seen, 1 << 16) as relay:
+        assert await asyncio.to_thread(ask, f"127.0.0.1:{relay.sockets[0].getsockname()[1]}") == data
+    listener.close()
+    assert len(seen) > len(data) and b"a secret" not in seen

@@ -31,8 +31,8 @@ from livesteer.model.extras import library
 from livesteer.wire import bulk
 
 FILE_BYTES = 16 << 20
-_SHARED_FILE_BYTES_MIN = 256 << 10
-_FILES_PER_NODE = 32  # The client has to join one of them.
+_SHARED_FILE_BYTES_MIN = 512 << 10
+_FILES_PER_NODE = 128  # The client has to join one of them.
 _JOINERS = 16  # threads, since each call to a shared file system is a round trip
 ATTRIBUTE = "livesteer"
 
