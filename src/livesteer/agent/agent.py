@@ -20,6 +20,7 @@ from livesteer.agent.reports import Reporter
 from livesteer.agent.slow_views import SlowViews
 from livesteer.agent.staging import Stager
 from livesteer.agent.standing import NodeStanding
+from livesteer.agent.wariness import Wariness
 from livesteer.frames import board, control, life
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
@@ -49,6 +50,7 @@ class Agent:
         self._asked = 0  # in the latest Want, whose answers start there or later
         self._placed: tuple[int, bytes] = (0, b"")
         self._budget = 0.0
+        self._wariness = Wariness()
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
         self._noted_at, self._unnoted = -math.inf, False
         self._survey_at, self._survey_s = 0.0, _SURVEY_S_MIN
@@ -184,6 +186,8 @@ class Agent:
             reported = self._speak(link, answers, in_full)
         else:
             self._want()
+        if answers and ranks.board:
+            ranks.board.ints[board.WARY] = self._wariness.hear(answers)
         if not reported:
             self._look(in_full)
         elif answers:

@@ -31,8 +31,7 @@ BATCHES = 1024
 PLACES, WANTED, CATALOGUE = range(3)
 LISTENER = 3  # the agent's listener for late bells, if it wants them
 CALLS = 4  # the agent counts the times that it has had something new for the ranks' accounts
-# The ranks': a boundary whose answers are to wait until a core is idle, or 0; and then that core, plus 1.
-HELD, IDLE_CORE = 5, 6
+WARY = 5  # the agent's: not 0 while boundaries are to wait for this node's batches
 PASSED = 56  # the ranks': 1 more than the last step at which any has gone on. It has a cache line to itself
 # Float words, all the agent's: the budget, and until when each of the budget's signals holds.
 BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, SHORT_UNTIL, PRESSED_UNTIL = range(8, 14)

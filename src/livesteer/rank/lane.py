@@ -1,10 +1,10 @@
 """The boundary lane: a rank answers stock views from the solver's live arrays, inside `publish`.
 
 The ballot decides which batches a boundary answers, so that all ranks answer each one at the same step. For each
-gateway it carries the lowest and the highest batch that is staged, and the boundary answers up to the lowest. Only a
-node's last rank to vote gives a lowest, since the others' would be out of date. A node that has lacked a batch for a
-while abstains, so a frozen agent holds the others up for one step or so. One whose batches have lately come late is
-waited for that much longer, or it would miss them all. native/ballot.c does this.
+gateway it finds the highest batch that any node has, but none beyond the lowest of the nodes that are wary, which
+agent/wariness.py explains. Only such a node's last rank to vote gives a lowest, since the others' would be out of date.
+One that has lacked a batch for a while abstains, so a frozen agent holds the others up for a step or so at most. One
+whose batches have lately come late is waited for that much longer. native/ballot.c does this.
 
 None of that is needed for a right answer. A rank labels its answers with their step and with the batches that it
 really had, and never answers a batch at a later boundary. The gateway asks again for whatever some rank has missed.

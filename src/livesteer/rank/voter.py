@@ -23,7 +23,7 @@ from livesteer._native import BALLOT_WORDS, Votes
 from livesteer.budget import clock
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S
 from livesteer.budget.sensor import COMMANDS, UPKEEP
-from livesteer.frames.board import CALLS, LAST, PLACES
+from livesteer.frames.board import CALLS, LAST, PLACES, WARY
 from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING
 from livesteer.frames.mailbox import STAGED
 from livesteer.frames.outbox import PLACE
@@ -149,7 +149,7 @@ class Voter(Votes):
         if writer:
             own = [memoryview(writer.offers), writer.ints[VOTING:], writer.ints[BALLOTS:], writer.mailbox.ints[STAGED:]]
         if node:
-            shared = [node.ints[CALLS:], node.ints[PLACES:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
+            shared = [node.ints[CALLS:], node.ints[WARY:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
             shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
         self.watch(self._sensor, (self._words, *own, *shared))
 

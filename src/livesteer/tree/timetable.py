@@ -14,7 +14,7 @@ from livesteer.wire import tree
 _STEPS_KEPT, _STEPS_MIN = 48, 3
 _LEAD_STEPS, _LEAD_S = 0.08, 0.002  # The least lead is their sum.
 _GROWTH, _SHRINKING = 1.5, 0.999  # At worst, one batch in 400 then misses.
-_RAGGED = 0.25  # If most steps are longer than the shortest by this part, a second departure is worth its message.
+_RAGGED = 0.15  # If most steps are longer than the shortest by this part, a second departure is worth its message.
 _OVERDUE = 0.9
 
 
@@ -24,7 +24,7 @@ class Timetable:
         self._ordinal = 0
         self._heard_at = 0.0
         self._steps_s: deque[float] = deque(maxlen=_STEPS_KEPT)
-        self._leads = 3.0  # times the least
+        self._leads = 1.5  # times the least
         self._aimed: dict[int, tree.Batch] = {}  # by gateway
 
     def note_sent(self, batch: tree.Batch) -> None:
