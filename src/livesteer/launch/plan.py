@@ -34,8 +34,7 @@ def count_up_from(port: int) -> Allocate:
 
 def cell_leaders(nodes: Sequence[str], cell_size: int) -> list[str]:
     """The first node of each cell, as `Cluster.home_station` divides them: evenly, `cell_size` at most."""
-    cells = math.ceil(len(nodes) / cell_size)
-    return [nodes[math.ceil(cell * len(nodes) / cells)] for cell in range(cells)]
+    return list(nodes[: math.ceil(len(nodes) / cell_size)])
 
 
 def plan_cluster(

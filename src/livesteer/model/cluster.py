@@ -131,9 +131,10 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
         return found[0] if len(found) == 1 else None
 
     def home_station(self, node: str) -> int:
+        """Nodes are dealt out in turn. Neighbours hold the same busy place, and would swamp one station."""
         if node not in self.nodes:
             raise UsageError(f"node {node!r} is not in {FILE_NAME}; set LIVESTEER_NODE to one of its nodes")
-        return self.nodes.index(node) * len(self.stations) // len(self.nodes)
+        return self.nodes.index(node) % max(len(self.stations), 1)
 
     def parents(self, node: str) -> list[str]:
         """Where a node's agent dials, in order.
