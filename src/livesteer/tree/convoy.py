@@ -17,7 +17,7 @@ from livesteer.wire.link import Link, frame
 
 _WAIT_STEPS, _WAIT_S_MAX = 0.05, 0.02
 _LATELY_STEPS = 2
-_ALONG_BYTES_MAX = 512  # A convoy may miss its boundary, and must not leave the next with two steps of a storm.
+_ALONG_BYTES_MAX = 256  # A convoy may come after a quick node has voted, and a ballot carries only a few entries.
 
 
 class Convoy:
