@@ -10,6 +10,7 @@ a smaller window.
 
 from __future__ import annotations
 
+import math
 from collections.abc import Hashable
 
 from livesteer.budget.fading import Fading
@@ -23,6 +24,8 @@ _RATE_S, _BLOCKED_S = 0.25, 0.1
 _BUSY, _PART_MIN = 0.25, 1 / 16
 _COMPANY_S = 2.0  # Another user counts as asking for this long after a query.
 _SHARE_MAX = 0.5  # One slow query leaves room for its user's others.
+_STEP_S_MIN = 0.1  # No reply is stale sooner.
+_FALL = 0.7
 
 
 class Window:
@@ -63,3 +66,37 @@ class Window:
         if len(works) == 1 or (busy := work.per_s(now)) <= _BUSY:
             return 1.0
         return max((_BUSY / busy) ** 2, _PART_MIN)
+
+
+class BoundaryWindow(Window):
+    """The ranks' answers come all at once. One user may await as many bytes as the links can carry in a step."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._bytes_per_s = 0.0
+        self._step_s = _STEP_S_MIN
+        self._burst_at = 0.0
+        self._burst_bytes = 0
+
+    def follow(self, now: float, step_s: float) -> None:
+        """Call it when a boundary's answers begin to come."""
+        # A small burst shows only the way's length, and one slow burst may have met a fault.
+        if self._burst_bytes >= _BYTES_MIN:
+            bytes_per_s = self._burst_bytes / max(self._landed_at - self._burst_at, 1e-3)
+            self._bytes_per_s = max(bytes_per_s, _FALL * self._bytes_per_s)
+        self._burst_at = now
+        self._burst_bytes = 0
+        self._step_s = max(step_s, _STEP_S_MIN)
+
+    def take(self, user: Hashable, person: Hashable, work_s: float, size: float, now: float) -> float:
+        limit = max(self._bytes_per_s * self._step_s, 2 * _BYTES_MIN) if self._bytes_per_s else math.inf
+        share = min(size / limit, _SHARE_MAX)
+        self.shares.add(user, None, share)
+        return share
+
+    def is_blocked(self, now: float) -> bool:
+        return super().is_blocked(now - self._step_s)
+
+    def note_landed(self, size: int, now: float) -> None:
+        self._burst_bytes += size
+        self._landed_at = now

@@ -9,7 +9,7 @@ from collections.abc import Hashable
 from livesteer.budget.lines import Lines, Turn
 from livesteer.budget.scheduler import Income, Job, Scheduler, Tier
 from livesteer.budget.weights import Weights
-from livesteer.budget.window import Window
+from livesteer.budget.window import BoundaryWindow, Window
 from livesteer.gateway.flight import Bill, Flight
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.status import explain_budget
@@ -38,7 +38,8 @@ class Admission:
         self._clock = asyncio.get_running_loop().time
         self._income = Income()
         self._sizes = Weights()  # of answers
-        self._windows = Window(), Window()  # for agents' event loops, and for their threads
+        self.boundary_window = BoundaryWindow()
+        self._windows = Window(), Window(), self.boundary_window  # for agents' event loops, their threads, and ranks
         self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = -math.inf
         self._explained: tuple[object, str] = None, ""
@@ -97,7 +98,7 @@ class Admission:
     def offer(self, flight: Flight, mark: tree.Mark, user: Hashable, now: float) -> Turn:
         """Take what it needs of all three, or else nothing."""
         bill, from_frame = flight.bill, mark.serial > 0
-        job, window, scheduler = bill.job, self._windows[flight.slow], self.scheduler
+        job, window, scheduler = bill.job, self._windows[flight.slow if from_frame else -1], self.scheduler
         person = job.user
         if flight.caller.is_patient and not flight.slow:  # However many they are, they fill one user's share of it.
             user = person = _SUBSCRIBERS
@@ -107,7 +108,7 @@ class Admission:
             return Turn.ALL_WAIT
         if not (job.rate == math.inf or scheduler.has_room(job)):
             return Turn.WAIT if scheduler.has_room(job, on_new_connection=True) else Turn.ALL_WAIT
-        if from_frame and window.shares.room(user) <= 0:
+        if window.shares.room(user) <= 0:
             return Turn.ALL_WAIT
         if not self.reserve(flight):
             return Turn.WAIT
@@ -117,10 +118,9 @@ class Admission:
             self._dear_bills[job.user] = bill
         flight.let_in_at = now
         flight.work_s = job.cost_s
-        if from_frame:
-            size = self._sizes.get(job.kind, bill.guessed_bytes)
-            share = window.take(user, person, job.cost_s, bill.guessed_bytes if size is None else size, now)
-            bill.share = window, user, share
+        size = self._sizes.get(job.kind, bill.guessed_bytes)
+        bill.likely_bytes = bill.guessed_bytes if size is None else size
+        bill.share = window, user, window.take(user, person, job.cost_s, bill.likely_bytes, now)
         return Turn.GO
 
     def may_stand(self, flight: Flight, mark: tree.Mark, now: float) -> bool:
@@ -179,7 +179,8 @@ class Admission:
         bill.landed_bytes += size
         if not flight.rounds:
             self._sizes.learn(bill.job.kind, bill.guessed_bytes, size)
-        self._windows[flight.slow].note_landed(size, self._clock())
+        from_frame = flight.tally is not None and flight.tally.serial > 0
+        self._windows[flight.slow if from_frame else -1].note_landed(size, self._clock())
 
     def shed(self, now: float, trip_s: float) -> list[Flight]:
         """Take out the waiting queries that are to be refused. `trip_s` is how long a quick one is in flight."""

@@ -9,8 +9,9 @@ from __future__ import annotations
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
+from livesteer.budget.window import BoundaryWindow
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.run_state import RunState
 from livesteer.wire import tree
@@ -27,8 +28,11 @@ _BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
 
 
 class Boarding:
-    def __init__(self, run_state: RunState, nodes: int, send: Callable[[int, list[Flight]], None]) -> None:
+    def __init__(
+        self, run_state: RunState, nodes: int, window: BoundaryWindow, send: Callable[[int, list[Flight]], None]
+    ) -> None:
         self._run_state = run_state
+        self._window = window
         self._send = send
         self._nodes_gap_s = min(nodes * _GAP_S_PER_NODE, _GAP_S_LARGE)
         self._loop = asyncio.get_running_loop()
@@ -67,6 +71,8 @@ class Boarding:
         boundary, now = (departures.attempt, departures.ordinal), self._loop.time()
         times = [now + it for it in departures.waits_s]
         if boundary > self._boundary or (boundary == self._boundary and times < self._departures):
+            if boundary > self._boundary:
+                self._window.follow(now, self._run_state.vitals.step_s)
             self._boundary = boundary
             self._departures = times
             if timer := self._timers[RANKS]:
@@ -126,8 +132,24 @@ class Boarding:
         self._sent_at[lane] = now
         if lane == AGENTS:
             return self._send(lane, flights)
-        # Large answers are cut by batch, so that the oldest queries need not wait for the bytes of all the others.
-        count = min(int(sum([it.bill.guessed_bytes for it in flights]) / _BATCH_BYTES) + 1, _BOUNDARY_BATCHES)
-        for number in range(count):
-            self._send(lane, flights[number * len(flights) // count : (number + 1) * len(flights) // count])
+        for batch in _in_batches(flights):
+            self._send(lane, batch)
         self._awaited_at = 0.0
+
+
+def _in_batches(flights: list[Flight]) -> list[list[Flight]]:
+    """Nodes send large answers batch by batch. So users who ask for little go first, and then each user's oldest."""
+    asked: dict[Hashable, float] = {}
+    places: dict[Flight, float] = {}  # the bytes that its user has asked for up to it
+    for it in flights:
+        places[it] = asked[it.caller.user] = asked.get(it.caller.user, 0.0) + it.bill.likely_bytes
+    batch_bytes = max(sum(asked.values()) / _BOUNDARY_BATCHES, _BATCH_BYTES)
+    batches: list[list[Flight]] = [[]]
+    room = _BATCH_BYTES if len(asked) > 1 else batch_bytes
+    for it in sorted(flights, key=places.__getitem__):
+        if room < it.bill.likely_bytes / 2 and batches[-1]:
+            batches.append([])
+            room = batch_bytes
+        batches[-1].append(it)
+        room -= it.bill.likely_bytes
+    return batches

@@ -41,6 +41,7 @@ class Bill(Struct, eq=False, gc=False):
 
     job: Job
     guessed_bytes: float = 0.0
+    likely_bytes: float = 0.0  # as learned from others of its kind
     is_open: bool = False  # from when it is let in, until it lands or is stranded
     sent: bool = False
     share: tuple[Window, Hashable, float] | None = None  # a window, its user there, and how much of it

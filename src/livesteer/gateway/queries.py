@@ -45,7 +45,7 @@ class Queries:
         self._lines = self.admission.lines
         self._lanes = Lanes(run_state)
         self._flights = Flights(run_state, tallies, self._lanes, counters, self)
-        self.boarding = Boarding(run_state, self._nodes, self._send_batch)
+        self.boarding = Boarding(run_state, self._nodes, self.admission.boundary_window, self._send_batch)
         self._parked: list[Flight] = []
         self._sweeper: asyncio.Handle | None = None
         self._pumper: asyncio.Handle | None = None
