@@ -121,7 +121,7 @@ def test_a_gaps_region_holds_its_nodes_patches_though_they_have_moved(boot, lane
         world.run(0.1)
 
 
-@pytest.mark.parametrize("frozen", [["agent1"], ["agent1", "station0"]])
+@pytest.mark.parametrize("frozen", [["agent1"], ["agent1", "station1"]])
 def test_a_gaps_region_stays_small_while_no_patch_moves(boot, frozen):
     class Strips(Toy):
         def _mine(self, step):
@@ -135,7 +135,7 @@ def test_a_gaps_region_stays_small_while_no_patch_moves(boot, frozen):
         world.freeze(name)
     world.run(5)
     [gap] = user.call(lambda run: run["row"].sum("level", allow_partial=True)).missing
-    assert gap.region[::2] == (0 if "station0" in frozen else PATCHES / 4, PATCHES / 2)
+    assert gap.region[::2] == (PATCHES / 4, PATCHES if "station1" in frozen else PATCHES / 2)
 
 
 class Copied(Toy):
