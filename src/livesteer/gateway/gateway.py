@@ -16,6 +16,7 @@ from livesteer.gateway.budgets import Budgets
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.commands import Commands
 from livesteer.gateway.confirmed import Confirmed
+from livesteer.gateway.errands import Errands
 from livesteer.gateway.feed import LogFeed
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.history import read_history
@@ -75,6 +76,7 @@ class Gateway:
         mover = Mover(cluster, log, self.children)
         self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
         self.spawn(mover.keep_up())
+        log.courier = self._errands = Errands(cluster, self.index, self.spawn)
         log.on_change = self._log_changed
         self._log_changed()
         await self.children.listen(cluster.gateways[self.index].tree, self.listen)
@@ -85,6 +87,7 @@ class Gateway:
         self._convoy.close()
         self.queries.close()
         self.recorder.close()
+        self._errands.close()
         self._blob_server.close()
         self.blobs.close()
         for task in self._tasks:
@@ -203,6 +206,9 @@ class Gateway:
     def _called(self, link: Link, request: Any) -> None:
         if isinstance(request, tree.Bulk):
             self._blob_server.serve(link, request.request)
+        elif isinstance(request, tree.Errand):
+            if not self.recorder.broken:
+                self.log.run_errand(request.request)
         else:
             self.spawn(self.services.get(type(request), self._log_server.serve)(link, request))
 

@@ -5,6 +5,10 @@ offers the result to the store as the next record. If another gateway took that 
 that gateway's record and decides again. Answers leave only after the store has returned the record, so an ack
 always follows the sync. Requests that arrive during a round share the next one.
 
+A lost race costs a sync. So while the disks are slow, gateways send their commands and outcomes to one of them, as
+*errands*. The sender keeps each in its queue, and answers it once the log shows it to be a repeat. If that takes too
+long, it writes the request itself. So nothing rests on which gateway writes, or on an errand's arrival.
+
 Nothing here uses a thread, a wall clock or randomness, so it runs unchanged in virtual time.
 """
 
@@ -16,17 +20,19 @@ import logging
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any
+from itertools import takewhile
+from typing import TYPE_CHECKING, Any, Protocol
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import chain, resume
 from livesteer.log.history import History, outcome_bytes
-from livesteer.log.records import EPOCH_BITS, Damaged, tag_of
-from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Submission, answer_to, clip
+from livesteer.log.records import EPOCH_BITS, Damaged, Refusal, tag_of
+from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Refused, Submission, answer_to, clip
 from livesteer.log.state import State
-from livesteer.log.store import RefusedStore, Store, cancel
+from livesteer.log.store import SLOW_SYNC_S, RefusedStore, Store, cancel
 from livesteer.model.cluster import Restore, Topology
 from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Hold, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
@@ -42,9 +48,40 @@ POLL_S = 0.25
 PATIENCE_S = 5.0  # for a batch that keeps losing its position to other gateways
 LOSSES_BEFORE_CLAIM = 2
 CLAIM_S = 0.1  # the longest that a gateway is waited for after it has claimed a turn
+ERRAND_S, ERRAND_SYNCS = 0.2, 6  # together, how long an errand is waited for
 
 Answered = Callable[[asyncio.Future[Any]], None]
 logger = logging.getLogger(__name__)
+
+
+class Courier(Protocol):
+    def send(self, errand: bytes) -> bool:
+        """Whether it has gone to a gateway, which gives it to `run_errand`."""
+
+    def missed(self) -> None: ...
+
+
+class _Submit(Struct, array_like=True, tag=True):
+    client: str
+    born: int
+    seq: int
+    digest: bytes
+    body: bytes | None
+    refusal: Refusal | None
+    kinds: frozenset[str]
+
+    @classmethod
+    def of(cls, it: Submission) -> _Submit:
+        refusal = Refusal(it.refusal.code, clip(it.refusal.message), it.refusal.retry_after_s) if it.refusal else None
+        return cls(it.client, int(it.born), it.seq, it.digest, it.body, refusal, it.kinds)
+
+
+class _Save(Struct, array_like=True, tag=True):
+    attempt: int
+    outcomes: list[Outcome]
+
+
+_decode_errand = msgspec.msgpack.Decoder(_Submit | _Save).decode
 
 
 class _Request(Struct):
@@ -53,6 +90,7 @@ class _Request(Struct):
     future: asyncio.Future[Any]
     alone: bool = False  # it reads stored history, so no other request may come before it in its record
     answered: Answered | None = None
+    errand_until: float = 0.0  # it is left to another gateway until then
 
     def settle(self, answer: Any) -> None:
         if not self.future.done():
@@ -102,6 +140,7 @@ class CommandLog:
         self.problem = ""  # why the last round failed, if it did
         self.refusal = ""  # why the store was not opened, if it wasn't
         self.marker: Marker | None = None  # which the log then owns
+        self.courier: Courier | None = None
         self.conflicts = 0  # rounds lost to another gateway
         self._state, self._writer = state, writer
         self._history = History(store, state, run_id)
@@ -298,10 +337,27 @@ class CommandLog:
         known = self._state.clients.get(submission.client)
         if known and known.has_shed(submission.seq) and self._worker and len(self._lookups) < LOOKUPS_MAX:
             return self._look_up(replace(submission, body=None), known.position, answered)
+        return self._submit(submission, answered, _Submit.of(submission) if self._sends_errands else None)
+
+    def _submit(self, submission: Submission, answered: Answered | None, errand: Struct | None) -> asyncio.Future[int]:
         refusal = submission.refusal
         size = 4 * min(len(refusal.message), MESSAGE_CHARS_MAX) if refusal else len(submission.body or b"")
         size = min(size, ENTRY_BYTES_MAX) + len(submission.client) + 128
-        return self._enqueue(lambda draft: draft.submit(submission), size, answered=answered)
+        return self._enqueue(lambda draft: draft.submit(submission), size, answered=answered, errand=errand)
+
+    @property
+    def _sends_errands(self) -> bool:
+        return self.courier is not None and self.store.commit_s > SLOW_SYNC_S
+
+    def run_errand(self, data: bytes) -> None:
+        it = _decode_errand(data)
+        if isinstance(it, _Save):
+            size = sum(map(outcome_bytes, it.outcomes))
+            done = self._enqueue(lambda draft: draft.save(it.attempt, it.outcomes), size, reserved=True)
+        else:
+            submission = Submission(it.client, it.born, it.seq, it.digest, it.body, it.refusal, kinds=it.kinds)
+            done = self._submit(submission, None, None)
+        done.add_done_callback(asyncio.Future.exception)
 
     def _look_up(self, submission: Submission, last: int, answered: Answered | None) -> asyncio.Future[int]:
         """An answer never changes, so this holds up no round."""
@@ -334,7 +390,8 @@ class CommandLog:
         return await self._save(attempt, batch, size)
 
     def _save(self, attempt: int, outcomes: list[Outcome], size: int) -> asyncio.Future[int]:
-        return self._enqueue(lambda draft: draft.save(attempt, outcomes), size, reserved=True)
+        errand = _Save(attempt, outcomes) if self._sends_errands else None
+        return self._enqueue(lambda draft: draft.save(attempt, outcomes), size, reserved=True, errand=errand)
 
     async def begin_attempt(
         self,
@@ -394,6 +451,7 @@ class CommandLog:
         alone: bool = False,
         reserved: bool = False,
         answered: Answered | None = None,
+        errand: Struct | None = None,
     ) -> asyncio.Future[Any]:
         """The run's own requests are `reserved`: they have room that clients can't fill."""
         request, room = _Request(decide, size, self._loop.create_future(), alone, answered), 1.25 if reserved else 1
@@ -402,6 +460,8 @@ class CommandLog:
         elif len(self._queue) >= room * QUEUE_MAX or self._queue_bytes + size > room * QUEUE_BYTES_MAX:
             request.settle(Unavailable("too many requests are waiting for the command log; try again"))
         else:
+            if errand and self.courier and self.courier.send(msgspec.msgpack.encode(errand)):
+                request.errand_until = self._loop.time() + ERRAND_S + ERRAND_SYNCS * self.store.commit_s
             self._queue.append(request)
             self._queue_bytes += size
             self._wake.set()
@@ -423,7 +483,7 @@ class CommandLog:
                     await self._vet()
                     self._adopt(await self._read(self.store, self.run_id, self._writer))
                 if self._queue:
-                    await self._commit()
+                    await (self._follow_errands() if self._queue[0].errand_until else self._commit())
                 else:
                     await self._catch_up()
                     if self.marker:  # the gateway that acked these may be lost with its marks
@@ -446,6 +506,39 @@ class CommandLog:
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 await self._wake.wait()
+
+    async def _follow_errands(self) -> None:
+        """Answers those at the front of the queue that the log now holds, or waits for the first."""
+        if self._heard > self.position:
+            await self._catch_up()
+        if answers := self._answers_to_errands():
+            if self.marker:
+                await self.marker.advance(self.position, self._state.link, self.head)
+            return self._apply([], answers)
+        if not (until := self._queue[0].errand_until) or self._heard > self.position:
+            return
+        if (left_s := until - self._loop.time()) > 1e-4:
+            return await self._sleep(left_s)
+        await self._catch_up()  # The watch may have missed it.
+        if not self._answers_to_errands() and self.courier:
+            self.courier.missed()
+            for request in self._queue:
+                request.errand_until = 0.0
+
+    def _answers_to_errands(self) -> list[Any]:
+        answers, draft = [], Draft(self._state)
+        for request in takewhile(lambda it: it.errand_until, self._queue):
+            try:
+                answer = request.decide(draft)
+            except Refused as refusal:
+                answer = refusal
+            except SteeringError:  # which stands only if the state is the newest, as a round finds out
+                request.errand_until = 0.0
+                break
+            if not draft.is_empty:
+                break
+            answers.append(answer)
+        return answers
 
     async def _give_way(self) -> None:
         """Catches up with what the watch has told, and lets the gateways that have claimed a turn go first."""
@@ -486,7 +579,7 @@ class CommandLog:
         size = 0
         while len(answers) < len(self._queue) and size < BATCH_BYTES_MAX:
             request = self._queue[len(answers)]
-            if request.alone and answers:
+            if request.errand_until or (request.alone and answers):
                 break
             try:
                 answer = request.decide(draft)
@@ -513,10 +606,11 @@ class CommandLog:
         return stands
 
     async def _catch_up(self) -> None:
-        self._heard = 0
-        while found := await self.store.read(self.position + 1):
+        heard, self._heard = self._heard, 0
+        while found := await (self.store.glance if heard > self.position else self.store.read)(self.position + 1):
             self._apply(found)
             if self._worker and (self._queue or len(found) == 1):
+                self._heard = max(self._heard, heard)
                 return
 
     def _apply(self, found: list[bytes], answers: Sequence[Any] = ()) -> None:

@@ -108,6 +108,15 @@ class EtcdStore(Store):
                 self.etcd.prefer_another()
         return await self._read_sound(position, count_max)
 
+    async def glance(self, position: int) -> list[bytes]:
+        keys = self._key(b"r", position), self._key(b"r", position + self._loose_max)
+        with suppress(TooLarge, Damaged):
+            answer = await self.etcd.read([get(self._closed, serializable=True), get(*keys, serializable=True)])
+            closed, loose = (result.response_range.kvs for result in answer.responses)
+            if loose and loose[0].key == keys[0] and not closed:
+                return [pair.value for pair in loose if unseal_bytes(pair.value, "a record")]
+        return await self.read(position)
+
     async def _read_sound(self, position: int, count_max: int) -> list[bytes]:
         found = self._found(await self._transact_or_read(position, count_max, [], []), position, count_max)
         for offset, stored in enumerate(found):
@@ -217,7 +226,15 @@ class EtcdStore(Store):
 
     @property
     def ailments(self) -> list[str]:
-        return self._health.ailments
+        return self._health.ailments + super().ailments
+
+    @property
+    def syncs_s(self) -> dict[str, float]:
+        return self._health.syncs_s
+
+    @property
+    def commit_s(self) -> float:
+        return self.etcd.commit_s
 
     def watch(self, wake: Wake) -> None:
         async def follow() -> None:

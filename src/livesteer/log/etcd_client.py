@@ -120,6 +120,7 @@ class Etcd:
         )
         self._cluster = cluster
         self._preferred = first % len(self.endpoints)
+        self.commit_s = 0.0  # of the disks that a write waits for; each copy that is sent again costs them a sync
         self._headers: dict[str, str] = {}
         self._watching: aiohttp.ClientResponse | None = None
         self._grpc: Grpc | None = None
@@ -161,7 +162,7 @@ class Etcd:
     async def call(self, method: str, request: Any) -> bytes:
         """The first answer from any endpoint. After Unavailable the request may still take effect."""
         body = msgspec.json.encode(request)
-        resend_s = RESEND_S + len(body) / RESEND_BYTES_PER_S
+        resend_s = RESEND_S + 3 * self.commit_s + len(body) / RESEND_BYTES_PER_S
         loop = asyncio.get_running_loop()
         began = loop.time()
         deadline, why = began + DEADLINE_S + 2 * resend_s, "no answer"
@@ -174,7 +175,7 @@ class Etcd:
                 for task in done:
                     source, error = tries.pop(task), task.exception()
                     if error is None:
-                        self._prefer(source)
+                        self.prefer(source)
                         if (took_s := loop.time() - began) > resend_s:
                             logger.info("the command log took %.2f s to answer, at %s", took_s, self.endpoints[source])
                         return task.result()
@@ -283,9 +284,9 @@ class Etcd:
                 yield line
 
     def prefer_another(self) -> None:
-        self._prefer((self._preferred + 1) % len(self.endpoints))
+        self.prefer((self._preferred + 1) % len(self.endpoints))
 
-    def _prefer(self, endpoint: int) -> None:
+    def prefer(self, endpoint: int) -> None:
         if endpoint != self._preferred and self._watching:
             self._watching.close()  # its member may be frozen; the watch starts again at the new one
         self._preferred = endpoint

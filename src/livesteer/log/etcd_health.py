@@ -1,59 +1,135 @@
-"""What is wrong with an etcd that still answers reads: a member that is gone, or a full quota."""
+"""How each member of an etcd is: gone, at its quota, or on a slow disk. The run's own leader is moved off such a disk.
+
+A commit waits for the leader's disk, and for most of all disks. A follower's slow disk delays only its own answers.
+"""
 
 from __future__ import annotations
 
 import asyncio
+import logging
+import re
+from collections import deque
+from contextlib import suppress
 
+import aiohttp
 import msgspec
 from msgspec import Struct
 
 from livesteer.log.etcd_client import Etcd
-from livesteer.model.errors import UsageError
+from livesteer.log.store import SLOW_SYNC_S
+from livesteer.model.errors import SteeringError, UsageError
 
 PROBE_S, PROBE_ABSENT_S = 2.0, 0.25
 ABSENT_S = 5.0  # longer than a member takes to restart
+SYNCS_MIN = 4  # in one reading
+BETTER = 3  # times as fast, for a disk to be worth an election
+_SYNCS = re.compile(rb"^etcd_disk_wal_fsync_duration_seconds_sum (\S+)\n\S+_count (\S+)", re.MULTILINE)
+
+logger = logging.getLogger(__name__)
 
 
-class _Status(Struct):
+class _Header(Struct, frozen=True):
+    member_id: str = ""
+
+
+class _Status(Struct, frozen=True, rename={"learner": "isLearner"}):
+    header: _Header = _Header()
+    leader: str = "0"
+    learner: bool = False
     errors: list[str] = []
+
+
+class _Member:
+    def __init__(self) -> None:
+        self.status = _Status()
+        self.absence = ""  # why it doesn't answer
+        self._totals = (0.0, 0.0)  # of seconds and syncs, at the last reading
+        self._means_s: deque[float] = deque(maxlen=2)
+
+    @property
+    def sync_s(self) -> float:
+        """The lesser of two readings, so that one stall is no slow disk. 0 until there are two."""
+        return min(self._means_s) if len(self._means_s) == 2 else 0.0
+
+    @property
+    def leads(self) -> bool:
+        return self.status.leader == self.status.header.member_id
+
+    def take(self, total_s: float, count: float) -> None:
+        before_s, before = self._totals if count >= self._totals[1] and total_s >= self._totals[0] else (0.0, 0.0)
+        if count - before >= SYNCS_MIN:
+            self._means_s.append((total_s - before_s) / (count - before))
+            self._totals = total_s, count
 
 
 class Health:
     def __init__(self, etcd: Etcd) -> None:
         self._etcd = etcd
-        self._absent: dict[str, str] = {}  # and why
-        self._full: set[str] = set()
+        self._members = [_Member() for _ in etcd.endpoints]
 
     @property
     def ailments(self) -> list[str]:
-        found = [f"the command log's etcd member at {url} does not answer ({why})" for url, why in self._absent.items()]
-        if self._full:
+        found = [
+            f"the command log's etcd member at {url} does not answer ({it.absence})"
+            for url, it in zip(self._etcd.endpoints, self._members, strict=True)
+            if it.absence
+        ]
+        if any("NOSPACE" in error for it in self._members for error in it.status.errors):
             found.append("the command log's etcd is at its quota, and takes no commands until it is given room")
         return found
 
-    async def follow(self) -> None:
-        await asyncio.gather(*map(self._follow, self._etcd.endpoints))
+    @property
+    def syncs_s(self) -> dict[str, float]:
+        members = zip(self._etcd.endpoints, self._members, strict=True)
+        return {url: it.sync_s for url, it in members if it.sync_s and not it.absence}
 
-    async def _follow(self, url: str) -> None:
-        now, failures = asyncio.get_running_loop().time, 0
-        heard = now()
+    async def follow(self) -> None:
+        await asyncio.gather(*map(self._follow, range(len(self._members))))
+
+    async def _follow(self, index: int) -> None:
+        member, now = self._members[index], asyncio.get_running_loop().time
+        heard, failures = now(), 0
         while True:
             await asyncio.sleep(PROBE_ABSENT_S if failures else PROBE_S)
+            url = self._etcd.endpoints[index]
             try:
-                errors = await self._ask(url)
+                member.status = await self._ask(url)
             except Exception as error:  # whatever it is, this must go on, or the last verdict would stand for good
-                errors, failures = [], failures + 1
+                member.status, failures = _Status(), failures + 1
                 if failures > 1 and now() > heard + ABSENT_S:  # one failure may be this process's own pause
-                    self._absent[url] = str(error).removeprefix(f"{url}: ")[:200] or "silence"
-            else:
-                heard, failures = now(), 0
-                self._absent.pop(url, None)
-            (self._full.add if any("NOSPACE" in it for it in errors) else self._full.discard)(url)
+                    member.absence = str(error).removeprefix(f"{url}: ")[:200] or "silence"
+                continue
+            heard, failures, member.absence = now(), 0, ""
+            await self._read_syncs(url, member)
+            if member.leads:
+                await self._avoid_slow_disks(index)
 
-    async def _ask(self, url: str) -> list[str]:
+    async def _ask(self, url: str) -> _Status:
         try:
             async with asyncio.timeout(ABSENT_S):
                 answer = await self._etcd.call_one(url, "maintenance/status", b"{}")
         except UsageError:  # it is there, and tells only its administrator
-            return []
-        return msgspec.json.decode(answer, type=_Status).errors
+            return _Status()
+        return msgspec.json.decode(answer, type=_Status)
+
+    async def _read_syncs(self, url: str, member: _Member) -> None:
+        request = self._etcd.session.get(f"{url}/metrics", headers={"Accept-Encoding": "identity"})
+        with suppress(aiohttp.ClientError, OSError):
+            async with asyncio.timeout(PROBE_S), request as answer:
+                if found := _SYNCS.search(await answer.read()):
+                    member.take(*map(float, found.groups()))
+
+    async def _avoid_slow_disks(self, leading: int) -> None:
+        etcd, leader = self._etcd, self._members[leading]
+        voters = [it for it in self._members if it.sync_s and it.status.header.member_id and not it.status.learner]
+        voters.sort(key=lambda it: it.sync_s)
+        etcd.commit_s = max(it.sync_s for it in [leader, *voters[: len(self._members) // 2 + 1]])
+        if not voters or voters[-1].sync_s < SLOW_SYNC_S:
+            return
+        if etcd.is_own and leader.sync_s > max(SLOW_SYNC_S, BETTER * voters[0].sync_s):
+            url, request = etcd.endpoints[leading], msgspec.json.encode({"targetID": voters[0].status.header.member_id})
+            with suppress(SteeringError, TimeoutError):  # another gateway may have been first
+                await asyncio.wait_for(etcd.call_one(url, "maintenance/transfer-leadership", request), ABSENT_S)
+                logger.info("the command log is no longer led by %s, whose disk is slow", url)
+            leading = self._members.index(voters[0])
+        etcd.prefer(leading)

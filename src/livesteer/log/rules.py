@@ -98,11 +98,16 @@ class Draft:
         self._seqs: dict[str, int] = {}
         self._receipts: dict[tuple[str, int], StoredAnswer] = {}
 
+    @property
+    def is_empty(self) -> bool:
+        has_news = self._decisions or self._outcomes or self.actions or self._revisions
+        return not has_news and self.control == self.state.control
+
     def record(self, writer: int, even_if_empty: bool = False) -> bytes | None:
+        if self.is_empty and not even_if_empty:
+            return None
         state = self.state
         control = None if self.control == state.control else self.control
-        if not (self._decisions or self._outcomes or self.actions or self._revisions or control or even_if_empty):
-            return None
         hash = state.hash if self._decisions else b""
         news = self._decisions, self._outcomes, control, list(self.actions.values()), list(self._revisions.values())
         kinds = tuple(sorted(self.kinds - state.kinds))

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from time import monotonic
 from typing import Any, NoReturn, TypeVar
 
 from livesteer.log.disk import sync_folder
@@ -62,9 +63,21 @@ class SqliteStore(Store):
         self._folded = False  # since it was opened; until then the -wal file may end with a torn write
         self._next: tuple[int, bytes] | None = None  # the position and link that follow the last append
         self._damage = ""
+        self._appends_s = [0.0] * 6
 
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
-        return await self._thread.run(partial(self._guarded, self._append, position, [record], link), hold=True)
+        def timed() -> list[bytes]:
+            began = monotonic()
+            found = self._guarded(self._append, position, [record], link)
+            self._appends_s = [*self._appends_s[1:], monotonic() - began]
+            return found
+
+        return await self._thread.run(timed, hold=True)
+
+    @property
+    def syncs_s(self) -> dict[str, float]:
+        """The least of the last few, so that one stall is no slow disk."""
+        return {str(self.path): least_s} if (least_s := min(self._appends_s)) else {}
 
     async def extend(self, position: int, records: list[bytes], link: bytes) -> None:
         """Appends many records with one sync."""

@@ -10,6 +10,8 @@ from livesteer.log.records import Damaged
 
 READ_RECORDS_MAX = 512
 READ_BYTES_MAX = 2 << 20
+SLOW_SYNC_S = 0.01  # from here on, a lost race between gateways costs more than a hop between them
+AILING_SYNC_S = 0.08  # and from here on, the operator is told
 
 
 Wake = Callable[[int, int | None], None]  # a position; and the writer, if it is a claim
@@ -35,6 +37,10 @@ class Store(ABC):
     async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
         """Consecutive records from `position` on: at least one, if there are any."""
 
+    async def glance(self, position: int) -> list[bytes]:
+        """Like `read`, for a record that is known to be there. It need not wait for the newest."""
+        return await self.read(position)
+
     async def record_at(self, position: int) -> bytes | None:
         """Unlike `read`, this may ask far beyond the end."""
         return next(iter(await self.read(position, 1)), None)
@@ -49,7 +55,21 @@ class Store(ABC):
     @property
     def ailments(self) -> list[str]:
         """What an operator should mend, though calls may still succeed. It is kept up once `watch` is called."""
-        return []
+        return [
+            f"the command log's disk at {place} is slow: a sync takes {1000 * sync_s:.0f} ms"
+            for place, sync_s in self.syncs_s.items()
+            if sync_s > AILING_SYNC_S
+        ]
+
+    @property
+    def syncs_s(self) -> dict[str, float]:
+        """How long a sync has lately taken on each of its disks."""
+        return {}
+
+    @property
+    def commit_s(self) -> float:
+        """The same for the disks that an append waits for, if the store is shared."""
+        return 0.0
 
     def watch(self, wake: Wake) -> None:  # noqa: B027
         """Calls `wake` when others append or claim. Calls may be late, lost or repeated."""

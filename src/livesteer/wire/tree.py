@@ -302,6 +302,12 @@ class Finish(Message):
     outcomes: list[Outcome]
 
 
+class Errand(Message):
+    """From another gateway: a request for `CommandLog.run_errand`. It has no answer, and more may follow."""
+
+    request: bytes
+
+
 class Bulk(Message):
     """Turns the link into one for large arrays. The request is for `livesteer.bulk` to read."""
 
@@ -347,6 +353,7 @@ Upward = (
     | Seal
     | Fetch
     | Finish
+    | Errand
     | Bulk
     | Revoked
     | Moved
