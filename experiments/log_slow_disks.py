@@ -17,7 +17,7 @@ import numpy as np
 import livesteer
 from tests.found.deployment_support import deployment
 
-RATE, SECONDS, CLIENTS = 4.0, 50.0, 24
+RATE, SECONDS, CLIENTS = 4.0, 150.0, 24
 
 
 def main(home: Path, delays_ms: list[int]) -> None:

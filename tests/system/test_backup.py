@@ -56,7 +56,8 @@ def test_a_run_moves_between_hosts_stores_and_folders_with_every_command(site):
             site.kill(*roles)
             site.folder = site.home / "elsewhere"
         options, resume = ("--resume", "--from", "backup"), f"step{step + 15}"
-    assert replayed(site, last=130)["level"] == 4130
+    start(site, 1, "--resume")
+    assert Job(site, "last", last=130, resume=resume).state()["level"] == replayed(site, last=130)["level"] == 4130
 
 
 @pytest.mark.parametrize("gateways", [1, 3])

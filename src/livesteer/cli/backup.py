@@ -40,7 +40,11 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
         attempt = int(started_file(folder, old.run_id).read_bytes()) if old else 0
     seed = asyncio.run(restoring.make_seed(source, folder, old, attempt))
     note_attempt(folder, seed.run_id, seed.attempt)
-    kept = {name: getattr(old, name) for name in ("budget", "shared_cores") if old and not options.is_given(name)}
+    kept = {
+        name: getattr(old, name)
+        for name in ("budget", "shared_cores", "gather_dir")
+        if old and not options.is_given(name)
+    }
     if old:
         kept |= {"heartbeat_s": old.heartbeat_s, "silence_s": old.silence_s}
         acked = max([it.head for it in marks.read_marks(marks_in(folder, old)).values()], default=0)

@@ -58,6 +58,7 @@ class _Figures(Collector):
         yield _family(gauge, "state", "1 for the run's present state", "state", states)
         yield _family(gauge, "overhead_part_ratio", "What the overhead is made of", "part", status.shares)
         yield _family(gauge, "held_back_seconds", "The wait for a user's next dear request", "user", status.held_back)
+        yield _family(gauge, "log_sync_seconds", "The time that a sync of the log takes", "disk", status.log_sync_s)
         lanes = {lane: int(lane == status.lane) for lane in ("frames", "boundary")}
         yield _family(gauge, "lane", "1 for the way in which meshes are read now", "lane", lanes)
         yield _family(gauge, "nodes", "Nodes in each state", "state", nodes)

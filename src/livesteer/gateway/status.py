@@ -119,6 +119,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         gateway.held_back(),
         sorted(it.rank for it in deaths),
         _first(deaths),
+        log.store.syncs_s,
     )
 
 

@@ -202,7 +202,8 @@ class LocalCluster:
         gateways = [] if old else [HOST] * self.gateways
         cluster = plan_cluster(nodes, gateways, stations, self._claims.port, self._etcd, **settings)
         if old:
-            cluster = replace(cluster, run_id=old.run_id, secret=old.secret, gateways=old.gateways, log=old.log)
+            kept = ("run_id", "secret", "gateways", "log", "restore")
+            cluster = replace(cluster, **{name: getattr(old, name) for name in kept})
         return replace(cluster, shm_dir=str(self._claims.shared_memory(Path(cluster.shm_dir))))
 
     def _seen_from(self, source: str) -> Cluster:

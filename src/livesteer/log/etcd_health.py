@@ -44,12 +44,12 @@ class _Member:
         self.status = _Status()
         self.absence = ""  # why it doesn't answer
         self._totals = (0.0, 0.0)  # of seconds and syncs, at the last reading
-        self._means_s: deque[float] = deque(maxlen=2)
+        self.means_s: deque[float] = deque(maxlen=2)
 
     @property
     def sync_s(self) -> float:
-        """The lesser of two readings, so that one stall is no slow disk. 0 until there are two."""
-        return min(self._means_s) if len(self._means_s) == 2 else 0.0
+        """The lesser of two readings, so that one stall is no slow disk. 0 until there is one."""
+        return min(self.means_s, default=0.0)
 
     @property
     def leads(self) -> bool:
@@ -58,7 +58,7 @@ class _Member:
     def take(self, total_s: float, count: float) -> None:
         before_s, before = self._totals if count >= self._totals[1] and total_s >= self._totals[0] else (0.0, 0.0)
         if count - before >= SYNCS_MIN:
-            self._means_s.append((total_s - before_s) / (count - before))
+            self.means_s.append((total_s - before_s) / (count - before))
             self._totals = total_s, count
 
 
@@ -81,7 +81,7 @@ class Health:
     @property
     def syncs_s(self) -> dict[str, float]:
         members = zip(self._etcd.endpoints, self._members, strict=True)
-        return {url: it.sync_s for url, it in members if it.sync_s and not it.absence}
+        return {url: it.sync_s for url, it in members if len(it.means_s) > 1 and not it.absence}
 
     async def follow(self) -> None:
         await asyncio.gather(*map(self._follow, range(len(self._members))))
@@ -123,7 +123,8 @@ class Health:
         etcd, leader = self._etcd, self._members[leading]
         voters = [it for it in self._members if it.sync_s and it.status.header.member_id and not it.status.learner]
         voters.sort(key=lambda it: it.sync_s)
-        etcd.commit_s = max(it.sync_s for it in [leader, *voters[: len(self._members) // 2 + 1]])
+        awaited = [leader, *voters[: len(self._members) // 2 + 1]]
+        etcd.commit_s = max([it.means_s[-1] for it in awaited if it.means_s], default=0.0)
         if not voters or voters[-1].sync_s < SLOW_SYNC_S:
             return
         if etcd.is_own and leader.sync_s > max(SLOW_SYNC_S, BETTER * voters[0].sync_s):

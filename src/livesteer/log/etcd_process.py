@@ -38,6 +38,8 @@ _SETTINGS = {
     "auto-compaction-mode": "revision",
     "auto-compaction-retention": 1000,
     "snapshot-count": 500,  # a joining member copies a snapshot much sooner than it replays thousands of entries
+    # Flushing the database holds up all answers for two syncs. By default etcd does so ten times a second.
+    "backend-batch-interval": "10m",
     "max-wals": 2,
     "max-snapshots": 2,
     "enable-v2": "false",

@@ -335,6 +335,7 @@ class Status(Message):
     held_back: dict[str, float] = {}  # users whose next dear request has to wait, and for how many seconds at least
     dead_ranks: list[int] = []  # `ranks_reachable` counts these too, since their last kept step can be read
     first_dead: int | None = None  # the rank that was seen to die first, by the nodes' clocks
+    log_sync_s: dict[str, float] = {}  # how long a sync has lately taken on each of the log's disks
 
 
 class SetBudget(Message):
