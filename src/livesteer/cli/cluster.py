@@ -127,7 +127,14 @@ def _moved(old: Cluster, new: Cluster) -> Cluster:
     if new.log.endpoints and not old.log.endpoints:
         raise UsageError(f"the run's log is in SQLite, and can't be moved to etcd. {cure}")
     kept = [name for name in ("budget", "shared_cores", "gather_dir") if not options.is_given(name)]
-    kept += ["run_id", "secret", "restore", "heartbeat_s", "silence_s", *([] if new.log.endpoints else ["log"])]
+    kept += [
+        "run_id",
+        "secret",
+        "restore",
+        "heartbeat_s",
+        "silence_s",
+        *([] if new.log.endpoints and not new.log.peers else ["log"]),
+    ]
     return replace(new, budget_id=options.budget_id(old), **{name: getattr(old, name) for name in kept})
 
 

@@ -107,6 +107,8 @@ class MarkFile:
         self._slot ^= 1
 
     def sync(self) -> None:
+        if self._fd is None:
+            return
         with open(self.path, "rb", 0) as file:
             os.fsync(file.fileno())
         if self.is_new:
