@@ -69,8 +69,17 @@ steps=()
 trap : TERM USR1 USR2
 finish() {
     kill -INT "${steps[@]}" 2> /dev/null || true
+    wait_briefly
+    on_hosts agent rm -rf "$shm" &
+    wait_briefly
+}
+
+# An srun that had a task on a lost node never ends. A role takes 13 s at most.
+wait_briefly() {
+    local deadline=$((SECONDS + 15))
+    while [ -n "$(jobs -rp)" ] && [ "$SECONDS" -lt "$deadline" ]; do sleep 0.1 || true; done
+    kill -KILL $(jobs -rp) 2> /dev/null || true
     wait
-    (on_hosts agent rm -rf "$shm") || true
 }
 trap finish EXIT
 

@@ -98,7 +98,10 @@ class Tender:
             mending = asyncio.create_task(self._mend_until_a_node_is_lost())
             while solver.poll() is None and (self._ending or not (mending.done() or self._watch.survivors_hang)):
                 await asyncio.sleep(_POLL_S)
-            if (code := solver.returncode) is not None and (self._ending or not is_a_death(code)):
+            code = solver.returncode
+            if code == signal.SIGTERM and Path(command[0]).name.startswith(("mpiexec", "mpirun")):
+                code = -code  # MPICH's gives the bare number of the signal that ended a rank.
+            if code is not None and (self._ending or not is_a_death(code)):
                 break
             cause = "a rank has died" if code is None else f"the simulation {describe_exit(code)}"
             await _end(solver)
