@@ -4,6 +4,7 @@
 #SBATCH --ntasks-per-node=31
 #SBATCH --exclusive
 #SBATCH --time=04:00:00
+#SBATCH --open-mode=append
 
 # Runs a simulation with steering, as an ordinary user. Submit it from a folder that all nodes share, with
 # `livesteer` on the PATH and Slurm 22.05 or later:
@@ -15,7 +16,7 @@
 #   SPARES=2 sbatch --no-kill examples/steered.sbatch .. # and keep the last two nodes to replace lost ones
 #
 # A simulation that is started again has the same command line, and must find its own checkpoint. Without --no-kill,
-# Slurm ends a job that loses a node. This script runs on the first node, so the job can't outlive that one.
+# Slurm ends a job that loses a node. This script runs on the first node, so the job is requeued if it loses that one.
 #
 # Ask for one task fewer than a node has cores, and the agent has a core to itself. Add --mpi=pmi2, or whatever
 # your MPI needs, through SLURM_MPI_TYPE.
@@ -91,6 +92,15 @@ for role in "${roles[@]}"; do
     on_hosts "$role" --output="$LIVESTEER_DIR/$role.log" --open-mode=append --label "${as_node[@]}" "${task[@]}" &
     steps+=($!)
 done
+
+# With --no-kill, a job that has lost this script's node would sit idle until its time is up.
+if [ "$spares" -gt 0 ]; then
+    on_hosts spare sh -c 'trap : USR1 USR2; trap "exit 0" INT TERM
+        until sleep 20; left=$(squeue -h -j "$SLURM_JOB_ID" -t R -o %N) && [ -n "$left" ] &&
+            names=$(scontrol show hostnames "$left") && ! echo "$names" | grep -qxF "$0"; do :; done
+        scontrol requeue "$SLURM_JOB_ID"' "$(head -n 1 "$LIVESTEER_DIR/hosts/agent")" &
+    steps+=($!)
+fi
 
 ready=(livesteer ready --timeout "${READY_S:-300}")
 if ! "${ready[@]}" || ! (on_hosts agent "${as_node[@]}" "${ready[@]}" --agent); then

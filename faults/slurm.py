@@ -1,7 +1,6 @@
 """`python -m faults.slurm`: the batch script loses a node, under a real Slurm of this trial's own.
 
 It needs root, and Debian's slurmctld, slurmd, slurm-client and munge. Each node is a network namespace.
-The simulation ends by itself, or with `--cancel` by `scancel`.
 """
 
 from __future__ import annotations
@@ -18,17 +17,19 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import click
+
 import livesteer
 from faults.site import APART, NETWORK, Site
 from faults.stage import ROOT
 from livesteer.launch.process_list import live_processes
 
-WAIT_S = 120.0
+WAIT_S = 180.0
 _CONFIGURATION = """
 ClusterName=trial
 SlurmctldHost={controller}({network}.1)
 SlurmUser=root
-AuthInfo=socket={top}/munge.socket
+AuthInfo=socket={top}/munge.socket,cred_expire=10
 StateSaveLocation={top}/state
 SlurmdSpoolDir={top}/spool-%n
 SlurmctldPidFile={top}/slurmctld.pid
@@ -75,7 +76,7 @@ def start_slurm(site: Site, nodes: list[str]) -> None:
         site.start(node, "slurmd", ["slurmd", "-D", "-N", node])
 
 
-def lose_a_node(site: Site, shm: str) -> None:
+def lose_a_node(site: Site, shm: str, first: bool, cancel: bool) -> None:
     def slurm(*words: object, **env: str) -> str:
         return subprocess.check_output(list(map(str, words)), env=site.env | env, cwd=site.top, text=True).strip()
 
@@ -86,7 +87,7 @@ def lose_a_node(site: Site, shm: str) -> None:
         status = run.status()
         return (status.attempt, status.state, status.ranks_reachable) == (attempt, "running", 4)
 
-    start_slurm(site, nodes := site.new_hosts("c", 3))
+    start_slurm(site, nodes := site.new_hosts("c", 4))
     until(lambda: slurm("sinfo", "-h", "-o", "%t") == "idle", "the nodes are up")
     options = ["--parsable", "--no-kill", "--nodes=3", "--ntasks-per-node=2", f"--output={site.output('', 'job')}"]
     script = [ROOT / "examples" / "steered.sbatch", "sh", "-c", _RANK]
@@ -95,15 +96,15 @@ def lose_a_node(site: Site, shm: str) -> None:
     with livesteer.connect(site.folder, timeout=WAIT_S) as run:
         until(lambda: is_running(1), "the run is whole")
         run["water"].add("inflow", 1.0).wait()
-        site.lose(nodes[1])
+        site.lose(nodes[0 if first else 1])
         until(lambda: is_running(2), "the run is whole after losing a node")
         run["water"].add("inflow", 10.0).wait()
-        until(lambda: slurm("squeue", "-h", "-o", "%D") == "2", "Slurm has taken the node from the job")
+        until(lambda: first or slurm("squeue", "-h", "-o", "%D") == "2", "Slurm has taken the node from the job")
         signal_a_rank(signal.SIGKILL)
         until(lambda: is_running(3), "the run is whole after losing a rank")
         run["water"].add("inflow", 100.0).wait()
         assert run["water"].min("inflow").value == run["water"].max("inflow").value == 111
-    if "--cancel" in sys.argv:
+    if cancel:
         slurm("scancel", job)
     else:
         signal_a_rank(signal.SIGTERM)
@@ -112,13 +113,16 @@ def lose_a_node(site: Site, shm: str) -> None:
     assert '"checksum"' in said and "Restart 3" not in said and "closing without the log" not in said
 
 
-def main() -> None:
+@click.command()
+@click.option("--first", is_flag=True, help="Lose the node that the script runs on, so that the job is requeued.")
+@click.option("--cancel", is_flag=True, help="End with scancel, where otherwise the simulation ends by itself.")
+def main(first: bool, cancel: bool) -> None:
     if os.getpid() != 1:
         sys.exit(subprocess.call([*APART, sys.executable, "-m", "faults.slurm", *sys.argv[1:]], cwd=ROOT))
     with tempfile.TemporaryDirectory() as top, tempfile.TemporaryDirectory(dir="/dev/shm") as shm:
         site = Site(Path(top))
         try:
-            lose_a_node(site, shm)
+            lose_a_node(site, shm, first, cancel)
         except BaseException:
             subprocess.call(["tail", "-n", "40", site.output("", "slurmctld"), site.output("", "job")])
             raise

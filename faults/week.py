@@ -149,20 +149,26 @@ class Week(Stage):
             for process in ending:
                 process.wait(END_S)
         if not is_live:
-            site.livesteer("backup", "backup", *(f"--data={site.disk(host)}" for host in site.hosts("log")))
+            for host in site.hosts("log"):
+                shutil.copytree(site.disk(host), site.disk("login"), dirs_exist_ok=True)
+            site.livesteer("backup", "backup", *["--data", site.disk("login")] * bool(site.hosts("log")))
         for disk in (*(self.folder / "disks").iterdir(), site.folder / "runs"):
             shutil.rmtree(disk, ignore_errors=True)
 
     @contextmanager
     def fault(self, kind: str, role: str, name: str) -> Iterator[None]:
         """One that no rank should notice."""
-        self.trial.faults.append(fault := Fault(kind, role, name, time.time(), alone=True, spare=True))
+        self.trial.faults.append(
+            fault := Fault(
+                kind, "lone " * (self.setting.gateways == 1) + role, name, time.time(), alone=True, spare=True
+            )
+        )
         print(f"{time.strftime('%X')} {role} {name}: {kind}", flush=True)
         yield
         self.wait(lambda: f"{name} is still in the run" if name in self.site.hosts(role) else None)
         self.wait(self.ailment)
         fault.healed = time.time()
-        self.note(f"{role} {kind}, until its successor is sound", fault.healed - fault.begun)
+        self.note(f"{fault.role} {kind}, until its successor is sound", fault.healed - fault.begun)
         time.sleep(CALM_S)
 
     @contextmanager
@@ -214,10 +220,9 @@ def replace_a_live_gateway_by_hand(week: Week) -> None:
     (new,) = site.new_hosts("y", 1)
     with week.fault("replaced by hand", "gateway", host := min(site.hosts("gateway"))):
         site.livesteer("replace", host, new, "--address", site.addresses[new])
-        week.start_role("log", new)
-        week.start_role("gateway", new)
+        for kind in (kind for kind in KINDS if new in site.hosts(kind)):
+            week.start_role(kind, new)
         week.await_end_of(host, "gateway")
-    week.lose(host)
 
 
 def kill_a_rank(week: Week) -> None:
@@ -231,7 +236,7 @@ def lose_a_node(week: Week) -> None:
 
 
 def cut_off_a_node_that_returns(week: Week) -> None:
-    with week.death("a node cut off"):
+    with week.death("a node cut off" if week.setting.gateways > 1 else "the first node cut off"):
         week.site.cut(host := week.site.hosts("agent")[0])
     week.site.mend(host)
     time.sleep(CALM_S)
@@ -253,7 +258,7 @@ TROUBLES: list[list[Trouble]] = [  # of the first jobs; the even ones have three
         cut_off_a_gateway_that_returns,
         replace_a_live_gateway_by_hand,
     ],
-    [lose_the_first_node],
+    [lose_the_first_node, cut_off_a_node_that_returns, replace_a_live_gateway_by_hand],
 ]
 
 

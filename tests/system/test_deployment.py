@@ -79,6 +79,7 @@ def in_a_slurm_job(home, port, addresses):
         stand_in = Path(__file__).with_name(f"fake_{name}.py")
         (home / "bin" / name).write_text(f'#!/bin/sh\nexec "{sys.executable}" "{stand_in}" "$@"\n')
         (home / "bin" / name).chmod(0o700)
+    (home / "bin" / "squeue").symlink_to(shutil.which("true"))
     env = os.environ | {"PATH": f"{home / 'bin'}:{os.environ['PATH']}", "SLURM_EXPORT_ENV": "PATH,HOME"}
     env |= {"SHM": str(home / "shm"), "PORT": str(port), "CELL_SIZE": "1", "RUN": "run"}
     return env | {"ADDRESSES": " ".join(addresses)}

@@ -18,8 +18,9 @@ from livesteer.cli import cluster as role_commands
 from livesteer.cli import launch_options as options
 from livesteer.launch import roles, system, topology
 from livesteer.launch.claims import Claims
+from livesteer.launch.losses import LOST_S_DEFAULT
 from livesteer.launch.restarts import Restarts, StatusWatch
-from livesteer.launch.tending import LOST_S_DEFAULT, Tender
+from livesteer.launch.tending import Tender
 from livesteer.model.cluster import load_cluster, same_host
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -50,6 +51,8 @@ def replace(folder: Path, old: str, new: str, address: str | None) -> None:
     for kind, index in slots:
         which = f"--node {new}" if kind == "agent" else f"--index {index}"
         lines.append(f"  livesteer {kind:7} --supervise {which}  on {new}")
+    if ("gateway", 0) in slots and not cluster.log.endpoints:
+        lines.append(f"The gateway needs its log. If that is in a --data folder on {old}, copy the folder first.")
     click.echo("\n".join(lines))
 
 

@@ -34,18 +34,16 @@ class Mover:
         topology.answer(self._cluster, caller, request)
 
     async def keep_up(self) -> None:
-        """A lone gateway is replaced in the run's folder, with nobody to log that. So its successor does."""
-        cluster, moved = self._cluster, asyncio.Event()
-        cluster.followers.append(moved.set)
-        if not cluster.layout.version:
-            await moved.wait()
-        while True:
+        """A station that it lacks may not know where it is, or may know that it has been replaced."""
+        cluster = self._cluster
+        while cluster.layout.id:
             linked = self._children.by_name
             lacking = [it for number, it in enumerate(cluster.all_stations) if f"station{number}" not in linked]
-            await asyncio.gather(self.log_own(), *(topology.swap(cluster, address) for address in lacking))
+            await asyncio.gather(self._log_own(), *(topology.swap(cluster, address) for address in lacking))
             await asyncio.sleep(topology.CALL_EVERY_S)
 
-    async def log_own(self) -> None:
-        if self._log.topology != self._cluster.topology:
+    async def _log_own(self) -> None:
+        """A lone gateway is replaced in the run's folder, with nobody to log that. So its successor does."""
+        if self._cluster.layout.version and self._log.topology != self._cluster.topology:
             with suppress(SteeringError):
                 await self._log.set_topology(self._cluster.topology)

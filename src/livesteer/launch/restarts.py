@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 COUNT = "LIVESTEER_RESTART"  # tells the command how many starts came before this one
 SURVIVORS_S = 3.0  # for the other ranks to end by themselves, once one has died
-ASK_EVERY_S = 0.25
+ASK_EVERY_S = 0.5
 _USERS_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, *WARNING_SIGNALS)
 
 

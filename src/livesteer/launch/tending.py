@@ -1,9 +1,4 @@
-"""Looking after a run on a cluster: spares take the places of lost hosts, and the simulation is started again.
-
-1. A host is lost when its kernel, which had answered, has been silent for LOST_S. A refused connection is an answer.
-2. Steering never ends a simulation that works. So a node is kept for as long as the run is seen to take steps.
-3. A host that answers, but whose roles don't, is lost too. A node is judged so only while no simulation is running.
-"""
+"""Looking after a run on a cluster: spares take the places of lost hosts, and the simulation is started again."""
 
 from __future__ import annotations
 
@@ -13,47 +8,29 @@ import signal
 import subprocess
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import psutil
 
 from livesteer.launch import family, topology
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import LaunchError
+from livesteer.launch.losses import ROUND_S, Losses, Prober, to_probe
 from livesteer.launch.restarts import Restarts, StatusWatch, is_a_death
 from livesteer.launch.sentinel import Sentinel
 from livesteer.launch.supervisor import describe_exit
 from livesteer.launch.system import WARNING_SIGNALS
-from livesteer.model.cluster import Cluster, load_cluster, split_address
+from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import SteeringError
 
-LOST_S_DEFAULT = 5.0
-PROBE_S = 0.5  # between rounds, and the wait for each answer
+if TYPE_CHECKING:
+    from livesteer.wire.api import Status
+
 END_S = 1.0  # for a launcher to end its ranks, before it is killed
+_NEWS_S = 2.0  # for the status to name a node that has just fallen silent
 _POLL_S = 0.05
-
-
-def ports_to_probe(cluster: Cluster) -> dict[str, tuple[str, int, bool]]:
-    """For each host: its address, a port, and whether a role should be listening there."""
-    layout, hosts = cluster.layout, topology.hosts_by_kind(cluster)
-    found = {it: (layout.addresses.get(it, it), layout.port, False) for it in (*cluster.nodes, *layout.spares)}
-    for kind in ("station", "gateway"):
-        for index, host in enumerate(hosts[kind]):
-            found[host] = (*split_address(topology.address_of(cluster, kind, index)), True)
-    return found
-
-
-async def probe(address: str, port: int, has_role: bool) -> str:
-    """Gives up, empty or silent."""
-    try:
-        async with asyncio.timeout(PROBE_S):
-            transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, address, port)
-    except ConnectionRefusedError:
-        return "empty" if has_role else "up"
-    except OSError:
-        return "silent"
-    transport.abort()
-    return "up"
 
 
 class Tender:
@@ -61,14 +38,12 @@ class Tender:
         self._folder = folder
         self._cluster = load_cluster(folder)
         self._watch = watch
-        self._lost_s = lost_s
+        self._losses = Losses(lost_s)
+        self._prober = Prober()
         self._say = say
         self._said: set[str] = set()
-        self._now = asyncio.get_running_loop().time
         self._ending = False
         self._solver: subprocess.Popen[bytes] | None = None
-        self._states: dict[str, str] = {}  # of the hosts that have ever been up
-        self._down_s: dict[str, float] = {}
 
     async def serve(self, command: Sequence[str], restarts: Restarts) -> int:
         """The command's last status. With no command, it replaces hosts until a signal."""
@@ -76,7 +51,7 @@ class Tender:
         for number in (signal.SIGINT, signal.SIGTERM, *WARNING_SIGNALS):
             asyncio.get_running_loop().add_signal_handler(number, self._signalled, number, sentinel)
         try:
-            await self._look()
+            await self._look(None)
             while not command and not self._ending:
                 await self._mend(is_idle=False)
             return await self._keep_running(command, restarts)
@@ -117,43 +92,33 @@ class Tender:
         return ""
 
     async def _mend_between_attempts(self) -> None:
-        while not self._ending:
-            lacking = [it for it in await self._mend(is_idle=True) if it in self._cluster.nodes]
-            if lacking and not self._spare():
-                raise LaunchError(f"{lacking[0]} is lost, and no spare is left; resume the run on other hosts")
-            if self._down_s.keys().isdisjoint(self._cluster.nodes):
+        """Until every node is sound, so that no restart is spent on one that is about to be found lost."""
+        for rounds in count(1):
+            lacking = await self._mend(is_idle=True)
+            if lacking and lacking[-1] in self._cluster.nodes and not self._losses.spare(self._cluster):
+                raise LaunchError(f"{lacking[-1]} is lost, and no spare is left; resume the run on other hosts")
+            is_sound = rounds * ROUND_S >= _NEWS_S and not any(map(self._losses.is_in_doubt, self._cluster.nodes))
+            if is_sound or self._ending:
                 return
 
     async def _mend(self, is_idle: bool) -> list[str]:
         """One round. Returns the nodes that were found to be lost, whether they could be replaced or not."""
-        await asyncio.gather(self._look(), asyncio.sleep(PROBE_S))
-        cluster, status = self._cluster, self._watch.status
-        lost = [host for host, down_s in self._down_s.items() if down_s >= self._lost_s and not self._ending]
-        if not is_idle:
-            works = status is not None and status.state in ("running", "paused", "ended")
-            lost = [it for it in lost if it not in cluster.nodes or (self._states[it] == "silent" and not works)]
-        for host in sorted(lost, key=lambda it: it not in cluster.layout.hosts["gateway"]):  # Gateways log the rest.
+        await asyncio.gather(self._look(self._watch.status), asyncio.sleep(ROUND_S))
+        cluster = self._cluster
+        lost = [] if self._ending else self._losses.lost(cluster, self._watch.status, is_idle)
+        for host in lost:
             await self._replace(host)
         return [host for host in lost if host in cluster.nodes]
 
-    async def _look(self) -> None:
-        """Time is counted in rounds, so that a pause of this process makes no host seem lost."""
+    async def _look(self, status: Status | None) -> None:
         with suppress(SteeringError):
             self._cluster = load_cluster(self._folder)  # A person may have replaced a host.
-        ports, status = ports_to_probe(self._cluster), self._watch.status
-        states = dict(zip(ports, await asyncio.gather(*(probe(*it) for it in ports.values())), strict=True))
-        for node in status.nodes if status and "ok" in status.stations.values() else ():
-            if node.state in ("lost", "silent") and states.get(node.name) == "up":
-                states[node.name] = "empty"
-        self._states = {host: state for host, state in states.items() if state == "up" or host in self._states}
-        down = [it for it, state in self._states.items() if state != "up" and it not in self._cluster.layout.spares]
-        self._down_s = {host: self._down_s.get(host, 0.0) + PROBE_S for host in down}
-
-    def _spare(self) -> str | None:
-        return next((it for it in self._cluster.layout.spares if self._states.get(it) == "up"), None)
+        ports = to_probe(self._cluster, status)
+        answers = await asyncio.gather(*(self._prober.ask(*it) for it in ports.values()))
+        self._losses.take_round(self._cluster, status, dict(zip(ports, answers, strict=True)))
 
     async def _replace(self, host: str) -> None:
-        if not (spare := self._spare()):
+        if not (spare := self._losses.spare(self._cluster)):
             return self._say_once(f"{host} is lost, and no spare is left.")
         try:
             with Claims() as claims:

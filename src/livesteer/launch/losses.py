@@ -1,0 +1,108 @@
+"""Which of a run's hosts are lost.
+
+1. A host is *silent* if its kernel, which had answered, no longer does. A refused connection is an answer.
+2. It is *empty* if its roles, which had answered, no longer do. A gateway may only be reading a long log, so that
+   takes much longer to lose a host.
+3. Steering never ends a simulation that works. While one runs, a node is lost only if it is silent and no step is seen.
+
+Time is counted in rounds, so that a pause of this process makes no host seem lost.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import socket
+from enum import Enum, auto
+from typing import TYPE_CHECKING
+
+from livesteer.launch import topology
+from livesteer.model.cluster import Cluster, split_address
+
+if TYPE_CHECKING:
+    from livesteer.wire.api import Status
+
+LOST_S_DEFAULT = 5.0
+ROUND_S = 0.5  # also the wait for each answer
+EMPTY_FACTOR = 12
+
+
+class Answer(Enum):
+    ACCEPTED = auto()
+    REFUSED = auto()
+    NONE = auto()
+
+
+class Prober:
+    """It looks each name up once, so that it neither loads the name server nor depends on it."""
+
+    def __init__(self) -> None:
+        self._numeric: dict[str, str] = {}
+
+    async def ask(self, host: str, port: int) -> Answer:
+        loop = asyncio.get_running_loop()
+        try:
+            if host not in self._numeric:
+                self._numeric[host] = str((await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))[0][4][0])
+            async with asyncio.timeout(ROUND_S):
+                transport, _ = await loop.create_connection(asyncio.Protocol, self._numeric[host], port)
+        except ConnectionRefusedError:
+            return Answer.REFUSED
+        except OSError:
+            return Answer.NONE
+        transport.abort()
+        return Answer.ACCEPTED
+
+
+def _listeners(cluster: Cluster) -> dict[str, tuple[str, int]]:
+    hosts = topology.hosts_by_kind(cluster)
+    slots = [(host, kind, index) for kind in ("station", "gateway") for index, host in enumerate(hosts[kind])]
+    return {host: split_address(topology.address_of(cluster, kind, index)) for host, kind, index in slots}
+
+
+def to_probe(cluster: Cluster, status: Status | None) -> dict[str, tuple[str, int]]:
+    """Nodes that the gateway hears are left out, since probing a thousand would take much of a core."""
+    layout = cluster.layout
+    heard = {node.name for node in status.nodes if node.state == "ok"} if status else set()
+    others = [host for host in (*cluster.nodes, *layout.spares) if host not in heard]
+    return {host: (layout.addresses.get(host, host), layout.port) for host in others} | _listeners(cluster)
+
+
+class Losses:
+    def __init__(self, lost_s: float) -> None:
+        self._lost_s = lost_s
+        self._answered: set[str] = set()  # hosts whose kernels ever have
+        self._served: set[str] = set()  # and whose gateway or station has
+        self._silent_s: dict[str, float] = {}
+        self._empty_s: dict[str, float] = {}
+
+    def take_round(self, cluster: Cluster, status: Status | None, answers: dict[str, Answer]) -> None:
+        self._answered.update(host for host, it in answers.items() if it is not Answer.NONE)
+        listeners = _listeners(cluster)
+        self._served.update(host for host in listeners if answers[host] is Answer.ACCEPTED)
+        silent = [host for host, it in answers.items() if it is Answer.NONE and host in self._answered]
+        empty = [host for host in listeners if answers[host] is Answer.REFUSED and host in self._served]
+        if status and "ok" in status.stations.values():
+            empty += [node.name for node in status.nodes if node.state in ("lost", "silent")]
+        self._silent_s = {host: self._silent_s.get(host, 0.0) + ROUND_S for host in silent}
+        self._empty_s = {host: self._empty_s.get(host, 0.0) + ROUND_S for host in empty}
+
+    def lost(self, cluster: Cluster, status: Status | None, is_idle: bool) -> list[str]:
+        """Gateways' hosts come first, since gateways log the others' replacements."""
+        works = not is_idle and status is not None and status.state in ("running", "paused", "ended")
+        nodes, hosts = set(cluster.nodes), cluster.layout.hosts
+
+        def is_lost(host: str) -> bool:
+            is_silent, empty_s = self._silent_s.get(host, 0.0) >= self._lost_s, self._empty_s.get(host, 0.0)
+            if host in nodes:
+                return (is_silent and not works) or (is_idle and empty_s >= self._lost_s)
+            return is_silent or empty_s >= EMPTY_FACTOR * self._lost_s
+
+        return [host for host in dict.fromkeys([*hosts["gateway"], *hosts["station"], *cluster.nodes]) if is_lost(host)]
+
+    def is_in_doubt(self, host: str) -> bool:
+        return host in self._silent_s or host in self._empty_s
+
+    def spare(self, cluster: Cluster) -> str | None:
+        """One that has never answered may only be behind a firewall."""
+        sound = [host for host in cluster.layout.spares if not self.is_in_doubt(host)]
+        return min(sound, key=lambda host: host not in self._answered, default=None)

@@ -1,0 +1,84 @@
+"""When `livesteer tend` takes a host to be lost, and how a replacement is laid out."""
+
+from __future__ import annotations
+
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from livesteer.launch.losses import EMPTY_FACTOR, ROUND_S, Answer, Losses, to_probe
+from livesteer.launch.plan import count_up_from, plan_cluster
+from livesteer.launch.topology import hosts_by_kind, plan_replacement, slots_on
+from livesteer.model.cluster import Cluster, Layout, LogPlace
+from livesteer.model.errors import UsageError
+
+LOST_S = 5.0
+
+
+def laid_out(spares: int = 2) -> Cluster:
+    hosts = {"gateway": ["g1", "g2", "g3"], "station": ["c1", "c3"]}
+    layout = Layout("id", hosts=hosts, spares=[f"x{number}" for number in range(spares)])
+    nodes = ["c1", "c2", "c3"]
+    return plan_cluster(nodes, hosts["gateway"], ["c1"], count_up_from(7400), LogPlace(), ["c3"], layout=layout)
+
+
+def watch(losses: Losses, seconds: float, state: str, troubles: dict[str, Answer]):
+    cluster = laid_out()
+    nodes = [SimpleNamespace(name=it, state="lost" if it in troubles else "ok") for it in cluster.nodes]
+    status = SimpleNamespace(state=state, nodes=nodes, stations={"station0": "ok"}) if state else None
+    for _ in range(round(seconds / ROUND_S)):
+        losses.take_round(cluster, status, {it: troubles.get(it, Answer.ACCEPTED) for it in to_probe(cluster, status)})
+    return cluster, status
+
+
+@pytest.mark.parametrize(
+    ("host", "answer", "seconds", "state", "is_idle", "is_lost"),
+    [
+        ("g2", Answer.NONE, LOST_S, "running", False, True),
+        ("g2", Answer.NONE, LOST_S - ROUND_S, "running", False, False),
+        ("g2", Answer.REFUSED, 30.0, "running", False, False),
+        ("g2", Answer.REFUSED, EMPTY_FACTOR * LOST_S, "running", False, True),
+        ("c2", Answer.NONE, LOST_S, "stalled", False, True),
+        ("c2", Answer.NONE, LOST_S, "", False, True),
+        ("c2", Answer.NONE, 600.0, "running", False, False),
+        ("c2", Answer.REFUSED, 600.0, "stalled", False, False),  # a dead agent, in a long step
+        ("c2", Answer.REFUSED, LOST_S, "dead", True, True),
+        ("x0", Answer.NONE, 600.0, "running", False, False),
+    ],
+)
+def test_what_loses_a_host(host, answer, seconds, state, is_idle, is_lost):
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    assert losses.lost(*watch(losses, seconds, state, {host: answer}), is_idle) == [host] * is_lost
+    assert losses.spare(laid_out()) == ("x1" if host == "x0" else "x0")
+
+
+@pytest.mark.parametrize("troubles", [{"c2": Answer.NONE}, {"g1": Answer.REFUSED}])
+def test_neither_a_firewall_nor_a_slow_first_start_loses_a_host(troubles):
+    losses = Losses(LOST_S)
+    assert losses.lost(*watch(losses, 600.0, "stalled", troubles), is_idle=False) == []
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_series_of_replacements_keeps_the_slots_and_gives_no_address_twice(seed):
+    random, cluster, first = Random(seed), laid_out(spares=12), laid_out()
+    for spare in cluster.layout.spares:
+        hosts = sorted({host for names in hosts_by_kind(cluster).values() for host in names})
+        old = random.choice(hosts)
+        free = [it for it in hosts if it != old and it not in cluster.layout.hosts["gateway"]]
+        new = random.choice([spare, *free])
+        assert cluster.adopt(plan_replacement(cluster, old, new, with_node=True))
+        assert all(kind == "agent" for kind, _ in slots_on(cluster, old))
+        members = [url.removeprefix("https://") for url in cluster.log.endpoints + cluster.log.peers]
+        ports = [it for place in cluster.gateways for it in (place.public, place.tree)]
+        assert len({*members, *ports, *cluster.all_stations}) == 14 and len(set(cluster.nodes)) == 3
+        for was, now in zip(first.gateways, cluster.gateways, strict=True):
+            assert cluster.layout.moved.get(was.public, was.public) == now.public
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "why"), [("g9", "x0", "no role"), ("g1", "g1", "itself"), ("g1", "g2", "member")]
+)
+def test_a_senseless_replacement_is_refused(old, new, why):
+    with pytest.raises(UsageError, match=why):
+        plan_replacement(laid_out(), old, new, with_node=True)
