@@ -59,13 +59,13 @@ class Site:
             "FI_PROVIDER": "tcp",
             "UCX_TLS": "tcp,self",
         }
-        self.mpiexec = [str(find_mpiexec()), "-localhost", f"{NETWORK}.1", "-f", str(self.folder / "hosts" / "agent")]
+        self.mpiexec = [str(find_mpiexec()), "-localhost", f"{NETWORK}.1"]
         self._ip("", "link set lo up", "link add hub type bridge", f"addr add {NETWORK}.1/24 dev hub")
         self._ip("", "link set hub address 02:00:00:00:00:01 up")  # or it would change as hosts are added
 
     def new_hosts(self, stem: str, count: int) -> list[str]:
         """No name or address is used twice."""
-        return [self._add_host(f"{stem}{len(self.addresses)}") for _ in range(count)]
+        return [self.add_host(f"{stem}{len(self.addresses)}") for _ in range(count)]
 
     def hosts(self, kind: str) -> list[str]:
         return (self.folder / "hosts" / kind).read_text().split()
@@ -111,7 +111,7 @@ class Site:
                     found.append(process)
         return found
 
-    def _add_host(self, host: str) -> str:
+    def add_host(self, host: str) -> str:
         address = self.addresses[host] = f"{NETWORK}.{len(self.addresses) + 2}"
         holder = self._holders[host] = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
         while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):

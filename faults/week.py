@@ -19,7 +19,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -42,7 +42,6 @@ from livesteer.log.records import decode_record
 from livesteer.model.cluster import load_cluster
 
 CALM_S = 2.0  # of load after each recovery
-CLIENTS_PER_JOB = 1000
 
 
 class Week(Stage):
@@ -67,8 +66,7 @@ class Week(Stage):
         urls = known["gateways"] if gateway is None else known["gateways"][gateway]
         return livesteer.connect(urls, token=known["token"], timeout=timeout)
 
-    @contextmanager
-    def job(self, number: int, gateways: int, spares: int) -> Iterator[None]:
+    def start_job(self, number: int, gateways: int, spares: int) -> None:
         """On hosts that the run has never seen. A lone gateway is on the first node, with its log in the folder."""
         site, trial = self.site, self.trial
         self.setting = dataclasses.replace(self.setting, gateways=gateways)
@@ -85,32 +83,14 @@ class Week(Stage):
         site.livesteer("ready")
         solver = [sys.executable, "-m", "saltmarsh", *self.saltmarsh_options(), "--steps", 0, "--resume"]
         solver += ["--checkpoint-dir", "checkpoints", "--pid-file", "ranks.json"]
-        tend = [*LIVESTEER, "tend", "--restarts", 5, "--", *site.mpiexec, "-n", self.setting.ranks, *solver]
-        tender = site.start("", f"job{number}", tend)
+        launcher = [*site.mpiexec, "-f", "run/hosts/agent", "-n", self.setting.ranks]
+        tend = [*LIVESTEER, "tend", "--restarts", 5, "--", *launcher, *solver]
+        self._tender = site.start("", f"job{number}", tend)
+        self._output = site.output("", f"job{number}")
         self.await_attempt()
         self.note("a move, from init until the run is whole", time.monotonic() - began)
         with self.connect(timeout=RECOVERY_S) as run:
             trial.grid = Grid(tuple(run[self.MESH].spec.domain), tuple(run[self.MESH].spec.cells))
-        with self._new_clients(number):
-            time.sleep(CALM_S)
-            yield
-            self._end_simulation(tender, site.output("", f"job{number}"))
-        trial.history = self.history()
-        self._back_up_and_leave(is_live=number % 4 < 2)
-
-    @contextmanager
-    def _new_clients(self, job: int) -> Iterator[None]:
-        """Each job has its own, with other marks and numbers, since a restore shuts the earlier ones out."""
-        setting, trial = self.setting, self.trial
-        reads, sent = len(trial.reads), len(trial.sent)
-        self.setting = dataclasses.replace(
-            setting, crowd=msgspec.structs.replace(setting.crowd, seed=setting.crowd.seed + job)
-        )
-        with self.loaded():
-            self.setting = setting
-            yield
-        for request in trial.reads[reads:] + trial.sent[sent:]:
-            request.client += job * CLIENTS_PER_JOB
 
     def start_role(self, kind: str, host: str) -> None:
         has_disk = self.setting.gateways > 1 and kind in ("log", "gateway", "spare")
@@ -125,8 +105,8 @@ class Week(Stage):
     def rank(self, number: int) -> int:
         return int(json.loads((self.folder / "ranks.json").read_text())[number]["pid"])
 
-    def _end_simulation(self, tender: subprocess.Popen[bytes], output: Path) -> None:
-        attempt = self.trial.attempts[-1]
+    def end_run(self) -> None:
+        attempt, tender, output = self.trial.attempts[-1], self._tender, self._output
         attempt.stopped = time.time()
         os.kill(self.rank(0), signal.SIGTERM)
         self.expect(tender.wait(END_S) == 0, f"a job ended with status {tender.returncode}; see {output}")
@@ -137,7 +117,7 @@ class Week(Stage):
             not any("closing without the log" in line for line in lines), "the ranks lost track of the gateways"
         )
 
-    def _back_up_and_leave(self, is_live: bool) -> None:
+    def back_up_and_leave(self, is_live: bool) -> None:
         """Only the backup, the checkpoint and the folder's small files are left."""
         site = self.site
         if is_live:
@@ -275,12 +255,21 @@ def _log_as_left_by(attempt: int, backup: Path) -> Path:
 
 def live(top: Path, shm: Path, setting: Setting, moves: int, only: tuple[str, ...] = ()) -> Trial:
     week = Week(Site(top), shm, setting)
-    for number in range(moves + 1):
-        troubles = [it for it in (TROUBLES[number:] or [[]])[0] if it.__name__ in only or not only]
-        print(f"{time.strftime('%X')} job {number}", flush=True)
-        with week.job(number, 1 if number % 2 else 3, min(len(troubles), 5)):
+    with ExitStack() as load:  # The same clients stay through all jobs.
+        for number in range(moves + 1):
+            troubles = [it for it in (TROUBLES[number:] or [[]])[0] if it.__name__ in only or not only]
+            print(f"{time.strftime('%X')} job {number}", flush=True)
+            if number:
+                week.back_up_and_leave(is_live=number % 4 < 2)
+            week.start_job(number, 1 if number % 2 else 3, min(len(troubles), 5))
+            if not number:
+                load.enter_context(week.loaded())
+            time.sleep(2 * CALM_S)
             for trouble in troubles:
                 trouble(week)
+            week.end_run()
+    week.trial.history = week.history()
+    week.back_up_and_leave(is_live=False)
     trial = week.trial
     trial.stalls = stalls(top / "steps")
     for number, attempt in enumerate(trial.attempts, 1):

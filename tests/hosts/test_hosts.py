@@ -7,24 +7,23 @@ from pathlib import Path
 
 import pytest
 
+from faults.site import APART
 from tests.hosts.trials import TRIALS
 
-# Everything that a trial starts ends with it.
-APART = [
-    "unshare",
-    "--net",
-    "--pid",
-    "--fork",
-    "--kill-child",
-    "--mount-proc",
-    *["--map-root-user"] * bool(os.geteuid()),
-]
+
+def apart(tmp_path: Path, module: str, *words: str) -> None:
+    """Everything that the module starts ends with it."""
+    if subprocess.run([*APART, "true"]).returncode:
+        pytest.skip("this user may not make namespaces")
+    env = os.environ | {"PATH": f"{os.environ['PATH']}:/usr/sbin:/sbin", "TMPDIR": str(tmp_path)}
+    argv = [*APART, sys.executable, "-m", module, *words]
+    assert subprocess.run(argv, cwd=Path(__file__).parents[2], env=env, timeout=550).returncode == 0
 
 
 @pytest.mark.parametrize("trial", TRIALS)
 def test_between_hosts(trial, tmp_path):
-    if subprocess.run([*APART, "true"]).returncode:
-        pytest.skip("this user may not make namespaces")
-    env = os.environ | {"PATH": f"{os.environ['PATH']}:/usr/sbin:/sbin", "TMPDIR": str(tmp_path)}
-    argv = [*APART, sys.executable, "-m", "tests.hosts.trials", trial]
-    assert subprocess.run(argv, cwd=Path(__file__).parents[2], env=env, timeout=550).returncode == 0
+    apart(tmp_path, "tests.hosts.trials", trial)
+
+
+def test_the_runbooks_commands(tmp_path):
+    apart(tmp_path, "tests.hosts.runbook")

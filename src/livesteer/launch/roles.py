@@ -15,6 +15,7 @@ import signal
 import socket
 import ssl
 import threading
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
@@ -36,6 +37,7 @@ END_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 CLOSE_S_MAX, TRIM_S = 10.0, 20.0
 LINGER_S_DEFAULT = 25.0  # Slurm's SIGKILL comes after 30 s
 HEARING_S = 3.0  # for the other roles to dial one that is back, and report
+FOLDER_EVERY_S = 0.5
 LAST_WORDS_S = 1.5  # for what the ranks say as they close
 
 _MODULES = {
@@ -151,6 +153,15 @@ async def _follow_moves(role: Role, cluster: Cluster, at_start: Cluster) -> None
             if role.kind == "gateway" or cluster.home != folder.stat().st_ino:
                 topology.update_folder(folder, cluster.topology)
 
+    def read_folder(loop: asyncio.AbstractEventLoop) -> None:
+        while not loop.is_closed():
+            with suppress(UsageError, RuntimeError):
+                loop.call_soon_threadsafe(cluster.adopt, load_cluster(folder).topology)
+            time.sleep(FOLDER_EVERY_S)
+
+    # One that is cut off from all but the file system would otherwise keep the log's lock from its successor.
+    if role.kind == "gateway" and cluster.layout.id and not cluster.log.endpoints:
+        threading.Thread(target=read_folder, args=[asyncio.get_running_loop()], daemon=True).start()
     if cluster.layout == at_start.layout:
         await moved.wait()
     while True:
