@@ -74,7 +74,10 @@ class Role(Struct, frozen=True):
         return process_list.Process(self.kind, self.name, self.node or socket.gethostname(), pid)
 
     def data_folder(self, cluster: Cluster) -> Path:
-        return run_folder(Path(self.folder), cluster, Path(self.data) if self.data else None) / self.name
+        """A log member never shares one with the member that it replaced, which may still be running."""
+        joined = self.kind == "log" and cluster.log.joined.get(self.index)
+        home = run_folder(Path(self.folder), cluster, Path(self.data) if self.data else None)
+        return home / (f"{self.name}-{joined}" if joined else self.name)
 
 
 InUse = Callable[[], Awaitable[bool]]  # whether the simulation still needs a role
@@ -159,8 +162,8 @@ async def _follow_moves(role: Role, cluster: Cluster, at_start: Cluster) -> None
                 loop.call_soon_threadsafe(cluster.adopt, load_cluster(folder).topology)
             time.sleep(FOLDER_EVERY_S)
 
-    # One that is cut off from all but the file system would otherwise keep the log's lock from its successor.
-    if role.kind == "gateway" and cluster.layout.id and not cluster.log.endpoints:
+    # Members are outside the tree, and a gateway that is cut off from it may hold a lock that its successor needs.
+    if role.kind in ("gateway", "log") and cluster.layout.id:
         threading.Thread(target=read_folder, args=[asyncio.get_running_loop()], daemon=True).start()
     if cluster.layout == at_start.layout:
         await moved.wait()
@@ -293,7 +296,7 @@ async def _open_log(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tupl
 
     data = private_folder(role.data_folder(cluster))
     _be_alone(role, data, stack)
-    await _start(Member(cluster, role.index, data, role.listen, Path(role.folder)), stack)
+    await _start(Member(replace(cluster), role.index, data, role.listen, Path(role.folder)), stack)
     return f"keeping etcd running, with data in {data}", partial(_a_gateway_listens, cluster)
 
 

@@ -88,8 +88,8 @@ def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool, addr
         spares=[it for it in layout.spares if not same_host(it, new)],
         moved=dict(list(moved.items())[-_MOVES_KEPT:]),
     )
-    log_version = cluster.log.version + (peers != cluster.log.peers)
-    return Topology(gateways, stations[:cells], stations[cells:], nodes, endpoints, peers, log_version, layout)
+    joined = cluster.log.joined | {index: cluster.log.version + 1 for kind, index in slots if kind == "log"}
+    return Topology(gateways, stations[:cells], stations[cells:], nodes, endpoints, peers, joined, layout)
 
 
 def _ports_on(cluster: Cluster, host: str) -> list[int]:

@@ -36,6 +36,7 @@ class LogPlace(Struct, frozen=True, forbid_unknown_fields=True):
     user: str | None = None
     password: str | None = None
     version: int = 0  # the number of times that a member has been replaced
+    joined: dict[int, int] = {}  # for each member that replaced another, the version that it came with
 
 
 class Layout(Struct, frozen=True, forbid_unknown_fields=True):
@@ -60,7 +61,7 @@ class Topology(Struct, frozen=True):
     nodes: list[str]
     endpoints: list[str]
     peers: list[str]
-    log_version: int
+    joined: dict[int, int]
     layout: Layout
 
 
@@ -100,7 +101,7 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
 
     @property
     def topology(self) -> Topology:
-        members = self.log.endpoints, self.log.peers, self.log.version
+        members = self.log.endpoints, self.log.peers, self.log.joined
         return Topology(self.gateways, self.stations, self.standbys, self.nodes, *members, self.layout)
 
     @cached_property
@@ -115,7 +116,11 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
         for name in ("gateways", "stations", "standbys", "nodes", "layout"):
             setattr(self, name, getattr(topology, name))
         self.log = msgspec.structs.replace(
-            self.log, endpoints=topology.endpoints, peers=topology.peers, version=topology.log_version
+            self.log,
+            endpoints=topology.endpoints,
+            peers=topology.peers,
+            joined=topology.joined,
+            version=max(topology.joined.values(), default=0),
         )
         for follow in self.followers:
             follow()
