@@ -14,8 +14,6 @@ import os
 import signal
 import socket
 import ssl
-import threading
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
 from functools import partial
@@ -37,7 +35,6 @@ END_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 CLOSE_S_MAX, TRIM_S = 10.0, 20.0
 LINGER_S_DEFAULT = 25.0  # Slurm's SIGKILL comes after 30 s
 HEARING_S = 3.0  # for the other roles to dial one that is back, and report
-FOLDER_EVERY_S = 0.5
 LAST_WORDS_S = 1.5  # for what the ranks say as they close
 
 _MODULES = {
@@ -134,8 +131,8 @@ async def _until_signalled(role: Role, cluster: Cluster) -> None:
     loop.add_signal_handler(signal.SIGTERM, asked.set if role.linger_s else ordered.set)
     loop.add_signal_handler(signal.SIGINT, ordered.set)
     uses: list[InUse] = []
+    following = asyncio.create_task(_follow_moves(role, cluster))
     task = asyncio.create_task(_serve(role, cluster, uses))
-    following = asyncio.create_task(_follow_moves(role, cluster, replace(cluster)))
     ends = [task, following, asyncio.create_task(ordered.wait()), asyncio.create_task(_linger(role, asked, uses))]
     await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
     for end in ends:
@@ -146,33 +143,21 @@ async def _until_signalled(role: Role, cluster: Cluster) -> None:
             end.result()
 
 
-async def _follow_moves(role: Role, cluster: Cluster, at_start: Cluster) -> None:
-    """Keeps this machine's copy of the run's folder up to date. Raises once this role's slot has moved."""
+async def _follow_moves(role: Role, cluster: Cluster) -> None:
+    """Keeps in step with this machine's view of the run's folder. Raises once this role's slot has moved."""
     folder, moved = Path(role.cluster_folder or role.folder), asyncio.Event()
     cluster.followers.append(moved.set)
-
-    def update_folder() -> None:
-        with suppress(OSError, UsageError):
-            if role.kind == "gateway" or cluster.home != folder.stat().st_ino:
-                topology.update_folder(folder, cluster.topology)
-
-    def read_folder(loop: asyncio.AbstractEventLoop) -> None:
-        while not loop.is_closed():
-            with suppress(UsageError, RuntimeError):
-                loop.call_soon_threadsafe(cluster.adopt, load_cluster(folder).topology)
-            time.sleep(FOLDER_EVERY_S)
-
     # Members are outside the tree, and a gateway that is cut off from it may hold a lock that its successor needs.
-    if role.kind in ("gateway", "log") and cluster.layout.id:
-        threading.Thread(target=read_folder, args=[asyncio.get_running_loop()], daemon=True).start()
-    if cluster.layout == at_start.layout:
-        await moved.wait()
+    is_watching = bool(role.kind in ("gateway", "log") and cluster.layout.id)
+    if is_watching:
+        topology.match_folder(folder, cluster, keeps_on=True)
     while True:
+        await moved.wait()
         moved.clear()
-        threading.Thread(target=update_folder, daemon=True).start()  # The folder may hang.
+        if not is_watching:
+            topology.match_folder(folder, cluster, keeps_on=False)
         await asyncio.sleep(cluster.heartbeat_s)  # in which it tells its children and clients
         _check_slot(role, cluster)
-        await moved.wait()
 
 
 def _check_slot(role: Role, cluster: Cluster) -> None:

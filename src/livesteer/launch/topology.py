@@ -11,20 +11,24 @@ from __future__ import annotations
 
 import asyncio
 import json
+import time
 from contextlib import suppress
 from pathlib import Path
+from threading import Thread
 
 from msgspec.structs import replace
 
+from livesteer.launch.claims import Claims
 from livesteer.launch.folder import CONNECTION, HOSTS, sync_files, write_json, write_private
 from livesteer.launch.plan import count_up_from
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace, Topology, load_cluster, same_host, split_address
-from livesteer.model.errors import Unavailable, UsageError
+from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.tree import topology as calls
 from livesteer.wire import tree
 
 KINDS = ("log", "gateway", "station", "agent")
 LOGGING_S = 20.0  # for a gateway to log a topology, which may have to wait for an election
+FOLDER_EVERY_S = 0.5
 _MOVES_KEPT = 64
 
 
@@ -133,6 +137,33 @@ async def replace_host(
         await asyncio.sleep(0.1)
     update_folder(folder, cluster.topology)
     return [slot for slot in slots_on(cluster, new) if slot not in before]
+
+
+def match_folder(folder: Path, cluster: Cluster, keeps_on: bool) -> None:
+    """Gives a role and its folder the newer of their topologies, on a thread since the folder may hang.
+
+    A role that does so only once leaves a shared folder alone, or a thousand agents would all read it.
+    """
+    loop = asyncio.get_running_loop()
+
+    def match() -> None:
+        with suppress(SteeringError, OSError, RuntimeError), Claims() as claims:
+            if keeps_on or cluster.home != folder.stat().st_ino:
+                loop.call_soon_threadsafe(cluster.adopt, (stored := load_cluster(folder)).topology)
+                if stored.layout.id == cluster.layout.id and stored.layout.version < cluster.layout.version:
+                    claims.folder(folder)
+                    update_folder(folder, asyncio.run_coroutine_threadsafe(own(), loop).result())
+
+    async def own() -> Topology:
+        return cluster.topology  # Only the loop's thread sees it whole.
+
+    def work() -> None:
+        match()
+        while keeps_on and not loop.is_closed():
+            time.sleep(FOLDER_EVERY_S)
+            match()
+
+    Thread(target=work, name="run's folder", daemon=True).start()
 
 
 def update_folder(folder: Path, topology: Topology) -> None:
