@@ -169,6 +169,7 @@ const Table *table_of(PyObject *capsule);
 PyObject *py_grid(PyObject *module, PyObject *args);
 PyObject *py_table(PyObject *module, PyObject *args);
 PyObject *py_extent(PyObject *module, PyObject *const *args, Py_ssize_t given);
+PyObject *py_patches_fit(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_cover(PyObject *module, PyObject *table);
 void cover_mark(uint64_t *rows, const Grid *grid, const Box *box);
 

@@ -62,6 +62,7 @@ static PyMethodDef functions[] = {
     {"match_points", shielded_match_points, METH_VARARGS},
     {"overlap", py_overlap, METH_O},
     {"paint", shielded_paint, METH_VARARGS},
+    {"patches_fit", (PyCFunction)(void (*)(void))py_patches_fit, METH_FASTCALL},
     {"queued_s", py_queued_s, METH_NOARGS},
     {"rows", py_rows, METH_O},
     {"same_cells", py_same_cells, METH_VARARGS},

@@ -151,18 +151,24 @@ PyObject *py_table(PyObject *module, PyObject *args) {
     return capsule;
 }
 
+/* Opens a layout's `lo`, `hi` and `row`, and returns how many of them the caller must release. */
+static int open_boxes(Array columns[3], PyObject *const *given) {
+    int opened = 0;
+    for (; opened < 3 && !PyErr_Occurred(); opened++)
+        if (array_open_as(&columns[opened], given[opened], I8, opened < 2 ? 2 : 1, opened ? columns->view.shape[0] : -1))
+            break;
+    return opened;
+}
+
+INLINE int axes_of(const Array *columns) { return least(least(columns[0].view.shape[1], columns[1].view.shape[1]), 3); }
+
 /* How many rows a layout needs, and the shape of its patches with their ghosts, or None if they differ. */
 PyObject *py_extent(PyObject *module, PyObject *const *args, Py_ssize_t given) {
     if (given != 4) return PyErr_Format(PyExc_TypeError, "extent(lo, hi, row, int)");
     Array columns[3];
-    int opened = 0;
-    int64_t margin = PyLong_AsLong(args[3]), rows = 0, count = -1, sizes[3] = {0}, differences = 0;
-    for (; opened < 3 && !PyErr_Occurred(); opened++) {
-        if (array_open_as(&columns[opened], args[opened], I8, opened < 2 ? 2 : 1, count)) break;
-        count = columns[0].view.shape[0];
-    }
-    int dim = opened == 3 ? least(least(columns[0].view.shape[1], columns[1].view.shape[1]), 3) : 0;
-    for (int64_t at = 0; dim && at < count; at++) {
+    int64_t margin = PyLong_AsLong(args[3]), rows = 0, sizes[3] = {0}, differences = 0;
+    int opened = open_boxes(columns, args), dim = opened == 3 ? axes_of(columns) : 0;
+    for (int64_t at = 0; dim && at < columns[0].view.shape[0]; at++) {
         rows = most(rows, entry(&columns[2], at, 0) + 1);
         for (int axis = 0; axis < dim; axis++) {
             int64_t size = entry(&columns[1], at, axis) - entry(&columns[0], at, axis) + margin;
@@ -174,6 +180,44 @@ PyObject *py_extent(PyObject *module, PyObject *const *args, Py_ssize_t given) {
     if (differences) return Py_BuildValue("LO", (long long)rows, Py_None);
     long long z = sizes[2], y = sizes[1], x = sizes[0];
     return dim == 3 ? Py_BuildValue("L(LLL)", (long long)rows, z, y, x) : Py_BuildValue("L(LL)", (long long)rows, y, x);
+}
+
+/* How a NumPy array begins, as every extension that is compiled against NumPy 1 or 2 takes it to. */
+typedef struct {
+    PyObject ob_base;
+    char *data;
+    int ndim;
+    Py_ssize_t *shape, *strides;
+    PyObject *base, *dtype;
+} NumpyArray;
+
+static bool is_plain_list(PyObject *list, PyObject *type, PyObject *dtype) {
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(list); at++) {
+        PyObject *item = PyList_GET_ITEM(list, at);
+        if (item != Py_None && (PyObject *)Py_TYPE(item) != type) return false;
+        if (item != Py_None && PyObject_RichCompareBool(((NumpyArray *)item)->dtype, dtype, Py_EQ) != 1) return false;
+    }
+    return true;
+}
+
+PyObject *py_patches_fit(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+    if (given != 7 || !PyList_Check(args[0]) || !PyType_Check(args[1]) ||
+        strcmp(((PyTypeObject *)args[1])->tp_name, "numpy.ndarray"))
+        return PyErr_Format(PyExc_TypeError, "patches_fit(list, numpy.ndarray, dtype, lo, hi, row, int)");
+    Array columns[3];
+    int64_t margin = PyLong_AsLong(args[6]);
+    int opened = open_boxes(columns, args + 3), dim = opened == 3 ? axes_of(columns) : 0;
+    bool fit = dim && is_plain_list(args[0], args[1], args[2]);
+    for (int64_t at = 0; fit && at < columns[0].view.shape[0]; at++) {
+        uint64_t row = entry(&columns[2], at, 0);
+        PyObject *item = row < (uint64_t)PyList_GET_SIZE(args[0]) ? PyList_GET_ITEM(args[0], row) : Py_None;
+        const NumpyArray *patch = (NumpyArray *)item;
+        fit = item != Py_None && patch->ndim == dim;
+        for (int axis = 0; fit && axis < dim; axis++)
+            fit = patch->shape[dim - 1 - axis] == entry(&columns[1], at, axis) - entry(&columns[0], at, axis) + margin;
+    }
+    while (opened) PyBuffer_Release(&columns[--opened].view);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(fit);
 }
 
 /* Each row of a cover is one word. It marks every tile that the box touches. */

@@ -22,6 +22,11 @@ def check(pieces: Any, field: str, /) -> None:
 def extent(lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: int, /) -> tuple[int, tuple[int, ...] | None]:
     """The rows that a layout needs, and its patches' shape plus the margin, with x last, or None if they differ."""
 
+def patches_fit(
+    patches: list[Any], kind: type, dtype: np.dtype, lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: int, /
+) -> bool:
+    """Whether all are None or plain arrays of that dtype, and each that the layout names has its box's shape."""
+
 def core() -> int: ...
 def held_s() -> float: ...
 def queued_s() -> float | None: ...

@@ -32,3 +32,19 @@ def test_a_patch_that_could_not_have_been_bound_is_refused_until_it_is_replaced(
         read()
     patches[3] = np.ones((4, 4))
     read()
+
+
+@pytest.mark.parametrize(
+    "unfit", [np.ones((4, 5)), np.ones((5, 4)), np.ones(16), np.ones((1, 4, 4)), None], ids=np.shape
+)
+def test_a_patch_of_another_shape_is_refused_although_the_list_has_fitted_before(tmp_path, unfit):
+    scene = Scene(tmp_path, cells=4)
+    patches = list(np.zeros(scene.shape))
+    scene.water["level"] = lambda: patches
+    assert scene.water.array("level")[3] is patches[3]
+    patches[3] = unfit
+    with pytest.raises(UsageError, match="has a patch whose shape is not its box"):
+        scene.water.array("level")
+    del patches[3:]
+    with pytest.raises(UsageError, match="has 3 rows"):
+        scene.water.array("level")

@@ -9,6 +9,7 @@ that were seen before need no new views. See journal/compiled-contracts.md.
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
@@ -43,16 +44,17 @@ class _Asked(Asked):
         self._arrays = arrays
         self._field = field
         self._binder = binder
-        self._views: dict[bytes, Any] = {}
+        self._views: deque[tuple[bytes, Any]] = deque(maxlen=_VIEWS_PER_FIELD)
 
     def read(self) -> Any:
         rows = self._binder(self._field, self._arrays.count)
         if isinstance(rows, str):
             raise Unusable(f"has a binder that failed: {rows}")
-        if (values := self._views.get(rows)) is None:
-            if len(self._views) >= _VIEWS_PER_FIELD:
-                self._views.clear()
-            values = self._views[rows] = self._arrays.values_of(np.frombuffer(rows, ROW))
+        for seen, values in self._views:  # Comparing many patches' rows is ten times as quick as hashing them.
+            if seen == rows:
+                return values
+        values = self._arrays.values_of(np.frombuffer(rows, ROW))
+        self._views.appendleft((rows, values))
         return values
 
     def begin_write(self, values: Any, rows: Any) -> Finish | None:
@@ -199,7 +201,7 @@ class Arrays:
 
     def _patch_shapes(self) -> list[tuple[int, ...]]:
         if self._shapes is None:
-            self._shapes = list(map(tuple, self._sizes().tolist()))
+            self._shapes = list(zip(*self._sizes().T.tolist(), strict=True))
         return self._shapes
 
     def _sizes(self) -> np.ndarray:

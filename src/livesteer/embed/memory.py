@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import math
 from bisect import bisect_right, insort
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
@@ -18,6 +19,7 @@ _view = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_void_p, ctypes.c_ssize_t, c
     ("PyMemoryView_FromMemory", ctypes.pythonapi)
 )
 _WRITABLE = 0x200
+_MADE_MAX = 1 << 15  # About 10 MB.
 
 
 def dtype_of(code: int) -> np.dtype:
@@ -45,6 +47,8 @@ class Allocations:
     def __init__(self) -> None:
         self._starts: list[int] = []
         self._arrays: dict[int, np.ndarray] = {}
+        # Views of other memory, by type, address and shape. They own nothing, and most patches outlast a regrid.
+        self._made: defaultdict[np.dtype, dict[tuple[int, tuple[int, ...]], np.ndarray]] = defaultdict(dict)
 
     def add(self, array: np.ndarray) -> int:
         start = array.ctypes.data
@@ -74,7 +78,12 @@ class Allocations:
             return [self.view(start, dtype, shape, None, what) for start, shape in zip(starts, shapes, strict=True)]
         first = present(min(starts), f"a patch of {what}")
         span = _view(first, max(starts) - first + max(map(math.prod, set(shapes))) * dtype.itemsize, _WRITABLE)
-        return [np.ndarray(shape, dtype, span, start - first) for start, shape in zip(starts, shapes, strict=True)]
+        if len(made := self._made[dtype]) > _MADE_MAX:
+            made.clear()
+        views: list[Any] = list(map(made.get, zip(starts, shapes, strict=True)))
+        for at in [at for at, it in enumerate(views) if it is None]:
+            views[at] = made[starts[at], shapes[at]] = np.ndarray(shapes[at], dtype, span, starts[at] - first)
+        return views
 
     def view(
         self, address: int, dtype: np.dtype, shape: Sequence[int], strides: Sequence[int] | None, what: str

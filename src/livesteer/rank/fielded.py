@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from itertools import repeat
 from typing import Any
 
 import numpy as np
@@ -69,7 +68,7 @@ class Fielded(Steerable):
         self.static_values: dict[str, Any] = {}  # Where each static field was when it was last read.
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self.old_rules = False  # True while a command runs that was logged before format 3.
-        self._fitting: set[tuple[Any, ...]] = set()  # The shapes, or lists' shapes, that have fitted this table.
+        self._fitting: set[tuple[Any, ...]] = set()  # The shapes of arrays that have fitted this table.
         self._owned = _NO_FLAGS
         self._lone_ndim = spec.dim if spec.kind == "mesh" else -1  # That of one patch which is not in a stack.
         self._bindings = publisher.bindings
@@ -157,6 +156,8 @@ class Fielded(Steerable):
                     and (field not in self.static or values is self.static_values.get(field))
                 ):
                     found[field] = answers[binding] = values
+                elif type(values) is list and self._is_plain_list(field, values):
+                    found[field] = self._remember(field, values.copy())
                 else:
                     found[field] = self._fitted(field, self._take(field, values))
             except Unusable as problem:
@@ -253,6 +254,10 @@ class Fielded(Steerable):
     def _check_fit(self, field: str, array: Any) -> None:
         raise NotImplementedError
 
+    def _is_plain_list(self, field: str, patches: list[Any]) -> bool:
+        """True only if it would pass every check as it is. It takes no Python for each patch."""
+        return False
+
     def _set_table(self, table: Layout | Rows) -> None:
         self.table = table
         self.bounds.clear()
@@ -279,7 +284,9 @@ class Fielded(Steerable):
 
     def _take(self, field: str, values: Any) -> Any:
         """Check what a binding has just given, and remember it."""
-        values = self._as_declared(field, values, self.owned_rows)
+        return self._remember(field, self._as_declared(field, values, self.owned_rows))
+
+    def _remember(self, field: str, values: Any) -> Any:
         if field in self.static:
             if field in self.unchanged and not is_same(values, self.static_values.get(field)):
                 self.unchanged.discard(field)
@@ -293,10 +300,12 @@ class Fielded(Steerable):
         return self.misfit(field, str(problem))
 
     def _fitted(self, field: str, values: Any) -> Any:
-        shape = values.shape if type(values) is not list else tuple(map(getattr, values, repeat("shape"), repeat(None)))
-        if shape not in self._fitting:
+        if type(values) is list:
+            if not self._is_plain_list(field, values):
+                self._check_fit(field, values)
+        elif values.shape not in self._fitting:
             self._check_fit(field, values)
-            self._fitting.add(shape)
+            self._fitting.add(values.shape)
         return values
 
     def _as_declared(self, field: str, values: Any, used_rows: Callable[[], np.ndarray] | None) -> Any:

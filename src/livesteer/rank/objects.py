@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer._native import extent
+from livesteer._native import extent, patches_fit
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, PointsPart, Rows
 from livesteer.model.region import brief
@@ -165,6 +165,10 @@ class Mesh(Fielded):
 
     def _part(self, arrays: Any, bounds: Any) -> MeshPart:
         return MeshPart(self._rank, self.layout, arrays, bounds)
+
+    def _is_plain_list(self, field: str, patches: list[Any]) -> bool:
+        layout, margin = self.layout, 2 * self.spec.ghosts
+        return patches_fit(patches, np.ndarray, self.dtypes[field], layout.lo, layout.hi, layout.row, margin)
 
     def _check_fit(self, field: str, array: Any) -> None:
         layout, ghosts = self.layout, 2 * self.spec.ghosts
