@@ -15,14 +15,14 @@ typedef struct {
 } Range;
 
 typedef struct {
-    double value;  /* the solver's own */
-    Range ending;  /* rank/parting.py's */
-    Range place;   /* the step, with the habits that the ranks must share */
-    Range shown;   /* a digest of the steps that were published */
-    double news;   /* some rank has filled in the words that follow the gateways' */
+    double value; /* the solver's own */
+    Range ending; /* rank/parting.py's */
+    Range place;  /* the step, with the habits that the ranks must share */
+    Range shown;  /* a digest of the steps that were published */
+    double news;  /* some rank has filled in the words that follow the gateways' */
     double offers[OFFERS];
-    double kept;   /* the last frame that every rank has kept */
-    double call;   /* an agent has news for the accounts, so the next ballot is to settle them */
+    double kept; /* the last frame that every rank has kept */
+    double call; /* an agent has news for the accounts, so the next ballot is to settle them */
     double standing;
     double latest; /* the moment at which the last rank voted, by its own node's clock */
     double times[TIMES];
@@ -150,7 +150,8 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     for (int at = 0; at < TIMES; at++) times[at] = -words->times[at];
     if ((apart && tell(it, NAME("_refuse"), NULL)) || sums_count(sensor, times)) return NULL;
     count_batches(it, words->batches, sensor->cast_at);
-    /* With no reduction, a rank's slack is how far it is ahead. Another node's clock shifts all of this node's alike. */
+    /* With no reduction, a rank's slack is how far it is ahead. Another node's clock shifts all of this node's alike.
+     */
     sensor->slack_s += (in_step == Py_True ? sensor->left_at : -words->latest) - sensor->cast_at;
     it->standing_least = words->standing;
     if ((it->eventful = words->news < 0) && tell(it, NAME("_count_news"), in_step)) return NULL;
@@ -200,12 +201,14 @@ static PyMethodDef methods[] = {
 #define OWN(name, type) {"_" #name, type, offsetof(Votes, name)}
 #define OPEN(name, type) {#name, type, offsetof(Votes, name)}
 
+/* clang-format off */
 static PyMemberDef members[] = {
     OPEN(published, T_LONGLONG), OWN(reductions, T_LONGLONG), OWN(have, T_LONGLONG), OWN(calls, T_LONGLONG),
     OWN(shown, T_LONGLONG), OWN(proved, T_DOUBLE), OWN(due_s, T_DOUBLE),
     OPEN(standing, T_DOUBLE), OPEN(standing_least, T_DOUBLE), OPEN(stirred, T_BOOL), OWN(called, T_BOOL),
     OPEN(cramped, T_BOOL), OPEN(eventful, T_BOOL), OPEN(asked, T_BOOL), {NULL},
 };
+/* clang-format on */
 
 static PyTypeObject votes_type = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Votes",

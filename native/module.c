@@ -1,4 +1,5 @@
-/* livesteer._native: the array loops. src/livesteer/_native.pyi says what each function takes. */
+/* livesteer._native: the array loops, and each step's ballot. src/livesteer/_native.pyi says what each function takes.
+ */
 #include "kernels.h"
 
 #include <fenv.h>
@@ -81,6 +82,7 @@ static PyMethodDef functions[] = {
 };
 
 static PyModuleDef_Slot slots[] = {{Py_mod_exec, add_ballot_types}, {0}};
-static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "livesteer._native", "The hot spots.", 0, functions, slots};
+static struct PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT, "livesteer._native", "The hot spots.", 0, functions, slots};
 
 PyMODINIT_FUNC PyInit__native(void) { return PyModuleDef_Init(&definition); }

@@ -9,7 +9,8 @@
 
 #define CHUNK_CELLS 12288 /* stays in a core's cache, with a derived field's temporaries */
 #define CHUNK_JOBS 256
-#define LIKELIEST_FIRST 4 /* patches that the first pass of an extreme may read; each later one reads four times more */
+#define LIKELIEST_FIRST 4 /* patches that the first pass of an extreme may read; each later one reads four times more  \
+                           */
 #define LIKELIEST_MAX 64
 #define BOUND_ROUNDING 1e-6 /* a solver may work its bounds out in another way, or in single precision */
 
@@ -94,7 +95,8 @@ static void fold(Scan *scan, const Job *job, const Summary *summary) {
     }
 }
 
-/* Rows are too short for the CPU to foresee, so each line asks for one that will be read later, so many bytes `ahead`. */
+/* Rows are too short for the CPU to foresee, so each line asks for one that will be read later, so many bytes `ahead`.
+ */
 INLINE void copy_run(const char *from, int64_t ahead, int64_t count, double *to) {
     int64_t at = 0;
     for (; at + 8 <= count; at += 8) {
@@ -221,7 +223,8 @@ static void take_summary(Scan *scan, const Job *job, const Summary *summary, boo
     fold(scan, job, summary);
 }
 
-/* Most extremes are of plain doubles, which need no copy. Returns 1 if that has done for all the jobs that are queued. */
+/* Most extremes are of plain doubles, which need no copy. Returns 1 if that has done for all the jobs that are queued.
+ */
 static int search_in_place(Scan *scan) {
     Summary found[CHUNK_JOBS];
     Cells cells, next;

@@ -138,14 +138,20 @@ static void release(Sums *it) {
 }
 
 static PyMethodDef methods[] = {
-    METHOD(add, METH_VARARGS),   METHOD(add_quick, METH_O), METHOD(begin, METH_NOARGS), METHOD(cast, METH_VARARGS),
-    METHOD(count, METH_VARARGS), METHOD(end, METH_O),       {NULL},
+    METHOD(add, METH_VARARGS),
+    METHOD(add_quick, METH_O),
+    METHOD(begin, METH_NOARGS),
+    METHOD(cast, METH_VARARGS),
+    METHOD(count, METH_VARARGS),
+    METHOD(end, METH_O),
+    {NULL},
 };
 
 #define OWN(name) {"_" #name, T_DOUBLE, offsetof(Sums, name)}
 #define OPEN(name) {#name, T_DOUBLE, offsetof(Sums, name)}
 #define SEEN(name) {"_seen_" #name, T_DOUBLE, offsetof(Sums, seen.name)}
 
+/* clang-format off */
 static PyMemberDef members[] = {
     {"_clocks", T_OBJECT_EX, offsetof(Sums, clocks)}, {"table", T_OBJECT_EX, offsetof(Sums, table)},
     {"_spent_s", T_OBJECT_EX, offsetof(Sums, spent)}, {"_core", T_LONG, offsetof(Sums, core)},
@@ -155,6 +161,7 @@ static PyMemberDef members[] = {
     OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
     SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
 };
+/* clang-format on */
 
 PyTypeObject sums_type = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "livesteer._native.Sums",

@@ -155,7 +155,8 @@ PyObject *py_table(PyObject *module, PyObject *args) {
 static int open_boxes(Array columns[3], PyObject *const *given) {
     int opened = 0;
     for (; opened < 3 && !PyErr_Occurred(); opened++)
-        if (array_open_as(&columns[opened], given[opened], I8, opened < 2 ? 2 : 1, opened ? columns->view.shape[0] : -1))
+        if (array_open_as(&columns[opened], given[opened], I8, opened < 2 ? 2 : 1,
+                          opened ? columns->view.shape[0] : -1))
             break;
     return opened;
 }

@@ -1,4 +1,4 @@
-"""The array loops, compiled from native/. Grids and tables are opaque. `views.formats` packs questions."""
+"""The hot spots, compiled from native/. Grids and tables are opaque. `views.formats` packs questions."""
 
 from collections.abc import Callable, Sequence
 from typing import Any

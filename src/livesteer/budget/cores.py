@@ -6,9 +6,8 @@ and one that is lost does no harm.
 
 from __future__ import annotations
 
-# The words of a core's row: the ranks' time in the library, and the agent's. Then the last boundary after which any of
-# its ranks has finished a step, and how many have.
-RANKS, AGENT, FINISHED_AFTER, FINISHED = range(4)
+# The words of a core's row: the ranks' time in the library, and the agent's.
+RANKS, AGENT = range(2)
 # The first row is the node's. It has the agent's time that slows the ranks although it is on none of their cores, and
 # all of the agent's time once more, by what it was for: quick queries, work in threads, and reports and staging.
 ELSEWHERE, QUERIES, THREADS, REPORTS = range(4)

@@ -61,4 +61,3 @@ class Reading(NamedTuple):
     # waited in this period.
     drift: float = 0.0
     drift_s_max: float = 0.0
-    in_step: bool = False  # each step has had a ballot, in the solver's own reduction

@@ -29,8 +29,6 @@ _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes te
 _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
-_STARVED_RATE = 0.25  # times the budget: at this rate answers are FRESH_S apart, and further as it falls
-_STARVED_GAP_S_MAX = 0.15
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -67,7 +65,7 @@ class Rhythm:
         self._follow_steps(reading)
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
-        self._plan_answers(reading, allowance, step_s)
+        self._plan_answers(reading, allowance.budget, step_s)
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
         self._plan_frames(reading, controller, step_s)
@@ -99,16 +97,11 @@ class Rhythm:
             span = min(span, self.span_steps - (reading.drift < share))
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
 
-    def _plan_answers(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
-        """Much of what a boundary's answers cost is the same for one query as for a hundred.
-
-        Fetching is, so it gets a share of its own. And a rate that has had to fall very far shows
-        that refusing queries is saving little.
-        """
+    def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
+        """Fetching the solver's arrays costs the same for one query as for a hundred, so it has a share of its own."""
         share = FOLLOWED_SHARE if reading.signals.followed else FETCHING_SHARE
-        fetching_s = min(reading.fetch_s / (share * allowance.budget), _SPAN_S_MAX)
-        starved_s = min(FRESH_S * _STARVED_RATE * allowance.budget / allowance.rate, _STARVED_GAP_S_MAX)
-        self.answer_steps = max(math.ceil(fetching_s / step_s), int(starved_s / step_s), 1)
+        fetching_s = min(reading.fetch_s / (share * budget), _SPAN_S_MAX)
+        self.answer_steps = max(math.ceil(fetching_s / step_s), 1)
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""

@@ -169,7 +169,7 @@ class Sensor(Sums):
         spent_s[UPKEEP] += min(drift * self.elapsed_s, drift_s_max)
         spent = Spent._make(spent_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
-        reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times, in_step=in_step)
+        reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
         self.steps = self._ballots = 0
         self.elapsed_s = self._delay_s = self.most_s = 0.0
         return reading

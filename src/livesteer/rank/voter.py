@@ -1,9 +1,9 @@
 """One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
 
 Every reduction has the same words, but most steps have nothing to decide, and a rank's caches are cold by then. So only
-the first few words and the lane's are written and read at every step. One of them says whether any rank has news: of
-commands, of declarations, or that the accounts are due. With no news the ranks' ballots are all alike, so a reduction
-leaves them fit to be cast again.
+the first few words are written and read at every step, natively. One of them says whether any rank has news: of
+commands, of declarations, or that the accounts are due. With no news the other words are alike on all ranks, so a
+reduction leaves them fit to be cast again.
 
 A solver with no reduction of its own has ballots too. While ranks hardly wait for them, each is one blocking reduction.
 Otherwise the rhythm gives them a span: one is cast at a boundary and counted that many steps later, so it makes a rank
