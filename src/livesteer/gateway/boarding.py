@@ -1,8 +1,8 @@
 """Puts queries that have been let in into batches, one for each lane, and says when those go.
 
-Each batch wakes nodes, and a wake costs more than most answers. So batches are spaced out where there are many nodes,
-or agents share the ranks' cores. They are spaced further for users who are running short of budget: an overload first
-makes replies slower, and only then fewer. A query of any other user takes the waiting ones along.
+Each batch wakes nodes, and a wake costs more than most answers. So batches for the ranks keep to a timetable, which
+sends them just before a boundary. Those for the agents are spaced out where there are many nodes, or agents share the
+ranks' cores.
 """
 
 from __future__ import annotations
@@ -20,8 +20,6 @@ AGENTS, RANKS = LANES = (0, 1)
 _GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN = 2e-5, 0.01, 0.001
 _SHARED_GAP_S, _GAP_S_MAX = 0.004, 0.125
 _FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 4  # in a step
-# By lane, for each quarter of shortage. Queries for the agents hold their share of the window meanwhile.
-_SHORT_GAPS_S = ((0.0, 0.0125, 0.025, 0.025, 0.025), (0.0, 0.05, 0.35, 0.6, 0.6))
 _BATCH_BYTES = 1 << 20
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
 _BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
@@ -38,7 +36,6 @@ class Boarding:
         self._loop = asyncio.get_running_loop()
         self._flights: list[list[Flight]] = [[] for _ in LANES]
         self._sent_at = [-math.inf for _ in LANES]
-        self._held_until = [math.inf for _ in LANES]
         self._timers: list[asyncio.Handle | None] = [None for _ in LANES]
         self._boundary = (0, 0)  # the attempt and ordinal of the next
         self._departures: list[float] = []
@@ -58,12 +55,9 @@ class Boarding:
         """Whether a query for the agents would have neither company nor a gap to wait for."""
         return not (self._timers[AGENTS] or self._frame_gap_s())
 
-    def add(self, lane: int, flight: Flight, shortage: float) -> None:
+    def add(self, lane: int, flight: Flight) -> None:
         self._flights[lane].append(flight)
-        if (held_until := self._company_due_at(lane, shortage)) < self._held_until[lane]:
-            self._held_until[lane] = held_until
-            if timer := self._timers[lane]:
-                timer.cancel()
+        if not self._timers[lane]:
             self._time_batch(lane)
 
     def follow(self, departures: tree.Departures) -> None:
@@ -83,19 +77,6 @@ class Boarding:
         for timer in filter(None, self._timers):
             timer.cancel()
 
-    def _company_due_at(self, lane: int, shortage: float) -> float:
-        """Gaps are counted from the ranks' last report, so that all gateways wake the nodes at the same steps.
-
-        Much of a boundary's cost is the same however many queries it answers. So long gaps are whole periods.
-        """
-        run_state, now = self._run_state, self._loop.time()
-        gap_s, period_s = _SHORT_GAPS_S[lane][int(4 * shortage)], run_state.period_s
-        if not (gap_s and period_s):
-            return -math.inf
-        if periods := int(gap_s / period_s):
-            return run_state.allowance_at + period_s * (periods - run_state.allowance.period % periods)
-        return run_state.allowance_at + gap_s * math.ceil((now - run_state.allowance_at) / gap_s)
-
     def _frame_gap_s(self) -> float:
         vitals, gap_s = self._run_state.vitals, self._nodes_gap_s
         if vitals.shared:
@@ -113,7 +94,6 @@ class Boarding:
 
     def _time_batch(self, lane: int) -> None:
         due_at = self._boundary_due_at() if lane == RANKS else self._sent_at[AGENTS] + self._frame_gap_s()
-        due_at = max(due_at, self._held_until[lane])
         if due_at < self._loop.time() + _GAP_S_MIN / 2:
             self._timers[lane] = self._loop.call_soon(self._send_batch, lane)
         else:
@@ -125,7 +105,6 @@ class Boarding:
         flights, now = self._flights[lane], self._loop.time()
         self._flights[lane] = []
         self._timers[lane] = None
-        self._held_until[lane] = math.inf
         if lane == AGENTS:
             gap_s = self._frame_gap_s()
             now = min(max(self._sent_at[AGENTS] + gap_s, now - _SAVED_TURNS * gap_s), now)

@@ -231,10 +231,7 @@ class Queries:
     def _board(self, flight: Flight, mark: tree.Mark) -> None:
         if not flight.rounds and (leader := self._flights.leader(flight, mark)):
             return self._flights.follow(flight, leader)
-        lane = RANKS if mark is NEXT_BOUNDARY else AGENTS
-        wakes_ranks_cores = lane == RANKS or self._run_state.vitals.shared
-        hurried = flight.rounds or flight.tries or not wakes_ranks_cores
-        self.boarding.add(lane, flight, 0.0 if hurried else self.admission.scheduler.shortage(flight.bill.job))
+        self.boarding.add(RANKS if mark is NEXT_BOUNDARY else AGENTS, flight)
         self._keep_sweeping()
 
     def _send_batch(self, lane: int, boarding: list[Flight]) -> None:

@@ -54,7 +54,6 @@ class RunState:
         self.safe: tree.Mark | None = None  # the newest of those that no rank will drop if the run hangs
         self.step, self.time, self.applied = -1, 0.0, 0
         self.allowance = Allowance()
-        self.period_s = 0.0  # between the last two allowances
         self.overlapping: set[str] = set()  # the keys of meshes whose patches had more area than the domain
         self._weighed_step = -1  # The last at which every node reported its meshes' areas.
         self._overlap_reports: dict[str, str] = {}  # By key. They last for the attempt, as the replies in doubt do.
@@ -62,7 +61,7 @@ class RunState:
         self.regular = False  # frames are fresh, so the agents answer
         self._stalls: set[str] = set()
         self.stuck = self.dead = False  # no step finishes; and a rank has died, so none will
-        self.stepped_at = self.allowance_at = self.lasting_at = self._clock()
+        self.stepped_at = self.lasting_at = self._clock()
 
     @property
     def members(self) -> list[tree.Member]:
@@ -353,9 +352,7 @@ class RunState:
 
     def _take_step(self, step: int, time: float, allowance: Allowance, now: float) -> None:
         if allowance.period > self.allowance.period:
-            self.period_s = (allowance.clock_s - self.allowance.clock_s) / (allowance.period - self.allowance.period)
             self.allowance = allowance
-            self.allowance_at = now
         if self.mark and self.mark.step > step:
             step, time = self.mark.step, self.mark.time
         if step > self.step:
