@@ -45,6 +45,7 @@ async def press(connection: Path, load: str) -> str:
         await asyncio.sleep(3)
         if load == "schedules":
             return await _plan_and_cancel(runs[0])
+        before = await runs[0].status()
         due, tasks = time.monotonic(), []
         for _ in range(SECONDS * int(load)):
             due += random.expovariate(int(load))
@@ -56,7 +57,8 @@ async def press(connection: Path, load: str) -> str:
     (ack, confirmed), (ack_p99, confirmed_p99) = np.quantile(waits, [0.5, 0.99], axis=0, method="higher")
     return (
         f"{load} a second: {np.isfinite(waits[:, 1]).mean():.1%} served; acks {ack:.0f}/{ack_p99:.0f} ms, outcomes "
-        f"{confirmed:.0f}/{confirmed_p99:.0f} ms; steps of {1e3 * status.step_s:.0f} ms, status {status.overhead:.1%}: "
+        f"{confirmed:.0f}/{confirmed_p99:.0f} ms; steps of {1e3 * before.step_s:.0f} ms and then "
+        f"{1e3 * status.step_s:.0f}, status {status.overhead:.1%}: "
         + ", ".join(f"{name} {100 * share:.1f}" for name, share in status.shares.items())
     )
 
@@ -65,10 +67,11 @@ def main(*loads: str) -> None:
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[RANKS:])
     options = ["--steps", "0", "--patches", str(488 * RANKS), "--work", "4", "--frames", "copied"]
-    pinned = ["taskset", "-c", ",".join(map(str, cores[:RANKS])), "mpiexec", "-n", str(RANKS)]
+    options += ["--pin", ",".join(map(str, cores[:RANKS]))]
+    command = ["mpiexec", "-n", str(RANKS), sys.executable, "-m", "saltmarsh", *options]
     with (
         tempfile.TemporaryDirectory() as name,
-        LocalCluster(Path(name), command=[*pinned, sys.executable, "-m", "saltmarsh", *options], nodes=1, ranks=RANKS),
+        LocalCluster(Path(name), command=command, nodes=1, ranks=RANKS),
     ):
         for load in loads:
             print(uvloop.run(press(Path(name, "connection.json"), load)))
