@@ -162,3 +162,10 @@ def test_a_reaction_that_raises_breaks_the_promise_too(trusted):
     world.run(2)
     assert "the reaction to 'turned' raised ZeroDivisionError" in world.job.refusal
     assert [it.outcome for it in user.call(lambda run: run.history())][1:] == [None]
+
+
+def test_ranks_that_differ_about_the_promise_are_told(boot):
+    world = boot(toy=type("Stopping", (Flats,), {"may_stop": True}))
+    world.job.ranks[1].steering.vouch_for_writes()
+    world.until(lambda: world.job.ended, "the ranks have gone on")
+    assert "vouch_for_writes" in world.job.refusal

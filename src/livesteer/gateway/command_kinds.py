@@ -19,6 +19,8 @@ class Guess(NamedTuple):
     cost_s: float
     # The cost leaves out the simulation's own code, or data whose size only the ranks know.
     opaque: bool = False
+    # It calls no handler and has no effect, so once it has been timed, credit alone can pace it.
+    plain: bool = False
 
 
 def guess(command: Command, specs: Mapping[str, ObjectSpec]) -> Guess:
@@ -26,7 +28,7 @@ def guess(command: Command, specs: Mapping[str, ObjectSpec]) -> Guess:
         return _for_object(specs[name_in(command.key)], command)
     if command.name == SCHEDULE or not command.parts:
         return Guess(command.name, _LEAST_S)
-    kinds, costs_s, opaque = zip(*[guess(it, specs) for it in command.parts], strict=True)
+    kinds, costs_s, opaque, _ = zip(*[guess(it, specs) for it in command.parts], strict=True)
     return Guess(frozenset(kinds), sum(costs_s), any(opaque))
 
 
@@ -38,7 +40,7 @@ def _for_object(spec: ObjectSpec, command: Command) -> Guess:
     opaque = not command.stock or bool(command.effects) or spec.kind == "points"
     opaque = opaque or (field is not None and spec.fields[field].static)  # which is copied whole
     kind = command.key, command.name, field, args.get("ids") is None, command.effects
-    return Guess(kind, _LEAST_S + _CELL_S * cells, opaque)
+    return Guess(kind, _LEAST_S + _CELL_S * cells, opaque, command.stock and not command.effects)
 
 
 def _cells(spec: ObjectSpec, wire: Any) -> float:

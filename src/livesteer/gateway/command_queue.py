@@ -172,6 +172,8 @@ class CommandQueue:
             return False
         if not (guess and job and (guess.opaque or request.action or request.cancels)):
             return True
+        if guess.plain and job.timed:
+            return True
         if guess.opaque:
             most: float = _STEPS_OPEN * self._bills.at_one_step(guess.kind)
         else:

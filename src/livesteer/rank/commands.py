@@ -434,6 +434,7 @@ class Commands:
             self._warn_of_closing(saved, overdue)
             if not overdue and self._time is None:
                 self._time = saved.time  # closing came after `publish`
+                self._alike = []
                 self._compare_times()
                 self._run_actions()
         entry = self.ledger.advance()
