@@ -24,6 +24,7 @@ STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile
 
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
 _BALLOT_GAP_S_MAX = 0.02
+_BATCH_GAP_S = 0.02  # between batches of commands, while those are over their rate
 _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
@@ -107,7 +108,8 @@ class Rhythm:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
         earned_s = allowance.command_rate * reading.elapsed_s
         self._commands_debt_s = max(self._commands_debt_s + reading.spent.commands - earned_s, 0.0)
-        self.command_steps = math.ceil(FRESH_S / step_s) if self._commands_debt_s and reading.spent.commands else 1
+        is_over = self._commands_debt_s and reading.spent.commands
+        self.command_steps = math.ceil(_BATCH_GAP_S / step_s) if is_over else 1
         self.overdrawn = self._commands_debt_s > _OVERDRAWN_S * allowance.budget
 
     def _plan_frames(self, reading: Reading, controller: Controller, step_s: float) -> None:
