@@ -37,6 +37,11 @@ class Tier(Enum):
     # It has to wait for the first of its kind to be measured.
     UNTIMED = auto()
 
+    __hash__ = object.__hash__  # Enum's own is in Python, and each query would call it a dozen times.
+
+
+PROMPT, PATIENT, DEAR, UNTIMED = Tier
+
 
 class Job(Struct, eq=False, gc=False):
     """One request, or one try of it."""
@@ -52,9 +57,9 @@ class Job(Struct, eq=False, gc=False):
     # It is the second try of a request whose first has been charged as dear, and so is not held back for that.
     is_retry: bool = False
     # The ledger for it, unless it proves to be dear.
-    least_tier: Tier = Tier.PROMPT
+    least_tier: Tier = PROMPT
     # `Scheduler.weigh` sets the rest.
-    tier: Tier = Tier.PROMPT
+    tier: Tier = PROMPT
     timed: bool = False
     cost_s: float = 0.0  # its weight, and later what it has been charged
     rate: float = 1.0
@@ -66,7 +71,7 @@ class Scheduler:
     def __init__(self, depth_s: float, dear_depth_s: float) -> None:
         self.weights = Weights()
         self._dear = Ledger(dear_depth_s)
-        self._ledgers = {Tier.PROMPT: Ledger(depth_s), Tier.PATIENT: Ledger(depth_s), Tier.DEAR: self._dear}
+        self._ledgers = {PROMPT: Ledger(depth_s), PATIENT: Ledger(depth_s), DEAR: self._dear}
         self._on_trial: dict[Hashable, Job] = {}  # by kind
         self._dear_pace = 0.0
 
@@ -96,24 +101,24 @@ class Scheduler:
         job.dear_rate = dear_rate
         job.dear_pace = self._dear_pace
         if job.opaque and not job.timed and job.kind in self._on_trial:
-            job.tier = Tier.UNTIMED
+            job.tier = UNTIMED
         else:
-            job.tier = Tier.DEAR if _is_dear(job, job.cost_s) else job.least_tier
+            job.tier = DEAR if _is_dear(job, job.cost_s) else job.least_tier
 
     def has_room(self, job: Job, on_new_connection: bool = False) -> bool:
-        if job.tier is Tier.UNTIMED:
+        if job.tier is UNTIMED:
             return False
-        if job.tier is Tier.DEAR:
+        if job.tier is DEAR:
             return self.wait_s(job) == 0
         ledger = self._ledgers[job.tier]
         return (ledger.room(job.user) if on_new_connection else ledger.room(job.user, job.connection)) > 0
 
     def wait_s(self, job: Job) -> float:
         """The least time until there is room for it."""
-        if job.tier is Tier.DEAR:
+        if job.tier is DEAR:
             excused = job.cost_s < job.warm_up_s and self.weights.deserves_retry(job.kind, job.guess_s)
             return 0.0 if excused or job.is_retry else self.dear_wait_s(job.user)
-        return 0.0 if job.tier is Tier.UNTIMED else max(-self._ledgers[job.tier].room(job.user, job.connection), 0.0)
+        return 0.0 if job.tier is UNTIMED else max(-self._ledgers[job.tier].room(job.user, job.connection), 0.0)
 
     def dear_wait_s(self, user: Hashable) -> float:
         users, depth_s = self._dear.users, self._dear.depth
@@ -126,7 +131,7 @@ class Scheduler:
 
         One runaway connection does not count against the user's others.
         """
-        if job.tier not in (Tier.PROMPT, Tier.PATIENT):
+        if job.tier not in (PROMPT, PATIENT):
             return 0.0
         ledger = self._ledgers[job.tier]
         if 4 * ledger.total < ledger.depth / 3:
@@ -141,7 +146,7 @@ class Scheduler:
     def admit(self, job: Job) -> None:
         """Charge its weight. Call it only if it `has_room`, or if there is reason to let it in all the same."""
         self._charge(job, job.cost_s)
-        if job.tier is Tier.DEAR:
+        if job.tier is DEAR:
             self.weights.note_retry(job.kind, job.guess_s)
         if job.opaque and not job.timed:
             self._on_trial[job.kind] = job
@@ -158,7 +163,7 @@ class Scheduler:
         if learn:
             self.weights.learn(job.kind, job.guess_s, cost_s, at_once=job.opaque)
         if cost_s > job.cost_s and (_is_dear(job, cost_s) or self._is_overdrawn(job)):
-            job.tier = Tier.DEAR  # A surprise must not use up the room of other users.
+            job.tier = DEAR  # A surprise must not use up the room of other users.
         self._charge(job, cost_s - job.cost_s)
         job.cost_s = cost_s
 
@@ -172,7 +177,7 @@ class Scheduler:
         return 3 * ledger.users.get(job.user, 0.0) > 2 * ledger.depth
 
     def _charge(self, job: Job, cost_s: float) -> None:
-        if job.tier is Tier.DEAR:
+        if job.tier is DEAR:
             change = self._dear_pace / job.dear_pace if job.dear_pace else 1.0
             self._dear.add(job.user, None, cost_s / (change * job.dear_rate))
         else:

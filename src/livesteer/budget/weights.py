@@ -4,14 +4,15 @@ from __future__ import annotations
 
 import math
 from collections.abc import Hashable
-from typing import NamedTuple
+
+from msgspec import Struct
 
 _KINDS_MAX = 8192
 _GAIN = 0.25  # of each reading
 _LEAP, _PEAK_KEPT = 3.0, 0.9
 
 
-class _Weight(NamedTuple):
+class _Weight(Struct, gc=False):
     """Both are ratios to a request's own guess."""
 
     usual: float
@@ -37,8 +38,8 @@ class Weights:
         return bool(weight and weight.first and not weight.retried)
 
     def note_retry(self, kind: Hashable, guess: float) -> None:
-        if weight := self._weights.get(key := (kind, _size(guess))):
-            self._weights[key] = weight._replace(retried=True)
+        if weight := self._weights.get((kind, _size(guess))):
+            weight.retried = True
 
     def lower(self, kind: Hashable, guess: float, cost: float) -> None:
         """A reading has proved far too high, and this is the true one."""
@@ -57,9 +58,9 @@ class Weights:
         if not known or (known.first and ratio < known.usual):
             self._weights[key] = _Weight(ratio, ratio, first=not known)
         else:
-            believed = ratio if at_once else min(ratio, max(_LEAP * known.usual, known.peak))
-            usual = known.usual + _GAIN * (believed - known.usual)
-            self._weights[key] = _Weight(usual, max(ratio, _PEAK_KEPT * known.peak), first=False)
+            usual, peak = known.usual, _PEAK_KEPT * known.peak
+            believed = ratio if at_once or ratio <= known.peak else min(ratio, max(_LEAP * usual, known.peak))
+            self._weights[key] = _Weight(usual + _GAIN * (believed - usual), ratio if ratio > peak else peak, False)
         if len(self._weights) > _KINDS_MAX:
             del self._weights[next(iter(self._weights))]
 

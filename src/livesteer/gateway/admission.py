@@ -7,7 +7,7 @@ import math
 from collections.abc import Hashable
 
 from livesteer.budget.lines import Lines, Turn
-from livesteer.budget.scheduler import Income, Job, Scheduler, Tier
+from livesteer.budget.scheduler import DEAR, PATIENT, UNTIMED, Income, Job, Scheduler
 from livesteer.budget.weights import Weights
 from livesteer.budget.window import BoundaryWindow, Window
 from livesteer.gateway.flight import Bill, Flight
@@ -69,10 +69,10 @@ class Admission:
         job = Job(
             caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque, warm_up_s=0.0 if flight.stock else _IMPORT_S
         )
-        job.is_retry = flight.tries == 1 and (flight.bill.job.tier is Tier.DEAR or flight.bill.job.is_retry)
+        job.is_retry = flight.tries == 1 and (flight.bill.job.tier is DEAR or flight.bill.job.is_retry)
         flight.held_up |= flight.tries > 0 and now > flight.let_in_at + _OLD_S
         if flight.held_up or flight.path or caller.is_patient or flight.request.step_min >= 0:
-            job.least_tier = Tier.PATIENT
+            job.least_tier = PATIENT
         flight.bill = Bill(job, size)
         return self.weigh(flight, mark)
 
@@ -102,9 +102,9 @@ class Admission:
         person = job.user
         if flight.caller.is_patient and not flight.slow:  # However many they are, they fill one user's share of it.
             user = person = _SUBSCRIBERS
-        if job.tier is Tier.UNTIMED:
+        if job.tier is UNTIMED:
             return Turn.WAIT
-        if job.tier is Tier.DEAR and job.user in self._dear_bills:
+        if job.tier is DEAR and job.user in self._dear_bills:
             return Turn.ALL_WAIT
         if not (job.rate == math.inf or scheduler.has_room(job)):
             return Turn.WAIT if scheduler.has_room(job, on_new_connection=True) else Turn.ALL_WAIT
@@ -114,7 +114,7 @@ class Admission:
             return Turn.WAIT
         scheduler.admit(job)
         bill.is_open = True
-        if job.tier is Tier.DEAR:
+        if job.tier is DEAR:
             self._dear_bills[job.user] = bill
         flight.let_in_at = now
         flight.work_s = job.cost_s
@@ -126,7 +126,7 @@ class Admission:
     def may_stand(self, flight: Flight, mark: tree.Mark, now: float) -> bool:
         """Start a bill for one answer to a standing query, and say whether its user can afford another."""
         self.begin(flight, mark, now)
-        return flight.bill.job.tier is Tier.PATIENT and not flight.slow and self.scheduler.has_room(flight.bill.job)
+        return flight.bill.job.tier is PATIENT and not flight.slow and self.scheduler.has_room(flight.bill.job)
 
     def charge(self, flight: Flight, cost_s: float, size: int) -> None:
         """Settle that bill."""
@@ -143,12 +143,12 @@ class Admission:
         """Returns those that are to be refused: this one, or one that has lost its place to it."""
         job = flight.bill.job
         in_vain = False
-        if job.tier is Tier.DEAR and (wait_s := self.scheduler.wait_s(job)):
+        if job.tier is DEAR and (wait_s := self.scheduler.wait_s(job)):
             ahead_s = self.lines.size_of(user) * job.cost_s / job.dear_rate
             in_vain = now + wait_s + ahead_s + job.cost_s > flight.deadline
         if in_vain or self.lines.turns_away(user, flight.caller, now):
             return [flight]
-        displaced = self.lines.put(user, flight.caller, flight, now, job.tier in (Tier.PATIENT, Tier.UNTIMED))
+        displaced = self.lines.put(user, flight.caller, flight, now, job.tier in (PATIENT, UNTIMED))
         return [displaced] if displaced else []
 
     def release(self, flight: Flight) -> None:
@@ -188,7 +188,7 @@ class Admission:
         def is_late(flight: Flight) -> bool:
             """Those that can't be back in time would be paid for in vain, or keep out those that can."""
             job = flight.bill.job
-            return flight.deadline < now + (job.cost_s if job.tier is Tier.DEAR else trip_s * flight.held_up)
+            return flight.deadline < now + (job.cost_s if job.tier is DEAR else trip_s * flight.held_up)
 
         run_state = self._run_state
         if any([it.is_blocked(now) for it in self._windows]):
@@ -199,7 +199,7 @@ class Admission:
     def refusal(self, flight: Flight) -> Overloaded:
         job, allowance = flight.bill.job, self._run_state.allowance
         wait_s = max(self.scheduler.wait_s(job), _RETRY_S_MIN)
-        if job.tier is Tier.DEAR and wait_s > _RETRY_S_MIN:
+        if job.tier is DEAR and wait_s > _RETRY_S_MIN:
             return refusal_for_debt(job, wait_s)
         if not self.is_short:
             return Overloaded(f"{_TOO_MUCH}: replies are being asked for faster than they are read", wait_s)
