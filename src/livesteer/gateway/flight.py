@@ -93,26 +93,33 @@ class Flight(Struct, eq=False, gc=False):
     def plan(self, run_state: RunState, nodes: int) -> None:
         """Check it against the declarations as they are now. Raises BadRequest, or whatever a view's `plan` does."""
         request: Any = self.request
-        questions, items, stock = (request,) if type(request) is api.Query else request.questions, [], True
+        questions = (request,) if type(request) is api.Query else request.questions
+        items, size, stock, opaque = [], 0, True, False
         name = b"" if self.path else codec.encode(list(map(_ASKED, questions)))
         wordiness = (len(name) // (_PLAIN_BYTES * len(questions) or 1)).bit_length()  # as by a polygon's corners
         for question in questions:
             spec, key, path, view = run_state.find_view(question.object, question.view, self.path)
-            check_key(question.key, key)
-            plan = view.among(spec, view.plan(spec, question.args, nodes), run_state.everyone.bit_count())
+            if question.key != key:
+                check_key(question.key, key)
+            plan = view.among(spec, view.plan(spec, args := question.args, nodes), run_state.everyone.bit_count())
+            size += plan.reply_bytes
             # A derived field is the simulation's own code, and so is its own view: no plan knows what they cost.
-            if view.in_ranks:
-                read, derived = plan.args.get("field"), _derived(spec, plan.args)
-                kind = (key, path, read if type(read) is str else None, wordiness, *_options(question.args), *derived)
-                items.append(Item(spec, key, path, kind, plan, bool(derived)))
-                # Only a mesh's reductions call that function on a few values at a time.
-                self.slow |= bool(derived) and (spec.kind != "mesh" or plan.reply_bytes > _LARGE_BYTES)
-            else:
+            if not view.in_ranks:
                 items.append(Item(spec, key, path, (key, path, self.caller.user), plan))
                 stock, self.needs_frame, self.slow = False, True, True
+                continue
+            read, region, derived = plan.args.get("field"), args.get("region"), _derived(spec, plan.args)
+            # A stock view's cost also depends on these, which its plan may not allow for.
+            options = bool(args.get("where")), region if type(region) is str else type(region)
+            kind: Any = key, path, read if type(read) is str else None, wordiness, options, derived
+            items.append(Item(spec, key, path, kind, plan, bool(derived)))
+            opaque = opaque or bool(derived) or spec.kind == "points"
+            # Only a mesh's reductions call that function on a few values at a time.
+            if derived and (spec.kind != "mesh" or plan.reply_bytes > _LARGE_BYTES):
+                self.slow = True
         self.items, self.stock, self.rounds, self.absent, self.name = items, stock, 0, 0, name
-        self.opaque = not stock or any([it.derives or it.spec.kind == "points" for it in items])
-        if (size := self.reply_bytes) > batches.QUERY_BYTES_MAX:
+        self.opaque = opaque or not stock
+        if size > batches.QUERY_BYTES_MAX:
             raise BadRequest(batches.too_large(size, batches.QUERY_BYTES_MAX))
 
     def accepts(self, attempt: int, mark: tree.Mark, is_last: bool) -> bool:
@@ -123,17 +130,10 @@ class Flight(Struct, eq=False, gc=False):
         return (step >= seen.step or attempt > seen.attempt > 0) and (step >= self.request.step_min or is_last)
 
 
-def _options(args: dict[str, Any]) -> tuple[object, ...]:
-    """What else a stock view's cost depends on, that its plan may not allow for."""
-    region = args.get("region")
-    return bool(args.get("where")), region if type(region) is str else type(region)
-
-
-def _derived(spec: ObjectSpec, args: dict[str, Any]) -> list[str]:
+def _derived(spec: ObjectSpec, args: dict[str, Any]) -> tuple[str, ...]:
     """The derived fields that a stock view may read."""
+    read, listed, where = args.get("field"), args.get("fields", ()), args.get("where") or ""
+    if listed == () and not where:
+        return (read,) if type(read) is str and read in spec.fields and spec.fields[read].derive else ()
     derived = [name for name, it in spec.fields.items() if it.derive]
-    if not derived or (listed := args.get("fields", ())) is None:
-        return derived
-    return [
-        name for name in derived if name == args.get("field") or name in listed or name in (args.get("where") or "")
-    ]
+    return tuple([name for name in derived if listed is None or name == read or name in listed or name in where])

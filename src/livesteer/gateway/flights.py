@@ -37,6 +37,7 @@ _UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is tak
 _UNANSWERED_STEPS = 4
 _FRESH_S = 0.05  # the time between two frames, if steps are shorter
 _PIN_S = 0.02  # a query that takes longer keeps its frame from the start
+_LARGE_BYTES = 1 << 20
 _QUESTIONS_BYTES_MAX = 64 << 10  # of one query for the ranks
 
 
@@ -196,8 +197,18 @@ class Flights:
             self._news(tally)
 
     def _news(self, tally: Tally) -> None:
+        """While other ranks are still to answer, only a query that is proved, wrong or very large needs a look."""
+        is_early = not tally.missed and self._run_state.heard & ~(tally.answered | tally.skipped)
+        answers, now = tally.answers, tally.heard_at or tally.sent_at
         for flight in tally.flights.copy():
-            self._settle(flight, tally, tally.heard_at or tally.sent_at)
+            if is_early and len(flight.items) == 1:
+                item = flight.items[0]
+                answer, needed = answers[item.number], item.plan.needed
+                if not answer:
+                    continue
+                if (needed is None or answer.area < needed) and answer.size < _LARGE_BYTES and not answer.error:
+                    continue
+            self._settle(flight, tally, now)
         self._owner.pump()
 
     def _fate(self, flight: Flight, tally: Tally, now: float) -> Fate:
