@@ -18,7 +18,8 @@ from livesteer.client import arguments
 from livesteer.wire import api
 
 ALIGNMENT = 8
-SLICE_ITEMS = 8192  # about half a millisecond of encoding
+SLICE_ITEMS = 16384  # about half a millisecond of encoding
+_ODD_WORDS = np.array([b'"NaN"', b'"Infinity"', b'"-Infinity"'], object)
 _GAP = b"\0"  # which JSON holds only as an escape
 _STAMP = b'{"id":%-20d,"skipped":%-20d,'  # Its width is fixed, so that what follows is the same for every subscriber.
 _STAMP_BYTES = len(_STAMP % (0, 0))
@@ -57,7 +58,7 @@ def check_args(request: Any) -> None:
 
 
 def to_json(value: Any) -> bytes:
-    return msgspec.json.encode(plain(value, _lists))
+    return msgspec.json.encode(plain(value, _text))
 
 
 def to_json_slices(value: Any) -> tuple[Iterator[bytes], int]:
@@ -66,7 +67,7 @@ def to_json_slices(value: Any) -> tuple[Iterator[bytes], int]:
 
     def defer(array: np.ndarray) -> Any:
         if array.size <= SLICE_ITEMS // 8:
-            return _lists(array)
+            return _text(array)
         large.append(array)
         return msgspec.Raw(_GAP)
 
@@ -119,13 +120,17 @@ def _spell(number: float) -> str:
     return "NaN" if math.isnan(number) else "Infinity" if number > 0 else "-Infinity"
 
 
-def _lists(array: np.ndarray) -> Any:
-    if array.dtype.kind != "f" or np.isfinite(array).all():
-        return array.tolist()
-    items = array.astype(object)
-    for found, number in ((np.isnan, math.nan), (np.isposinf, math.inf), (np.isneginf, -math.inf)):
-        items[found(array)] = _spell(number)
-    return items.tolist()
+def _text(array: np.ndarray) -> msgspec.Raw:
+    """Narrow floats are widened, so that their digits give the same number to a reader that has only doubles."""
+    import orjson  # Most gateways write no array as text, and all should restart quickly.
+
+    is_float = array.dtype.kind == "f"
+    array = np.require(array, np.float64 if is_float else array.dtype.newbyteorder("="), ["C", "A", "E"])
+    text = orjson.dumps(array, np.ndarray.tolist, orjson.OPT_SERIALIZE_NUMPY)
+    if is_float and (odd := array[~np.isfinite(array)]).size:  # Each has been written as null.
+        words = _ODD_WORDS[np.isinf(odd) * (1 + (odd < 0))]
+        text = text.replace(b"null", b"%b") % tuple(words)
+    return msgspec.Raw(text)
 
 
 def _slices(array: np.ndarray) -> Iterator[bytes]:
@@ -133,7 +138,7 @@ def _slices(array: np.ndarray) -> Iterator[bytes]:
     for start in range(0, len(array), rows or 1):
         yield b"," if start else b"["
         if rows:
-            yield msgspec.json.encode(_lists(array[start : start + rows]))[1:-1]
+            yield bytes(memoryview(_text(array[start : start + rows]))[1:-1])
         else:
             yield from _slices(array[start])
     yield b"]"
