@@ -21,8 +21,9 @@ class Wariness:
 
     def hear(self, answers: list[tree.Answers]) -> bool:
         """Take what the ranks have just left, and say whether the node is wary."""
-        self._boundaries = now = self._boundaries + 1
-        missed = any([it.answered[1] < it.asked[1] for it in answers if it.serial == tree.BOUNDARY])
+        batches = [it for it in answers if it.serial == tree.BOUNDARY]  # Standing questions can't be missed.
+        self._boundaries = now = self._boundaries + bool(batches)
+        missed = any([it.answered[1] < it.asked[1] for it in batches])
         if missed and now >= self._wary_until:
             if now - self._wary_until <= _AGAIN:
                 self._spell = min(4 * self._spell, _SPELL_MAX)
