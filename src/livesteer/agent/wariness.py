@@ -16,7 +16,8 @@ _SPELL_MIN, _SPELL_MAX = 32, 4096  # Each spell of wariness that proves too shor
 class Wariness:
     def __init__(self) -> None:
         self._boundaries = 0
-        self._missed_at = self._wary_until = -_SPELL_MAX
+        self._missed_at = 0  # A node that has yet to show that it keeps up is wary at its first miss.
+        self._wary_until = -_SPELL_MAX
         self._spell = _SPELL_MIN
 
     def hear(self, answers: list[tree.Answers]) -> bool:
