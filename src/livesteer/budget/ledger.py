@@ -32,10 +32,6 @@ class Ledger:
             return self.depth - self.total
         return self.depth - self.total - self.users[user] - self._connections[user].get(connection, 0.0)
 
-    def most_of_others(self, user: Hashable, connection: Hashable) -> float:
-        """The most that any other connection of this user holds."""
-        return max([held for key, held in self._connections.get(user, {}).items() if key != connection], default=0.0)
-
     def add(self, user: Hashable, connection: Hashable, amount: float) -> None:
         """A negative amount gives back at most what the connection holds."""
         connections = self._connections.setdefault(user, {})

@@ -126,19 +126,6 @@ class Scheduler:
         all_s = sum([min(it, depth_s) for it in users.values()]) - _DEEP_DEBTORS_MAX * depth_s
         return max(own_s, all_s, 0.0)
 
-    def shortage(self, job: Job) -> float:
-        """From 0, if its user owes little or much less than others do, to 1 when that user is about to wait.
-
-        One runaway connection does not count against the user's others.
-        """
-        if job.tier not in (PROMPT, PATIENT):
-            return 0.0
-        ledger = self._ledgers[job.tier]
-        if 4 * ledger.total < ledger.depth / 3:
-            return 0.0
-        owed_s = ledger.users.get(job.user, 0.0) - ledger.most_of_others(job.user, job.connection)
-        return min(max(owed_s, 0.0) * len(ledger.users), ledger.total, ledger.depth / 3) * 3 / ledger.depth
-
     def held_back(self) -> dict[Hashable, float]:
         """The users whose next dear request has to wait, and for how long at least."""
         return {user: wait_s for user in self._dear.users if (wait_s := self.dear_wait_s(user))}
