@@ -333,7 +333,7 @@ class Connections:
 
     def sweep(self) -> None:
         now, limits = self.clock(), self.limits
-        self.keyring.refresh()
+        self.keyring.refresh(if_changed=True)
         for connection in [it for it in self._strangers if now - it.opened_at > limits.login_s]:
             self.drop(connection, "no_login")
         if self.memory.refusals != self._refusals:

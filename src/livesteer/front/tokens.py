@@ -33,6 +33,7 @@ REVOKED = ".revoked"
 USER_CHARS_MAX = 64
 ID_CHARS = 8
 DISK_WAIT_S, SWEEP_WAIT_S = 0.25, 0.02
+_FEW, _SETTLED_S, _LISTED_S = 100, 2.5, 10.0
 NOT_ADOPTED = (
     "the token is from an earlier release, which may have revoked it in another copy of the run's folder. To keep such "
     "tokens, the run's owner runs `livesteer token adopt` in the original folder, and copies tokens/ to any copies"
@@ -161,23 +162,28 @@ class Keyring:
         self.is_original = False  # True if the folder is known not to be a copy.
         self._found: dict[str, Permit] = {}
         self._banned: set[str] = set()
+        self._applied = self._found  # as `permits` was last made from
+        self._stamp: object = None  # of the folder
+        self._stamped_at = self._listed_at = 0.0  # when that was first seen, and when the folder was last listed
         self._disk = Impatient("tokens", DISK_WAIT_S)
 
-    def refresh(self, wait_s: float = SWEEP_WAIT_S) -> bool:
+    def refresh(self, wait_s: float = SWEEP_WAIT_S, if_changed: bool = False) -> bool:
         """False if the folder hasn't been read in time. Being out of descriptors, say, revokes nobody."""
         is_fresh = False
         with suppress(OSError):
-            self._disk.call(self._look, wait_s)
+            self._disk.call(partial(self._look, if_changed), wait_s)
             is_fresh = True
-        self.ban(())
+        if self._found is not self._applied:
+            self.ban(())
         return is_fresh
 
     def ban(self, digests: Iterable[str]) -> None:
         """Revoke tokens here, whatever the folder says."""
         self._banned.update(digests)
+        self._applied = self._found
         self.permits = {
             digest: permit
-            for digest, permit in self._found.items()
+            for digest, permit in self._applied.items()
             if (permit.adopted or self.is_original) and digest not in self._banned
         }
 
@@ -201,11 +207,24 @@ class Keyring:
             return permit.digest in self._banned or self._disk.call(partial(_is_revoked, self._home / permit.digest))
         return permit.digest not in self.permits
 
-    def _look(self) -> None:
-        """On the thread. A slow reading counts at the next refresh."""
+    def _look(self, if_changed: bool) -> None:
+        """On the thread. A slow reading counts at the next refresh.
+
+        Listing 2,000 tokens holds every client up for 6 ms, so a folder that is as it was is seldom listed. Its time
+        may be coarse, and so is believed only once it has stood for a while.
+        """
+        now, stamp = time.monotonic(), None
+        with suppress(FileNotFoundError):
+            stamp = self._home.stat().st_ctime_ns
+        if stamp != self._stamp:
+            self._stamp, self._stamped_at = stamp, now
+        is_known = self._stamped_at + _SETTLED_S < self._listed_at and now < self._listed_at + _LISTED_S
+        if if_changed and is_known and len(self._found) > _FEW:
+            return
         self._found = _valid(
             self._home, {name: it for name, it in self._found.items() if it.adopted or self.is_original}
         )
+        self._listed_at = now
         with suppress(FileNotFoundError):
             self.authority = (self._home / AUTHORITY).read_bytes()
 
