@@ -165,9 +165,7 @@ def cost(guard_name: str) -> None:
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         library = os.environ["GUARD"] = f"{folder}/guard.so"
-        subprocess.run(
-            ["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("guard.c"), "-o", library], check=True
-        )
+        subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("guard.c"), "-o", library], check=True)
         print(f"{'':28}", *[f"{name:14}" for name in GUARDS])
         for trial in [*[it.__name__ for it in TRIALS], "cost"]:
             launcher = ["mpiexec", "-n", "2"] * trial.startswith("mpi")
