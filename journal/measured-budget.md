@@ -51,7 +51,7 @@ cut queries that were free. So feedback sets only the rate of quick queries. Com
 | Slow descent | From 0.2 to the 0.007 that binds on Apart took 6 s | While nobody is short it falls by up to half a period |
 | Undershoot | It fell to 0.006 where 0.016 fits, since gateways hear late and have savings | A cut that has yet to show is taken off the next reading |
 | Noise | One burst cut a load that fitted | No cut while the mean of 4 s fits, unless a period is 2.5 times over |
-| A dive | At 1.3 times its aim it halved four times, to a quarter of the demand, before a gateway's savings ran out | Open. A trial went straight to the rate that fits, from what gateways admit for the ranks. In single runs, lockstep at 25 ms went from 85 to 91% served to 95, and Apart from 88 to 98. An integral term on top did nothing |
+| A dive | At 1.3 times its aim it halved four times, to a quarter of the demand, before a gateway's savings ran out | It goes straight to the rate that fits, from what gateways admit for the ranks. In single runs, lockstep at 25 ms went from 85 to 91% served to 95, and Apart from 88 to 98. An integral term on top did nothing |
 | The floor | An agent's beats and staging took 0.9%, more than the queries' whole aim | Those count as fixed work |
 | A storm of commands | The model added 5.0 to 5.1% at a target of 4.35 | Commands aim at four fifths of the budget |
 
@@ -93,7 +93,8 @@ The aim was fifteen constants. There are about forty, most of them in the rhythm
 The fault trial `abacus-timers` asks for 21% of a run whose upkeep is 4.7%. It timed the budget's queue where it meant to time the agents' hearing, and now times the age of replies.
 It then passed at the default budget, in the one seed that was run, with 6% of its queries served.
 
-## Not yet taken
+## The rate that fits
 
-Under a slight overload the rate can fall to a quarter of the demand. `experiments/rate_that_fits.patch` cuts it only to what fits. In single runs on a busy host that
-raised the share served from 88 to 96% with four ranks a core, and from 85-91 to 95% in lockstep. It came too late to be tested with the rest.
+Under a slight overload the rate fell to a quarter of the demand, since it halved blindly while gateways spent their savings. On Desk one run served 74% while adding only 2.1%.
+Each batch now says what its gateway has admitted, and the ranks divide their aim by what that has cost them. In single runs on a busy host that
+raised the share served from 88 to 96% with four ranks a core, and from 85-91 to 95% in lockstep.

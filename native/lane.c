@@ -12,7 +12,7 @@
 
 /* One gateway's part of the board. */
 typedef struct {
-    int64_t first, last, reserved, ends[BATCHES];
+    int64_t first, last, reserved, ends[BATCHES], admitted_ns;
     char questions[QUESTIONS_BYTES];
 } Ring;
 

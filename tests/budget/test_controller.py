@@ -76,6 +76,16 @@ def test_bursts_of_a_load_that_fits_never_cut_the_rate(weight, bursts):
 
 
 @seeded
+@given(st.floats(0.3, 8), st.floats(1.15, 3))
+def test_a_cut_stops_near_the_rate_that_fits_while_gateways_savings_still_hide_it(weight, times):
+    made, fits = Controller(BUDGET), 0.04 / weight
+    for _ in range(10):
+        spent = Spent(answers=times * 0.04 * PERIOD_S)
+        made.settle(Reading(PERIOD_S + spent.answers, 5, 5, spent, admitted_s=times * fits * PERIOD_S), BUDGET)
+    assert (0.85 if times < 1.25 else 0.45) * fits < made.allowance.rate < 1.15 * fits
+
+
+@seeded
 @given(weights, st.integers(40, 400))
 def test_a_calm_after_cheap_overload_leaves_the_rate_at_rest(weight, calm):
     run = Run(weight / 100)
@@ -146,6 +156,7 @@ readings = st.builds(
     st.builds(Spent._make, st.lists(st.floats(0, 1e3), min_size=len(Spent._fields), max_size=len(Spent._fields))),
     st.builds(Signals._make, st.lists(st.booleans(), min_size=len(Signals._fields), max_size=len(Signals._fields))),
     *[st.floats(0, 100)] * 6,
+    admitted_s=st.floats(0, 100),
 )
 
 

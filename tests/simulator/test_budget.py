@@ -10,7 +10,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from livesteer.budget import controller
+from livesteer.budget.controller import Controller
 from livesteer.budget.scheduler import Scheduler
 from livesteer.gateway.caller import Caller
 from tests.simulator.cores import CoreWorld, Costs
@@ -147,7 +147,7 @@ def _as_one(caller, user, *args, init=Caller.__init__):
 
 
 BROKEN = {
-    "the rate never falls": (controller, "follow", lambda rate, *_: rate, "ten times capacity", "budget"),
+    "the rate never falls": (Controller, "_rate_that_fits", lambda *_: 1.0, "ten times capacity", "budget"),
     "nothing is charged": (Scheduler, "_charge", lambda *_: None, "a storm of commands", "budget"),
     "users are not told apart": (Caller, "__init__", _as_one, "a process pool", "fairness"),
     "dear work is never held back": (Scheduler, "dear_wait_s", lambda *_: 0.0, "dear views", "budget"),

@@ -275,6 +275,7 @@ class Agent:
         if batch.serial == tree.BOUNDARY:
             if ranks.board and batch.attempt == ranks.attempt:
                 ranks.board.stage(batch.gateway, batch.number, batch.questions)
+                ranks.board.note_admitted(batch.gateway, batch.cost_s)
                 ranks.note_watched()
             return  # its cost is charged with the boundary's
         if batch.pin:

@@ -7,6 +7,7 @@ have a floor. So a dear command or a slow view takes no more than its floor from
 A gateway knows what it admits only in the seconds that answers report, and one of those can cost the step nothing, or
 four seconds. So the rate of queries is found by feedback: it falls in proportion while their share is over its aim, and
 rises while it is under. It rises past its resting value only while a gateway is short, so it never winds up.
+Where the ranks answer, they see all that gateways admit, so the rate goes straight to what fits.
 An agent's pace for gathers is found in the same way.
 
 Only addition, multiplication and division are used, so that different machines get the same bits.
@@ -30,6 +31,7 @@ RECENT_S = 4.0  # shares are means over about this long
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
+_MILD = 1.25  # times their aim: gateways can bring so much down by spacing their batches, and refuse nobody
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
 
@@ -61,6 +63,8 @@ class Controller:
         self.recent = Spent()
         self.pressure = 0.0
         self._last_cut = 1.0  # the factor by which the rate fell in the last period
+        # What gateways have lately admitted for the ranks to answer, and what that has taken. Both fade.
+        self._admitted_s = self._answering_s = 0.0
         self._recent_spent = Spent()
         self._recent_s = 0.0
 
@@ -93,10 +97,19 @@ class Controller:
         self.pressure += (min(pressure, _FALL_MAX) - self.pressure) * min(elapsed_s / RESPONSE_S, 0.5)
         if recent.quick < quick_aim and quick_load < _BURST_MAX:  # a burst that the last few seconds have room for
             quick_load = min(quick_load, 1.0)
-        if signals.short:  # gateways hear of a cut late and have savings, so it has yet to show
-            quick_load = max(quick_load * self._last_cut, min(quick_load, 1.0))
+        self._admitted_s = kept * self._admitted_s + reading.admitted_s
+        self._answering_s = kept * self._answering_s + reading.spent.quick * bool(reading.spent.answers)
         scale = budget / before.budget
-        rate = follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short)
+        ranks_answer = self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick
+        if ranks_answer and (quick_load > 1 or signals.short):
+            most = scale * before.rate * (1 if quick_load > 1 else 2)
+            # While the last seconds are far over the aim it goes lower, since gateways are spending their savings.
+            fits = self._rate_that_fits(quick_aim) / min(max(recent.quick / quick_aim / _MILD, 1.0), 2.0)
+            rate = max(min(fits, most), RESTING_RATE * budget / _RANGE)
+        else:
+            if signals.short:  # gateways hear of a cut late and have savings, so it has yet to show
+                quick_load = max(quick_load * self._last_cut, min(quick_load, 1.0))
+            rate = follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short)
         self._last_cut = min(rate / (scale * before.rate), 1.0)
         pace = follow(scale * before.pace, threads_aim, threads_load, elapsed_s, signals.pressed)
         self.allowance = Allowance(
@@ -110,3 +123,7 @@ class Controller:
             commands_s=before.commands_s + reading.spent.commands,
             pace=max(pace, threads_aim / _FALL_MAX),  # slow views are in threads too, and must not stop gathers
         )
+
+    def _rate_that_fits(self, aim: float) -> float:
+        """Gateways' savings hide a cut for a second or two, so repeated cuts would go far below what they are using."""
+        return max(aim * self._admitted_s / self._answering_s, self._admitted_s / self._recent_s / _FALL_MAX)

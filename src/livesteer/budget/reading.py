@@ -61,3 +61,4 @@ class Reading(NamedTuple):
     # waited in this period.
     drift: float = 0.0
     drift_s_max: float = 0.0
+    admitted_s: float = 0.0  # the work that the busiest gateway has sent for the ranks to answer, in the rate's unit

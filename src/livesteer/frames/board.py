@@ -44,7 +44,8 @@ _STATE_BYTES = slice(128, 128 + _STATE.size + _CHECKSUM.size)
 
 _WORDS = 64
 _FIRST, LAST, _RESERVED, _ENDS = range(4)  # the words of a ring
-_RING_WORDS = _ENDS + BATCHES
+_ADMITTED_NS = _ENDS + BATCHES  # a running total of the work that its gateway has sent
+_RING_WORDS = _ADMITTED_NS + 1
 
 
 def numbered(budget: float | None, changes: int) -> float:
@@ -109,6 +110,12 @@ class Board:
         self.floats[word] = now + seconds
         if lapsed:
             self.ints[CALLS] += 1
+
+    def note_admitted(self, gateway: int, work_s: float) -> None:
+        self.rings[gateway][_ADMITTED_NS] += round(1e9 * work_s)
+
+    def admitted_s(self) -> list[float]:
+        return [ring[_ADMITTED_NS] / 1e9 for ring in self.rings]
 
     def staged(self) -> list[int]:
         """The number of each gateway's newest batch."""

@@ -115,8 +115,9 @@ class Flights:
                 leaders[flight.name] = flight
         if sent:
             batch = tree.Batch(self._run_state.attempt, serial, b"".join(questions), short=self._admission.is_short)
+            batch.cost_s = cost_s
             if serial > 0:
-                batch.cost_s, batch.pin = cost_s, pin or cost_s > _PIN_S
+                batch.pin = pin or cost_s > _PIN_S
             else:
                 batch.aim = self._owner.boarding.aim
             self._send(sent, mark, batch, answers, covers)

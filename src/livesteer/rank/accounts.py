@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Sequence
+from operator import sub
 
 from msgspec.structs import replace
 
@@ -22,7 +23,7 @@ _LANE_TURN_S = 3.0
 class Accounts:
     """They are settled once a period, by votes that ride in a ballot."""
 
-    WIDTH = 1 + Sensor.WIDTH
+    WIDTH = 2 + Sensor.WIDTH
 
     def __init__(self, budget: float, sensor: Sensor) -> None:
         self.sensor = sensor
@@ -33,6 +34,7 @@ class Accounts:
         self.calls = 0  # the board's CALLS, as last seen
         self._node: Node | None = None
         self._served = 0  # the agent's count of requests for a lasting frame, when the last one had been kept
+        self._admitted_s: list[float] = []  # the board's totals, as last seen
         # The last step at which commands may have run: now, and when this rank last voted.
         self.commands_step = self._voted_step = -1
         self._lane = os.environ.get("LIVESTEER_LANE", "")
@@ -49,7 +51,7 @@ class Accounts:
         self._voted_step = self.commands_step
         self._node = node
         if not node:
-            return [0.0, *self.sensor.cast_period(Signals(frameless=cramped or self._keeps_no_frames(now)), 1.0)]
+            return [0.0, 0.0, *self.sensor.cast_period(Signals(frameless=cramped or self._keeps_no_frames(now)), 1.0)]
         floats, words = node.board.floats, node.outbox.ints
         self.calls = node.board.ints[board.CALLS]
         signals = Signals(
@@ -64,12 +66,15 @@ class Accounts:
         words[outbox.SLACK_US] += (int(1e6 * self.sensor.slack_s) - words[outbox.SLACK_US]) // 2
         words[outbox.CORE] = clock.core()
         self.sharers = max(words[outbox.SHARERS] / (words[outbox.CORES] or 1), 1.0)
+        before_s, self._admitted_s = self._admitted_s, node.board.admitted_s()
+        admitted_s = max(map(sub, self._admitted_s, before_s), default=0.0)
         # The newest budget counts, since a node whose agent is lost hears of no change.
-        return [-floats[board.BUDGET], *self.sensor.cast_period(signals, self.sharers)]
+        return [-floats[board.BUDGET], -max(admitted_s, 0.0), *self.sensor.cast_period(signals, self.sharers)]
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
-        reading = self.sensor.count_period(votes[1:], in_step and not rhythm.skipped_steps)
+        reading = self.sensor.count_period(votes[2:], in_step and not rhythm.skipped_steps)
+        reading = reading._replace(admitted_s=-votes[1])
         if starting := controller.allowance.period < STARTING_PERIODS:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands))
         controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget)
