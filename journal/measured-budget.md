@@ -98,3 +98,6 @@ It then passed at the default budget, in the one seed that was run, with 6% of i
 Under a slight overload the rate fell to a quarter of the demand, since it halved blindly while gateways spent their savings. On Desk one run served 74% while adding only 2.1%.
 Each batch now says what its gateway has admitted, and the ranks divide their aim by what that has cost them. In single runs on a busy host that
 raised the share served from 88 to 96% with four ranks a core, and from 85-91 to 95% in lockstep.
+
+The standard load's mean over four seconds swells by a sixth now and then, so a run whose status read 3.3 to 3.9% still refused 2 to 8%. Queries now save up what they leave
+of their aim, to at most eight seconds of the margin. A swell spends that, and a lasting overload still settles at the target. Its own gain was not measured apart from the change above.

@@ -85,6 +85,14 @@ def test_a_cut_stops_near_the_rate_that_fits_while_gateways_savings_still_hide_i
     assert (0.85 if times < 1.25 else 0.45) * fits < made.allowance.rate < 1.15 * fits
 
 
+def test_a_short_swell_may_use_the_margin_and_a_lasting_one_may_not():
+    run = Run()
+    run.run(40, 0.03)
+    assert {served for _, served in run.run(8, 0.045)} == {1.0}
+    assert run.controller.allowance.rate >= RESTING_RATE * BUDGET
+    assert run.run(120, 0.045)[-1][0] < controller.TARGET * BUDGET * 1.02
+
+
 @seeded
 @given(weights, st.integers(40, 400))
 def test_a_calm_after_cheap_overload_leaves_the_rate_at_rest(weight, calm):
