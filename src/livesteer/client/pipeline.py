@@ -39,6 +39,7 @@ OVERDUE_S = 1.0
 # Under overload, a command with less time left is refused, not sent and left in doubt.
 ANSWER_S = WAIT_FOR_TURN_S + 0.15
 FORGOTTEN = "forgotten"  # the code of a Failure from a log that no longer knows this client
+UNLOGGED = "unlogged"  # and from a restored one, which also knows that no copy of the command is in the run
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
 
 Upload = Callable[[], Coroutine[Any, Any, list[Blob]]]
@@ -160,7 +161,9 @@ class Pipeline:
         else:
             error = response.error()
             order.live_copies -= response.code == FORGOTTEN or not isinstance(error, Unavailable)
-            if response.code == FORGOTTEN and order is self._flight[0]:
+            if response.code == UNLOGGED and order is self._flight[0]:
+                order.live_copies = 0
+            if response.code in (FORGOTTEN, UNLOGGED) and order is self._flight[0]:
                 self._forgotten(error)
             elif newest and order.link is link:
                 self._set_back(order, link, error)

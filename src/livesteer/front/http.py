@@ -45,7 +45,7 @@ SMALL_BYTES = 4096  # an answer that is never refused for want of memory, as an 
 GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
 STATUSES["rank_died"] = STATUSES["ended"] = 503
-STATUSES["forgotten"] = STATUSES["resumed"] = 409  # The client needs a new name.
+STATUSES["forgotten"] = STATUSES["unlogged"] = STATUSES["resumed"] = 409  # The client needs a new name.
 KEY_HEADER = "Idempotency-Key"
 _KEY = re.compile(r'("?)([!#-~]{1,120})\1')  # The header's standard puts it in quotes, and most clients don't.
 NAMELESS = (

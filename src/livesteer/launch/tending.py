@@ -81,8 +81,9 @@ class Tender:
             cause = "a rank has died" if code is None else f"the simulation {describe_exit(code)}"
             await _end(solver)
             self._solver, code = None, solver.returncode
-            restarts.take(await mending or cause)
-            await self._mend_between_attempts()
+            loss = await mending
+            restarts.take(loss or cause)
+            await self._mend_between_attempts(0.0 if loss else _NEWS_S)
         return code
 
     async def _mend_until_a_node_is_lost(self) -> str:
@@ -91,13 +92,13 @@ class Tender:
                 return f"{lost[0]} is lost"
         return ""
 
-    async def _mend_between_attempts(self) -> None:
+    async def _mend_between_attempts(self, least_s: float) -> None:
         """Until every node is sound, so that no restart is spent on one that is about to be found lost."""
         for rounds in count(1):
             lacking = await self._mend(is_idle=True)
             if lacking and lacking[-1] in self._cluster.nodes and not self._losses.spare(self._cluster):
                 raise LaunchError(f"{lacking[-1]} is lost, and no spare is left; resume the run on other hosts")
-            is_sound = rounds * ROUND_S >= _NEWS_S and not any(map(self._losses.is_in_doubt, self._cluster.nodes))
+            is_sound = rounds * ROUND_S >= least_s and not any(map(self._losses.is_in_doubt, self._cluster.nodes))
             if is_sound or self._ending:
                 return
 

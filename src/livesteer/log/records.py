@@ -67,6 +67,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     restores: tuple[int, ...] = ()  # for each epoch that is over, how many entries the next began with
     last_old_attempt: int = 0  # as far as the newest restore knew
     gap: tuple[int, int] = (0, 0)  # the first and last entry of the newest Gap
+    whole_epoch: int = 0  # one in which a client has been told that there is no Gap, so that none may follow
 
     def amend(self, outcome: Outcome) -> Outcome:
         """A saved outcome, as it stands after the moves and skips."""

@@ -41,6 +41,12 @@ class Forgotten(Unavailable):
     code = "forgotten"
 
 
+class Unlogged(Forgotten):
+    """No copy of this command, or of its client's later ones, is in the run or ever will be."""
+
+    code = "unlogged"
+
+
 class RefusalLike(Protocol):
     @property
     def code(self) -> str: ...
@@ -84,7 +90,7 @@ def answer_to(submission: Submission, receipt: StoredAnswer) -> int:
 
 
 class Draft:
-    """Each method returns its request's answer or raises it. One that raises anything but Refused changed nothing."""
+    """Each method returns or raises its answer. One that raises anything but Refused or Unlogged changed nothing."""
 
     def __init__(self, state: State) -> None:
         self.state = state
@@ -120,10 +126,7 @@ class Draft:
                 BadRequest.code, f"seq starts at 1, and a client's name has {CLIENT_CHARS_MAX} letters at most"
             )
         if 0 < submission.born < len(self.control.restores) << EPOCH_BITS and not self._has_answered(client, seq):
-            raise Forgotten(
-                "the log has been restored from a backup since this client took its name, so it can't tell whether an "
-                "earlier copy of this command has applied; take a new name"
-            )
+            raise self._turn_away_old_name(submission)
         last = self._last_seq(submission)
         if seq > last + 1:
             raise Unavailable(f"command {seq} came before command {last + 1} of the same client; send that one first")
@@ -144,6 +147,21 @@ class Draft:
 
     def _has_answered(self, client: str, seq: int) -> bool:
         return client in self.state.clients and seq <= self.state.clients[client].seq
+
+    def _turn_away_old_name(self, submission: Submission) -> Unavailable:
+        """The name is from before a restore, and the log lacks the command. Only a newer checkpoint could hold it."""
+        state, control = self.state, self.control
+        has_resumed = control.attempt > control.last_old_attempt
+        if control.sealed and not has_resumed:
+            return Unavailable("the log has been restored from a backup, and the run has yet to resume")
+        is_dropped = submission.client not in state.clients and forgotten.may_hold(state.dropped, submission.client)
+        if not has_resumed or is_dropped or control.gap[1] > control.restores[submission.born >> EPOCH_BITS]:
+            return Forgotten(
+                "the log has been restored from a backup since this client took its name, so it can't tell whether an "
+                "earlier copy of this command has applied; take a new name"
+            )
+        self.control = replace(control, whole_epoch=len(control.restores))  # This keeps the answer true.
+        return Unlogged("the log has been restored from a backup, and the run lacks this command; take a new name")
 
     def _last_seq(self, submission: Submission) -> int:
         born = submission.born - (submission.born and len(self.control.restores) << EPOCH_BITS)
