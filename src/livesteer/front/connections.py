@@ -79,7 +79,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self._queue: deque[tuple[tuple[Any, ...] | None, int]] = deque()  # unsent; None once the transport has it
         self.is_paused = self._closing = self._lost = self._metered = False
         self._received = self._written = 0
-        self._progress = (0, 0, 0)
+        self._progress: object = None  # as of the last sweep, if bytes were waiting then
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -215,10 +215,15 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         """For a stream, whose bytes are passed on as they come."""
         self._inner, self._metered = cast(Inner, protocol), False
 
+    @staticmethod
+    def with_bytes_waiting(connections: Iterable[Connection]) -> list[Connection]:
+        """Now or at the last sweep. It makes no call for each, since thousands would hold other clients up."""
+        return [it for it in connections if it.is_paused or it._unread_held or it.prepaid or it._progress]
+
     def stalled_s(self, now: float) -> float:
         """How long the peer has kept bytes waiting here, without reading any or sending the rest."""
         if not (self.is_paused or self._unread_held or self.prepaid):
-            self.moved_at = now
+            self._progress = None
             return 0.0
         progress = self._written, self.transport.get_write_buffer_size(), 0 if self.is_paused else self._received
         if progress != self._progress:
@@ -274,6 +279,7 @@ class Connections:
         self.counters: Counter[str] = Counter()
         self._strangers: dict[Connection, None] = {}  # oldest first
         self._refusals, self._short_until = 0, 0.0
+        self._permits = self.keyring.permits  # against which the open ones were last checked
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._open_max = descriptors * 3 // 4 if descriptors > 0 else 1 << 30
 
@@ -339,10 +345,12 @@ class Connections:
         if self.memory.refusals != self._refusals:
             self._refusals, self._short_until = self.memory.refusals, now + 2 * limits.stall_when_short_s
         patience_s = min(limits.stall_when_short_s if now < self._short_until else math.inf, limits.stall_s)
-        for connection in list(self.open):
+        for connection in Connection.with_bytes_waiting(self.open):
             if connection.stalled_s(now) > patience_s:
                 self.drop(connection, "stalled")
-            elif connection.permit and connection.permit.digest not in self.keyring.permits:
+        if (permits := self.keyring.permits) is not self._permits:
+            self._permits = permits
+            for connection in [it for it in self.open if it.permit and it.permit.digest not in permits]:
                 self.revoke(connection)
 
     def revoke(self, connection: Connection) -> None:

@@ -9,7 +9,7 @@ from itertools import islice
 
 from livesteer.gateway.topics import Cadence, Subscriber, Update
 
-_IN_A_PASS = 12  # of the loop
+_IN_A_PASS = 6  # of the loop
 _STALE_S = 0.1  # An update that has waited so long for its turn gives way to a later one.
 
 
