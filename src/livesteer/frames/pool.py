@@ -43,7 +43,9 @@ from livesteer.frames.kept import Kept
 
 PINNED_MAX = 10  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
 UNTIL_DROPPED = 1 << 62  # as the last frame that names a buffer
-_IDLE_S, _IDLE_FRAMES = 10.0, 32
+_IDLE_S_MIN = 1.0  # It doubles whenever a large buffer has to get its pages back.
+_IDLE_S_MAX = 16.0
+_IDLE_FRAMES = 32
 _KINDS_MAX = 256
 _SMALL_BYTES = 1 << 20
 _RECORDED_BYTES_MIN = 1 << 19  # a smaller array is copied whole as quickly
@@ -97,7 +99,9 @@ class Pool:
         self._kinds: dict[tuple[Any, Any], tuple[tuple[int, ...], np.dtype, int, int]] = {}  # as `_weigh` found
         self._slots = self._trimmed = 0
         self.trim_from = _IDLE_FRAMES  # the serial from which to call `trim` again
-        self._end, self._trim_at = CONTROL_BYTES, monotonic() + _IDLE_S
+        self._end = CONTROL_BYTES
+        self._idle_s = _IDLE_S_MIN
+        self._trimmed_at = monotonic()
         self.forked = False  # this is a child process, which must not use it
         self._loans = np.zeros(2 * SLOTS, np.uintp).data  # by slot: its address, and how many bytes are lent
         self.close = finalize(self, _end_loans, self._arena, self.lent, [guard_forks(self._loans)])
@@ -229,12 +233,12 @@ class Pool:
     def trim(self) -> None:
         """Now and then, return the pages of buffers that have lain idle since the last time."""
         self.trim_from = self.kept.newest + _IDLE_FRAMES
-        if (now := monotonic()) > self._trim_at:
+        if (now := monotonic()) > self._trimmed_at + self._idle_s:
             reserves = () if now < self._control.floats[RESERVED_UNTIL] else self._reserves.values()
             self._give_up(
                 [it for free in (*self._free.values(), *reserves) for it in free if it.freed_at <= self._trimmed]
             )
-            self._trimmed, self._trim_at = self.kept.newest, now + _IDLE_S
+            self._trimmed, self._trimmed_at = self.kept.newest, now
 
     def _is_pinned(self, slot: int) -> bool:
         return bool(until := self._pins[slot]) and until > monotonic()
@@ -297,6 +301,8 @@ class Pool:
             self._give_up([it for free in self._free.values() if free is not buffer.free for it in free])
             if not arena.has_room(wanted - pages[buffer.slot]):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if buffer.generation and not buffer.committed and size > HUGE_BYTES:
+            self._idle_s = min(2 * self._idle_s, _IDLE_S_MAX)
         committed = pages[buffer.slot] = arena.commit(buffer.offset, buffer.committed, wanted)
         if committed > len(buffer.memory):  # mapping it again costs a fault for each page, so leave some room
             buffer.memory = arena.map(buffer.offset, min(buffer.span, committed + committed // 2))

@@ -37,7 +37,9 @@ class Editor:
             self._free(named, values, _as_rows(rows) if type(values) is np.ndarray else None)
         for owner in self._owners.values():
             for name in list(owner.unchanged):
-                if _overlap(owner.static_values[name], reach):
+                storage = owner.static_values[name]
+                both_lent = buffers and id(storage) in self._pool.lent
+                if id(storage) in map(id, reach) if both_lent else _overlap(storage, reach):
                     owner.unchanged.discard(name)
 
     def _free(self, named: list[Buffer], values: Any, rows: np.ndarray | None) -> None:
