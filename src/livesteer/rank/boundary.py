@@ -58,7 +58,7 @@ class Boundary:
         *("_framed_at", "_gateways", "_gone_on", "_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects"),
         *("_ordinal", "_passed", "_passed_before", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
         *("_sensor", "_settled", "_shown", "_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter"),
-        *("_stood_at", "_waiting", "_words", "_writer", "accounts", "excused", "lazy", "looking"),
+        *("_framing", "_stood_at", "_waiting", "_words", "_writer", "accounts", "excused", "lazy", "looking"),
     )
 
     def __init__(
@@ -108,6 +108,7 @@ class Boundary:
         self._asked = False  # there are questions to answer
         self._commanding = True  # `apply` has commands, schedules or declarations to see to
         self._settled = False  # the accounts have been settled, and not yet shown
+        self._framing = False  # every step has a fresh frame, until a ballot brings news
         self._waiting = True  # a frame or commands may fall due even if no ballot brings news
         self._skips = 0  # boundaries until the next with a ballot
 
@@ -145,8 +146,9 @@ class Boundary:
         self._voted = True
         if voter.eventful or self._waiting or self._commanding:
             self._decide()
-        elif voter.asked:
-            self._asked |= are_answers_due(self._steps - self._answered_at, self._rhythm)
+        elif self._framing or voter.asked:
+            self._frame = self._frame or (_FRESH if self._framing else _NONE)
+            self._asked |= voter.asked and are_answers_due(self._steps - self._answered_at, self._rhythm)
         self._look()
         sensor.add_quick(sensor.left_at)
         return value
@@ -306,8 +308,9 @@ class Boundary:
             self._settled |= voter.settled
             self._commanding |= voter.compare_due
         frontier = voter.ballot.frontier
-        self._waiting = bool(rhythm.regular or rhythm.copy_due or frontier > applied or self._frame)
-        if not (self._waiting or voter.asked):
+        self._framing = rhythm.regular and rhythm.frame_steps == 1
+        self._waiting = bool(rhythm.regular != self._framing or rhythm.copy_due or frontier > applied or self._frame)
+        if not (self._waiting or self._framing or voter.asked):
             return
         standing = Standing(
             applied,
