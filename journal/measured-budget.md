@@ -79,7 +79,7 @@ With no accounts to keep, a boundary with nothing due notes its step and wakes n
   and on a crowded core 28% of ballots then lost it. The count is now read once a period.
 - The accounts were a third of the upkeep at 90 ms steps, so they are settled every 0.5 to 1 s, not every 0.25.
 - **The ballot is still Python.** In a crowded run its two halves take about 65 µs each, since the caches go cold again during the reduction. We estimate that C would save 0.2 to 0.4 points on Apart.
-  It would have to hold the lane's votes and the sensor's sums too, and was not built.
+  It would have to hold the lane's votes and the sensor's sums too, and was [built later](native-ballot.md).
 
 The aim was fifteen constants. There are about forty, most of them in the rhythm, and no prices but the margin and the 3% for an agent's spare core. That 3% is not calibrated.
 
