@@ -19,7 +19,7 @@ CASES = {
     "frames, near": ({"lane": ""}, 1),
     "frames, 30 ms a hop": ({"lane": "", "delay_s": 0.03}, 1),
 }
-DESIGNS = {"asked": False, "standing": property(lambda it: it._run_state.is_whole and it._run_state.vitals.step_s)}
+DESIGNS = {"asked": False, "standing": Standing.is_possible}
 
 for case, (shape, every) in CASES.items():
     print(f"{case:24}", end="")

@@ -160,3 +160,11 @@ def test_gateways_keep_their_own_questions_standing(boot):
     world.run(2 * tree.STANDS_S)
     assert [set(gaps(it[-70:])) for it in seen[1:]] == [{2}, {3}]
     assert all([set(it.steering._boundary._node.standing._sets) == {1, 2} for it in world.job.ranks])
+
+
+@pytest.mark.parametrize("delay_s", [5e-4, 0.03])
+def test_with_frames_a_view_stands_only_if_asking_loses_steps(boot, delay_s):
+    world = boot(delay_s=delay_s)
+    replies = watching(world.user("ann").ready(), timeout=10)
+    world.run(15)
+    assert set(gaps(replies[-100:])) == {1} and any(standing_on(world)) == (delay_s > 0.01)

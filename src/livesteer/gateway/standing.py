@@ -70,9 +70,8 @@ class Standing:
 
     @property
     def is_possible(self) -> bool:
-        """With fresh frames the agents answer, which takes nothing from the ranks (journal/standing-queries.md)."""
         it = self._run_state
-        return it.is_whole and it.vitals.step_s > 0 and not (it.regular or it.stuck or it.vitals.ended)
+        return it.is_whole and it.vitals.step_s > 0 and not (it.stuck or it.vitals.ended)
 
     @property
     def is_affordable(self) -> bool:

@@ -20,6 +20,7 @@ REVIEW_S = 1.0
 _BARRED_S = 10.0  # after a lapse
 _GAP_S_MIN, _GAP_S_MAX = 0.015, 60.0  # between two answers
 _LATE_STEPS, _LATE_S = 5, 0.3
+_LATE_IN_A_ROW = 3
 _FIRST_ANSWER_S = 3.0
 
 
@@ -32,11 +33,16 @@ class StandingTopics:
         self._on_reply = on_reply
         self._clock = asyncio.get_running_loop().time
         self._orders: dict[Topic, Order] = {}
+        self._has_frames = False
 
-    def review(self, topics: Iterable[Topic], step_s: float) -> None:
-        """A topic stands once it has had two updates, so views that change all the time never do."""
+    def review(self, topics: Iterable[Topic], step_s: float, has_frames: bool) -> None:
+        """A topic stands once it has had two updates, so views that change all the time never do.
+
+        Answers from frames take nothing from the ranks. So with those, it stands only if asking keeps losing steps.
+        """
         standing, now = self._standing, self._clock()
-        if not standing.is_possible:
+        had_frames, self._has_frames = self._has_frames, has_frames
+        if not standing.is_possible or (has_frames and not had_frames):
             return self.withdraw_all()
         for topic in topics:
             for cadence in topic.cadences.values():
@@ -50,6 +56,8 @@ class StandingTopics:
                     or (is_lost and not order.is_answered)
                 ):
                     self.withdraw(topic)
+            elif has_frames and max([it.late_in_a_row for it in topic.cadences.values()]) < _LATE_IN_A_ROW:
+                continue
             if beats and topic not in self._orders and now > topic.barred_until and standing.is_affordable:
                 query = query_for(topic.questions, topic.is_single, topic.timeout_s, api.Seen())
                 calls = partial(self._answered, topic), partial(self.lapse, topic)

@@ -177,7 +177,7 @@ class Subscriptions:
                 topic.is_in_doubt, topic.rests_until = True, now  # Its ranks may only have been slow.
         if now > self._reviewed_at + REVIEW_S:
             self._reviewed_at = now
-            self._standing.review(self.topics.values(), self._run_state.vitals.step_s)
+            self._standing.review(self.topics.values(), self._run_state.vitals.step_s, self._run_state.regular)
         self.run_state_changed()
 
     def _look(self) -> None:

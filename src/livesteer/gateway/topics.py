@@ -65,19 +65,6 @@ class Subscriber:
 class Cadence:
     """Its next update is the first from `due_step` on, and is not sent before `free_at`."""
 
-    __slots__ = (
-        "beat",
-        "beat_patience",
-        "due_step",
-        "every",
-        "free_at",
-        "interval_s",
-        "last",
-        "patience",
-        "subscribers",
-        "topic",
-    )
-
     def __init__(self, topic: Topic, every: int, interval_s: float, last: api.Shown, now: float) -> None:
         self.topic = topic
         self.every = every
@@ -86,6 +73,7 @@ class Cadence:
         self.beat: tuple[int, int] | None = None  # at which the ranks would answer it unasked
         self.beat_patience = 0  # how far past `due_step` such an answer may come
         self.patience = 0  # the same while they do come, and otherwise 0
+        self.late_in_a_row = 0  # updates that were further apart than its beat
         self._advance(last, now)
 
     @property
@@ -96,6 +84,8 @@ class Cadence:
     def takes(self, shown: api.Shown, now: float) -> bool:
         """Whether this is its next update."""
         if is_due := updates.is_news(shown, self.last, self.every if now >= self.free_at else updates.EVERY_MAX):
+            is_late = self.beat and shown.ordinal - self.last.ordinal > 1.25 * self.beat[0]
+            self.late_in_a_row = self.late_in_a_row + 1 if is_late else 0
             self._advance(shown, now)
         return is_due
 
