@@ -55,6 +55,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Stock views on inputs that nobody had tuned to](views-untuned.md)
 - [The path of a query in the frame lane](query-path.md)
 - [Overload lowered what a gateway served](query-capacity.md)
+- [Standing queries](standing-queries.md)
 - [Nested levels, silent nodes and overlapping patches](views-nested.md)
 - [Regions as a GIS saves them](regions-gis.md)
 

@@ -1,5 +1,8 @@
 # How the console stays current
 
+The map and the plots now subscribe once their questions stay the same ([standing queries](standing-queries.md)). They still ask as
+described here while a view is dragged, and while the run isn't stepping.
+
 ## The problem
 
 The gateway offers subscriptions over WebSocket, and a live map looks like their obvious use. But the map matters most when

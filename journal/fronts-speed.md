@@ -21,6 +21,21 @@ with no copy, and a blocking query needs no task and unpacks in its caller's thr
   is not worth a dependency; the binary form is the cure.
 - **The command line** took 291 ms with cached bytecode, where importing NumPy, asyncio and click alone took 239. Gathers and file formats are now imported
   only when they are used.
-- **Subscriptions stay long polls.** I expected that every step would need the gateway to push. With a waiting poll counted as demand for its step, 40 subscribers to probes of a small mesh
+- **Subscriptions stayed long polls,** until [they were pushed](standing-queries.md). I expected that every step would need the gateway to push. With a waiting poll counted as demand for its step, 40 subscribers to probes of a small mesh
   each got 100% of 25 ms steps, through the client and over WebSocket, and also in the boundary lane at 25 and 100 ms
   (`experiments/links/subscribers.py`; the solver slept through its steps).
+
+## The same requests through each front of a real run
+
+`python -m bench.fronts`: the median wait in ms, and in brackets the gateway's CPU time. One run, at a load near 22.
+
+| | asyncio | Blocking | WebSocket | HTTP, binary | HTTP, JSON | JSON before orjson |
+|---|---|---|---|---|---|---|
+| Probe | 0.7 (0.4) | 0.8 (0.4) | 0.8 (0.5) | 1.4 (1.0) | 1.5 (1.1) | |
+| Window, 200x320 | 1.5 (0.7) | 1.3 (0.6) | 1.3 (0.8) | 2.3 (1.6) | 10.2 (4.1) | 16.2 (8.9) |
+| Window, 1000x2000 | 7.0 (2.3) | 5.6 (2.0) | 14.5 (12.2) | 13.2 (12.0) | 306 (70) | 429 (164) |
+| A small write's ack | 1.9 (1.6) | 2.1 (1.6) | 1.9 (1.6) | 3.2 (2.5) | 2.8 (2.3) | |
+| Scatter, 120x120 | 4.6 (4.2) | 4.6 (3.8) | 9.0 (8.3) | 10.9 (8.9) | 11.3 (9.4) | |
+
+JSON arrays were still the worst gap, and orjson 3.13 now writes 200x320 in 1.7 ms against 4.3, so it is worth the dependency after all. The last column is from a run in which everything was up to 1.8 times slower, so trust that pair of figures instead.
+Most of what is left is the client's parsing. Large windows cost the other fronts six times the gateway's CPU, since they are painted there and sent whole. Arrays over 256 KiB can be scattered only from Python.

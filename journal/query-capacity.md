@@ -77,3 +77,16 @@ All runs have `--gb 1.5 --one-field --rounds 3`, and two nodes of one rank. The 
 | `python -m bench.gather --nodes 2 --ranks-per-node 1 --budget 0.12`, on the same six cores | 1.23 | 24; 157 |
 
 So small replies don't wait behind a gather in the gateway or the agent, and nothing was changed. A gather of 20 GB was not run, and these runs are too short to show what one adds to the step.
+
+## Trims, measured at saturation
+
+At a fixed rate, a quicker gateway makes smaller batches, which may be why the trims above showed nothing. `python experiments/query/saturate.py OLD/src NEW/src` keeps two gateways full on one core at once, so the host slows both alike.
+
+| Change | µs a query, before and after, in four spells |
+|---|---|
+| No calls of Enum's hash, which is in Python; weights that are not named tuples | 371, 361; 227, 218; 216, 210; 219, 209 |
+| Planning in one pass; an early answer looks only at queries that it can settle | 160, 154; 137, 132; 143, 138; 150, 145 |
+| Debian's Python in place of one built with no optimisation (not a change) | 197, 190; 164, 159; 196, 189; 201, 191 |
+
+Each gains 3 to 4%, while the host moves the figure by half. So a gateway is full at 4,500 to 7,500 a second. Two thirds of its time is in the interpreter, over about 200 calls a query, none above 5%. A quarter is in the kernel, which puts the limit near 25,000.
+I expected a collapse in the waiting lines at overload, and a profile at 7,000 a second showed none. For 8,000 with short waits a gateway needs a second process, which was not built.
