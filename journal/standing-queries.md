@@ -19,12 +19,12 @@ An update costs the gateway 13 to 16 µs, of which 45% is the kernel's write. So
 | The same with the clients on one core, which was full; four ranks on a core | 92% | 0.30 | 190, 184 |
 | The same with frames | 98% | 0.28 | 3.0, 6.7 |
 
-The clients were on the gateway's machine, so nothing was encrypted. Between machines each connection seals its own copy, which was not timed.
+The clients were on the gateway's machine, so nothing was encrypted. Over TLS on loopback each connection seals its own copy, and an update cost 28 µs with 800 subscribers.
 
 Three things held researchers up, and none was the evaluation.
 
 - Writing to 2,000 sockets takes 30 ms. They are now written six in a pass of the loop. A ping's median during that was 0.14 ms, with twelve in a pass.
-- The gateway listed its folder of tokens four times a second. With 2,000 tokens, pings took up to 8 ms. A large folder is now listed only when it changes, and every 10 s.
+- The gateway listed its folder of tokens four times a second. With 2,000 tokens that took 5.5 ms. A large folder is now listed only when it changes, and every 10 s; other sweeps take 0.08 ms over it.
 - The same sweep made a call for each connection. The table is from before that was mended.
 
 ## Knowing that a client is behind
@@ -33,7 +33,7 @@ Three things held researchers up, and none was the evaluation.
 |---|---|
 | The socket's own back pressure | A forwarded port takes megabytes, so updates would be seconds old. HTTP has nothing else. Not timed |
 | An ack for each update | It adds a read for each write. Not built |
-| **An echo after each 128 kB.** The client is behind while one is 0.1 s later than the quickest was | Behind 100 ms and 10 Mbit/s, at 38 ms steps: 100% of a small view. Two that didn't fit filled 88 and 94% of the link, and came 0.3 and 1.1 s late |
+| **An echo after each 128 kB.** The client is behind while one is 0.1 s later than the quickest was | Behind 100 ms and 10 Mbit/s, at 100 ms steps: 100% of a small view, and of one that took 67% of the link. Views that didn't fit filled 84 to 94% of it, and came 0.3 to 1.1 s late |
 
 A WebSocket's echo is a ping, which browsers answer by themselves. A Python client that blocks its loop, stays away or has seen something newer opens the subscription again, and so gets a fresh step.
 The client pings a quiet gateway after 1.25 s. Its usual 0.1 s would have had 2,000 watchers send ten times as many pings as they get updates. So a subscriber leaves a frozen gateway after about 2 s.
