@@ -222,6 +222,7 @@ def test_a_missing_etcd_says_how_to_get_it(monkeypatch, tmp_path):
         ("3.4.13", "too old"),
         ("3.3.27", "too old"),
         ("3.5.2", "lose a committed write"),
+        ("3.6.3", "promoted"),
         ("3.7.0", "format"),
         ("x", "names no version"),
     ],

@@ -19,8 +19,13 @@ def site(tmp_path):
 
 
 def start(site, gateways, *options):
-    cluster = site.init("--budget", 0.5, "--gateway-hosts", ",".join(["127.0.0.1"] * gateways), *options)
-    counts = {"log": len(cluster["log"]["peers"]), "gateway": gateways, "station": 1}
+    site.init("--budget", 0.5, "--gateway-hosts", ",".join(["127.0.0.1"] * gateways), *options)
+    return start_roles(site)
+
+
+def start_roles(site):
+    cluster = load_cluster(site.folder)
+    counts = {"log": len(cluster.log.peers), "gateway": len(cluster.gateways), "station": 1}
     roles = [
         site.role(kind, "--index", index, name=f"{kind}{index}") for kind in counts for index in range(counts[kind])
     ]

@@ -41,7 +41,6 @@ ORPHAN_S = 1200.0  # an upload that no command names is removed after this; far 
 VERDICT_S, REFUSAL_S, VERDICTS_MAX = 300.0, 10.0, 1024
 _PEER_S = 3.0
 _FOLLOW_S, _HEAL_TICKS = 0.5, 10
-_PAGE_MAX, _PAGE_BYTES = 2048, 1 << 20
 logger = logging.getLogger(__name__)
 
 
@@ -303,9 +302,10 @@ class BlobStore:
             await asyncio.sleep(_FOLLOW_S)
             known, ticks = len(self._logged), ticks + 1
             with contextlib.suppress(SteeringError, OSError):
-                while read < log.head and (entries := await log.entries(read, _PAGE_MAX, _PAGE_BYTES)):
+                while read < len(log.with_arrays):
+                    entries = await log.entries(log.with_arrays[read] - 1, 1)
                     self._logged |= {blob.digest: blob for _, uploads in blobs.blobs_in(entries) for blob in uploads}
-                    read = entries[-1].index
+                    read += 1
                     await asyncio.sleep(0.001)
                 if len(self._logged) > known or not ticks % _HEAL_TICKS:
                     await self._tend(read)
@@ -320,7 +320,7 @@ class BlobStore:
         self._brought.difference_update(self._logged)
         if orphans := [name for name, _, at in files if name in self._brought and at < time.time() - ORPHAN_S]:
             await self._log.refresh()
-            for path in (self._folder / name for name in orphans if read == self._log.head):
+            for path in (self._folder / name for name in orphans if read == len(self._log.with_arrays)):
                 if path.stat().st_mtime < time.time() - ORPHAN_S:
                     path.unlink()
                     self._brought.discard(path.name)

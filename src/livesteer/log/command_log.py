@@ -116,11 +116,12 @@ async def _snapshot_state(store: Store, run_id: str) -> State:
         state = None
     if state is None:
         return State.empty(run_id)
-    async for first, found in chain.pages(store.read, run_id):
-        if first + len(found) > state.position:
-            if tag_of(found[state.position - first]) == state.link:
-                return state
-            break
+    is_sound = state.crc is not None and (store.is_audited or await store.crc(state.position) == state.crc)
+    if not is_sound:
+        async for _ in chain.pages(store.read, run_id):  # This names the first record that is damaged.
+            pass
+    if tag_of(await store.record_at(state.position) or b"") == state.link:
+        return state if is_sound else State.empty(run_id)
     raise Damaged(
         f"the command log's snapshot follows a record {state.position} that the log lacks: it was lost or rolled back; "
         "restore it, or start a new run"
@@ -258,6 +259,11 @@ class CommandLog:
     @property
     def skipped(self) -> list[int]:
         return sorted(self._state.control.skipped)
+
+    @property
+    def with_arrays(self) -> list[int]:
+        """The entries that may name large arrays, in order."""
+        return self._state.with_arrays
 
     @property
     def skipping(self) -> dict[int, int]:

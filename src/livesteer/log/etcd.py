@@ -67,6 +67,7 @@ class EtcdStore(Store):
     def __init__(self, etcd: Etcd, log_id: str, reads_if_closed: bool = False) -> None:
         self.etcd, self._reads_if_closed = etcd, reads_if_closed
         self._prefix, self._closed = key_prefix(log_id), closed_key(log_id)
+        self.is_audited = etcd.is_own
         self._head = self._prefix + b"head"
         self._pack: tuple[int, list[bytes]] = (0, [])  # the one read last: its first position, and its records
         self._loose_max = LOOSE_READ_MAX  # as many as should fit in an answer, to judge by the last

@@ -66,6 +66,8 @@ def require_etcd() -> str:
         why = "is too old; before 3.4.14, etcd can't restart a log that has had a learner"
     elif (3, 5) <= version < (3, 5, 6):
         why = "can lose a committed write in a crash; 3.5.6 mends that"
+    elif (3, 6) <= version < (3, 6, 4):
+        why = "can fail to start once a learner has been promoted, as every member here is; 3.6.4 mends that"
     elif version >= wal.UNKNOWN_FROM:
         why = "may keep its disk in a format that Livesteer can't repair; use up to 3.6, or run it yourself for --etcd"
     else:

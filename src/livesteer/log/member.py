@@ -352,7 +352,8 @@ class Member:
                 await life.enter_async_context(self._etcd.running(data, options))
                 await self._until(self._voice.serves, lambda: self._is_listed(me))
             try:
-                await self._copy.check()
+                if not await self._copy.is_closed():  # Its founder has only just read a closed log whole.
+                    await self._copy.check()
             except Damaged as error:
                 raise Unavailable(f"the copy that the others gave it is damaged: {error}") from error
             self._disk.sync(data)
@@ -424,7 +425,7 @@ class Member:
         """For a log that was founded by the marks, and is still closed. The absent may only have been cut off."""
         if await self._holds_marks() is False:
             raise Unavailable("the log has gone on without it")
-        is_shunned = len(roll.members) == 1 and alone_s > QUORUM_LOST_S
+        is_shunned = len(roll.voters) == 1 and alone_s > QUORUM_LOST_S
         if is_shunned and not any(it.state in STOPPED for it in (await self._reports()).values()):
             raise Unavailable("nobody is left to join it")
 
@@ -451,7 +452,7 @@ class Member:
                     self._learn(roll.places)
                     if closed and by_marks:
                         await self._check_for_rivals(roll, healthy - began)
-                    if any(member.learner and not member.is_seat for member in roll.members):
+                    if not closed and any(member.learner and not member.is_seat for member in roll.members):
                         is_copied.set()
                     if voice.has_enough(roll):
                         others = [it.id for it in roll.members if self._peer not in it.peers]

@@ -12,6 +12,7 @@ import shutil
 import socket
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -19,14 +20,14 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.log import chain, wal
-from livesteer.log.etcd import LOOSE_READ_MAX, EtcdStore, key_of, key_prefix, unpack
+from livesteer.log import wal
+from livesteer.log.etcd import LOOSE_READ_MAX, PACK_RECORDS_MAX, EtcdStore, key_of, key_prefix, unpack
 from livesteer.log.etcd_client import Pair, Range, TooLarge, connect
 from livesteer.log.etcd_process import LOOPBACK, EtcdProcess
 from livesteer.log.marks import Mark
 from livesteer.log.member_disk import copy_for_restart
 from livesteer.log.membership import Voice
-from livesteer.log.records import TAG_BYTES, Damaged, tag_of
+from livesteer.log.records import TAG_BYTES, Damaged, decode_record, first_link, tag_of
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable
@@ -75,6 +76,9 @@ class OwnCopy:
     def __init__(self, voice: Voice, cluster: Cluster) -> None:
         self._voice, self._run_id, self._prefix = voice, cluster.run_id, key_prefix(cluster.log_id)
 
+    async def is_closed(self) -> bool:
+        return bool(await self._get(self._prefix + b"closed"))
+
     async def check(self) -> Tags:
         """Raises Damaged unless every record is there and sound."""
         has_records = await self._get(self._prefix + b"p/", self._prefix + b"r0", limit=1, keys_only=True)
@@ -83,29 +87,37 @@ class OwnCopy:
             if has_records:
                 raise Damaged("the command log's last position is missing")
             return Tags()
-        tags = bytearray()
-        async for first, found in chain.pages(self._read, self._run_id):
-            for position, stored in enumerate(found, first):
-                tags += tag_of(stored)
-                if head[0].value == b"%d %s" % (position, tag_of(stored)):
-                    return Tags(bytes(tags))
-        raise Damaged("the command log's records stop short of its last position")
+        last = int(named) if (named := head[0].value.partition(b" ")[0]).isdigit() else 0
+        tags, link = bytearray(), first_link(self._run_id)
+        while (position := len(tags) // TAG_BYTES + 1) <= last and (found := await self._read(position)):
+            decode_record(found[0], position, link)
+            tags += b"".join([stored[-TAG_BYTES:] for stored in found[: last - position + 1]])
+            link = bytes(tags[-TAG_BYTES:])
+        if head[0].value != b"%d %s" % (len(tags) // TAG_BYTES, link):
+            raise Damaged("the command log's records stop short of its last position")
+        return Tags(bytes(tags))
 
     async def _read(self, position: int, count: int = 8 * LOOSE_READ_MAX) -> list[bytes]:
-        """Records move only from loose to packed, so this order misses none."""
-        key = key_of(self._prefix, b"r", position)
-        try:
-            loose = await self._get(key, key_of(self._prefix, b"r", position + count))
-        except TooLarge:
-            if count == 1:
-                raise
-            return await self._read(position, max(count // 16, 1))
-        if loose and loose[0].key == key:
-            return [pair.value for pair in loose]
-        for pack in await self._get(key_of(self._prefix, b"p", position), self._prefix + b"p0", limit=1):
-            first, records = unpack(pack)
-            return records[position - first :] if position >= first else []
+        """Sound records that follow each other. A pack's were checked as it was made, and it has a checksum."""
+        for _ in range(2):  # Loose records may be packed meanwhile.
+            for pack in await self._get(key_of(self._prefix, b"p", position), self._pack_after(position), limit=1):
+                first, records = unpack(pack)
+                return records[position - first :] if position >= first else []
+            try:
+                loose = await self._get(*(key_of(self._prefix, b"r", at) for at in (position, position + count)))
+            except TooLarge:
+                if count == 1:
+                    raise
+                return await self._read(position, max(count // 16, 1))
+            for at, (before, pair) in enumerate(pairwise(loose), position + 1):
+                decode_record(pair.value, at, tag_of(before.value))
+            if loose:
+                return [pair.value for pair in loose]
         return []
+
+    def _pack_after(self, position: int) -> bytes:
+        """etcd walks all the keys of a range, whatever its limit."""
+        return key_of(self._prefix, b"p", position + PACK_RECORDS_MAX)
 
     async def _get(self, key: bytes, end: bytes | None = None, **options: Any) -> list[Pair]:
         request = {"key": key, "range_end": end, "serializable": True, **options}

@@ -200,6 +200,8 @@ class Voice:
                     logger.error("the log is at etcd's quota: it can be read and exported, but takes no more commands")
                 else:
                     await self.reclaim_space()
+        if not await self.commits():  # Before 3.4.21, a lone member answers a write before it has synced it.
+            raise Unavailable("etcd has not confirmed that the log is closed")
         return bool(msgspec.json.decode(keys, type=Range).kvs)
 
     async def reclaim_space(self, others: Container[str] = (), done: str = "") -> str:

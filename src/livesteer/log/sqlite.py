@@ -14,6 +14,8 @@ from pathlib import Path
 from time import monotonic
 from typing import Any, NoReturn, TypeVar
 
+import google_crc32c
+
 from livesteer.log.disk import sync_folder
 from livesteer.log.fingerprint import Fingerprint
 from livesteer.log.records import Damaged, decode_record, first_link, tag_of
@@ -24,6 +26,7 @@ from livesteer.model.errors import Unavailable
 
 T = TypeVar("T")
 JOURNAL_BYTES_MAX = 4 << 20
+_JOINED_MAX = 64  # records, each of which may have 1 MiB
 _PAGE_BYTES = 1024  # a sync that needs a new block takes twice as long, and most records then need none
 
 _SETTINGS = (
@@ -85,6 +88,9 @@ class SqliteStore(Store):
 
     async def read(self, position: int, count_max: int = READ_RECORDS_MAX) -> list[bytes]:
         return await self._look(lambda database: _read(database, position, count_max))
+
+    async def crc(self, last: int) -> int:
+        return await self._look(partial(_crc, last=last))
 
     async def load_snapshot(self) -> bytes | None:
         query = "SELECT max(position), CAST(snapshot AS BLOB) FROM snapshots"
@@ -310,6 +316,16 @@ def _code(error: Exception) -> int:
 
 def _is_for_want_of_room(error: Exception) -> bool:
     return _code(error) in _NO_ROOM or getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+
+
+def _crc(database: sqlite3.Connection, last: int) -> int:
+    """SQLite joins the records sooner than Python can fetch them."""
+    query = "SELECT CAST(group_concat(record, '') AS BLOB) FROM records WHERE position BETWEEN ? AND ?"
+    crc = 0
+    for first in range(1, last + 1, _JOINED_MAX):
+        (joined,) = database.execute(query, (first, min(first + _JOINED_MAX - 1, last))).fetchone()
+        crc = google_crc32c.extend(crc, joined or b"")
+    return crc
 
 
 def _read(database: sqlite3.Connection, position: int, count_max: int) -> list[bytes]:

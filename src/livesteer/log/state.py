@@ -11,6 +11,7 @@ import struct
 from collections import OrderedDict
 from collections.abc import Iterable
 
+import google_crc32c
 import msgspec
 from msgspec import Struct
 
@@ -25,6 +26,7 @@ CLIENT_BYTES_MAX = 8 << 20
 SNAPSHOT_EVERY_BYTES = 4 << 20
 RECORD_WEIGHT = 1024  # what a record counts for beyond its bytes: a snapshot at least every 4,096 records
 
+BLOB_KEY = msgspec.msgpack.encode("blob")
 _RECEIPT = struct.Struct(f"<{TAG_BYTES}sQ")  # digest, index (0 for a refusal)
 StoredAnswer = tuple[bytes, int | Refusal]
 
@@ -92,23 +94,22 @@ class State(Struct):
     upgraded: bool = False  # the log began before format 3
     kinds: set[str] = set()  # that its records have named
     dropped: bytearray = msgspec.field(default_factory=bytearray)  # clients' names; see forgotten.py
+    # Snapshots before format 4 have neither of these.
+    crc: int | None = None  # the CRC-32C of all records
+    with_arrays: list[int] = []  # the entries that may name large arrays
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # finding a plain dict's first key slows down as keys are dropped
 
     @classmethod
     def empty(cls, run_id: str) -> State:
-        return cls(records.first_link(run_id), genesis(run_id))
+        return cls(records.first_link(run_id), genesis(run_id), crc=0)
 
     @classmethod
     def restore(cls, snapshot: bytes) -> State:
         state = msgspec.msgpack.decode(records.unseal_bytes(snapshot, "the snapshot"), type=cls)
         if refusal := unknown_kind(state.kinds):
             raise Damaged(f"the command log {refusal}")
-        if snapshot[0] < records.MARKED_FORMAT:
-            state._note_older_format()
-        if state.horizon and not state.dropped:  # Snapshots before format 4 don't say which clients were dropped.
-            state.dropped = forgotten.every_name()
         return state
 
     def snapshot(self) -> bytes:
@@ -120,6 +121,9 @@ class State(Struct):
         entries = list(record.entries())
         self.position += 1
         self.link = records.tag_of(stored)
+        self.crc = google_crc32c.extend(self.crc or 0, stored)
+        if BLOB_KEY in stored:
+            self.with_arrays += [it.index for it in entries if BLOB_KEY in it.body]
         for decision in record.decisions:
             accepted = isinstance(decision.result, bytes)
             self.head += accepted

@@ -6,6 +6,8 @@ import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
 
+import google_crc32c
+
 from livesteer.log.records import Damaged
 
 READ_RECORDS_MAX = 512
@@ -24,6 +26,7 @@ class Store(ABC):
     """
 
     shared = False  # whether other gateways append too
+    is_audited = False  # whether others read every record before it is served, and again now and then
 
     @abstractmethod
     async def append(self, position: int, record: bytes, link: bytes) -> list[bytes]:
@@ -40,6 +43,13 @@ class Store(ABC):
     async def glance(self, position: int) -> list[bytes]:
         """Like `read`, for a record that is known to be there. It need not wait for the newest."""
         return await self.read(position)
+
+    async def crc(self, last: int) -> int:
+        """The CRC-32C of the records up to this one, as far as it has them."""
+        crc, position = 0, 1
+        while position <= last and (found := await self.read(position, min(last - position + 1, 2 * READ_RECORDS_MAX))):
+            crc, position = google_crc32c.extend(crc, b"".join(found)), position + len(found)
+        return crc
 
     async def record_at(self, position: int) -> bytes | None:
         """Unlike `read`, this may ask far beyond the end."""
