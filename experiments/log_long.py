@@ -35,7 +35,7 @@ async def make(path: Path, count: int) -> None:
     batch, link = [], state.link
     for index in range(1, count + 1):
         (seq, who), step = divmod(index + 39, 40), 2 * index
-        args = {"field": "level", "value": random.random(), "region": [random.uniform(0, 4) for _ in range(4)]}
+        args = {"field": "level", "value": random.random(), "region": [random.uniform(0, 4) for _ in range(3)]}
         made = Command("water#0", "add", args, f"user{who}", clients[who], seq, 1.8e9 + index / 4, stock=True)
         body = codec.encode(replace(made, after_step=step - 1, format=FORMAT))
         (draft := Draft(state)).submit(Submission(f"6:user{who}:{clients[who]}", 0, seq, body, body))
@@ -65,14 +65,14 @@ def measure(backup: Path, home: Path, gateways: int) -> None:
     home.mkdir()
     step = json.loads(Path(shutil.copy(backup.with_suffix(".json"), home / "week.json")).read_text())["step"] + 3
     with deployment(home) as site:
-        for turn in range(4):
+        for turn in range(3):
             with timed("cold start and resume" if turn else "restore, start and resume"):
                 roles = start_roles(site) if turn else start(site, gateways, "--resume", "--from", backup)
                 job = Job(site, f"job{turn}", last=step + 100, resume="week", pauses=[step])
                 until(lambda job=job: job.process.poll() or (home / f"{job.name}-{step}").exists(), "the resume")
                 with connect(site) as run:
                     run["water"].add("level", 1.0)
-            time.sleep(30 * (gateways > 1))  # for the members to tidy up
+            time.sleep(20 * (gateways > 1))  # for the members to tidy up
             site.kill(job.process, *roles)
         with timed("backup from the stopped disks"):
             site.call("livesteer", "backup", "again", "--dir", site.folder, timeout_s=600)

@@ -443,8 +443,9 @@ class CommandLog:
     async def begin_epoch(self, epoch: int, attempt: int) -> Restore:
         """Makes a copy of a backup the start of a log. The run is known to have had this epoch and attempt."""
         await self._enqueue(lambda draft: draft.begin_epoch(epoch, attempt))
+        await cancel(self._snapshotter)
         await self.store.save_snapshot(self.position, self._state.snapshot())
-        return Restore("", self.epoch, self.position)
+        return Restore("", self.epoch, self.position, self._state.crc or 0)
 
     async def refresh(self, reserved: bool = False) -> None:
         """Returns once the state holds everything that any gateway had committed before the call."""

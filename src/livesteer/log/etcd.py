@@ -29,6 +29,7 @@ LOOSE_READ_MAX = 32  # etcd can't limit a read by bytes, and a record may have 1
 LOOSE_KEPT = 64  # a gateway that is only a little behind needn't fetch a pack
 PACK_RECORDS_MAX = 1024
 PACK_BYTES_MAX = 512 << 10
+PACKS_MAX = 64  # in one transaction, which may have 128 operations
 PART_BYTES_MAX = 256 << 10
 
 
@@ -54,7 +55,22 @@ def unpack(pack: Pair) -> tuple[int, list[bytes]]:
 
 
 async def _packed(records: list[bytes]) -> bytes:
-    return await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(records))
+    return await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(records), 1)
+
+
+async def _one_pack(store: Store, first: int, last_max: int) -> list[bytes]:
+    """As many records from `first` on as a pack holds."""
+    records: list[bytes] = []
+    size, count = 0, min(last_max - first + 1, PACK_RECORDS_MAX)
+    while len(records) < count:
+        if not (found := await store.read(first + len(records), count - len(records))):
+            raise Damaged(f"record {first + len(records)} has gone from the command log; restore the log")
+        for record in found:
+            size += len(record)
+            if records and size > PACK_BYTES_MAX:
+                return records
+            records.append(record)
+    return records
 
 
 class _Lacking(Damaged):
@@ -84,11 +100,31 @@ class EtcdStore(Store):
         answer = await self._transact_or_read(position, LOOSE_READ_MAX, writes, self._follows(position, link))
         return [record] if answer.succeeded else self._found(answer, position, READ_RECORDS_MAX)
 
-    async def extend(self, position: int, records: list[bytes], link: bytes) -> bool:
-        """Appends one pack, and returns whether the log ended where it was thought to."""
-        last, pack = position + len(records) - 1, await _packed(records)
-        writes = [put(self._key(b"p", last), pack), put(self._head, b"%d %s" % (last, tag_of(records[-1])))]
-        return (await self.etcd.transact(writes, self._follows(position, link))).succeeded
+    async def extend(self, source: Store, position: int, link: bytes, end: int) -> bool:
+        """Copies records from `position` to `end`, in packs. False if the log doesn't end where it was thought to."""
+        ready = asyncio.create_task(self._packs_of(source, position, end))
+        try:
+            while position <= end:
+                writes, last, tag = await ready
+                ready = asyncio.create_task(self._packs_of(source, last + 1, end))
+                writes.append(put(self._head, b"%d %s" % (last, tag)))
+                if not (await self.etcd.transact(writes, self._follows(position, link))).succeeded:
+                    return False
+                position, link = last + 1, tag
+            return True
+        finally:
+            await cancel(ready)
+
+    async def _packs_of(self, source: Store, first: int, end: int) -> tuple[list[Any], int, bytes]:
+        """The writes of as many as fit in a transaction, and the position and tag of their last record."""
+        writes: list[Any] = []
+        last, tag, size = first - 1, b"", 0
+        while last < end and size < PACK_BYTES_MAX and len(writes) < PACKS_MAX:
+            records = await _one_pack(source, last + 1, end)
+            last, tag, pack = last + len(records), tag_of(records[-1]), await _packed(records)
+            writes.append(put(self._key(b"p", last), pack))
+            size += len(pack)
+        return writes, last, tag
 
     def _follows(self, position: int, link: bytes) -> list[Any]:
         follows = holds(self._head, b"%d %s" % (position - 1, link)) if position > 1 else absent(self._head)
@@ -203,27 +239,12 @@ class EtcdStore(Store):
         if not oldest:
             return False
         first = int(oldest[0].key.rpartition(b"/")[2])
-        records = await self.one_pack(self, first, last_max)
+        records = await _one_pack(self, first, last_max)
         pack = await _packed(records)
         last = first + len(records) - 1
         writes = [put(self._key(b"p", last), pack), delete(oldest[0].key, self._key(b"r", last + 1))]
         await self._write(writes, present(oldest[0].key))
         return True
-
-    @staticmethod
-    async def one_pack(store: Store, first: int, last_max: int) -> list[bytes]:
-        """As many records from `first` on as a pack holds."""
-        records: list[bytes] = []
-        size, count = 0, min(last_max - first + 1, PACK_RECORDS_MAX)
-        while len(records) < count:
-            if not (found := await store.read(first + len(records), count - len(records))):
-                raise Damaged(f"record {first + len(records)} has gone from the command log; restore the log")
-            for record in found:
-                size += len(record)
-                if records and size > PACK_BYTES_MAX:
-                    return records
-                records.append(record)
-        return records
 
     @property
     def ailments(self) -> list[str]:

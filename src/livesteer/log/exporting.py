@@ -21,7 +21,7 @@ from livesteer.log.records import decode_record, first_link, tag_of
 from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted
-from livesteer.log.state import State
+from livesteer.log.state import BLOB_KEY, State
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.entries import Blob
@@ -171,6 +171,8 @@ async def _copy_records(source: Store, copy: SqliteStore, run_id: str, arrays: _
         await copy.extend(position, found, link)
         link = tag_of(found[-1])
         for offset, stored in enumerate(found):
+            if BLOB_KEY not in stored and b"skipped" not in stored:  # Looking is quicker than decoding.
+                continue
             record = decode_record(stored, position + offset)
             arrays.named.update(blobs.blobs_in(list(record.entries())))
             arrays.skipped = record.control.skipped if record.control else arrays.skipped

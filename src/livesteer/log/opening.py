@@ -102,7 +102,7 @@ async def open_log(
         if etcd:
             await chain.check_marks(etcd, marks.read_marks(heeded), etcd_name(cluster))
         if etcd and cluster.restore:
-            await restoring.plant(run_folder or Path(folder), cluster, etcd)
+            await restoring.plant(run_folder or Path(folder), cluster, etcd, gateway_index)
 
     if etcd:
         store, place = etcd, etcd_name(cluster)
@@ -128,8 +128,11 @@ async def _open_when_there(
     began = clock()
     while True:
         try:
-            await vet()
+            async with asyncio.timeout(None if waits else _FIRST_WAIT_S):
+                await vet()
             return await CommandLog.open(store, cluster.run_id, writer)
+        except TimeoutError:
+            return CommandLog.open_later(store, cluster.run_id, writer, "the command log is still being loaded", vet)
         except Unavailable as error:
             if isinstance(error, Damaged) or not store.shared:
                 raise

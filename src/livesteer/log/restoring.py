@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from livesteer.log.command_log import CommandLog
 from livesteer.log.disk import sync_folder
-from livesteer.log.records import first_link, tag_of
+from livesteer.log.records import Damaged, first_link, tag_of
 from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted, reading
 from livesteer.model.cluster import Cluster, Restore
@@ -30,7 +30,7 @@ from livesteer.model.errors import Unavailable, UsageError
 if TYPE_CHECKING:
     from livesteer.log.etcd import EtcdStore
 
-_RIVAL_S = 0.5  # another gateway that has planted nothing for this long is taken to have stopped
+_RIVAL_S = 5.0  # another gateway that has planted nothing for this long is taken to have stopped
 
 
 class Seed(NamedTuple):
@@ -92,26 +92,25 @@ def plant_file(folder: Path, cluster: Cluster, path: Path) -> None:
     os.replace(draft, path)
 
 
-async def plant(folder: Path, cluster: Cluster, store: EtcdStore) -> None:
-    """Returns once etcd has all of the seed. Any gateway may go on from where another has stopped."""
+async def plant(folder: Path, cluster: Cluster, store: EtcdStore, gateway: int) -> None:
+    """Returns once etcd has all of the seed. The later a gateway, the longer it leaves the work to another."""
     assert cluster.restore
-    end = cluster.restore.position
-    if (last := await store.last_position()) >= end:
-        return
-    seed = SqliteStore(_find_seed(folder, cluster), cluster.run_id, read_only=True)
-    try:
-        while last < end:
+    end, now = cluster.restore.position, asyncio.get_running_loop().time
+    last, grown_at = -1, 0.0
+    while (newest := await store.last_position()) < end:
+        await store.read(newest + 1, 1)  # This raises while the log is closed.
+        if newest > last:
+            last, grown_at = newest, now()
+        if now() < grown_at + gateway * _RIVAL_S:
+            await asyncio.sleep(_RIVAL_S / 50)
+            continue
+        seed = SqliteStore(_find_seed(folder, cluster), cluster.run_id, read_only=True)
+        try:
             link = tag_of(await seed.record_at(last) or b"") if last else first_link(cluster.run_id)
-            if await store.extend(last + 1, records := await store.one_pack(seed, last + 1, end), link):
-                last += len(records)
-            else:
-                last = await _wait_for_rival(store, last, end)
-    finally:
-        await seed.close()
-
-
-async def _wait_for_rival(store: EtcdStore, last: int, end: int) -> int:
-    await store.read(last + 1, 1)  # which raises while the log is closed
-    while last < (last := await store.last_position()) < end:
-        await asyncio.sleep(_RIVAL_S)
-    return last
+            if await seed.crc(end) != cluster.restore.crc:
+                raise Damaged(f"{seed.path} is damaged; run `livesteer init --resume --from` with the backup again")
+            if snapshot := await seed.load_snapshot():
+                await store.save_snapshot(end, snapshot)
+            await store.extend(seed, last + 1, link, end)
+        finally:
+            await seed.close()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
+from typing import Any
 
 import google_crc32c
 
@@ -110,7 +111,7 @@ class RefusedStore(Store):
         raise Damaged(self.why)
 
 
-async def cancel(*tasks: asyncio.Task[None] | None) -> None:
+async def cancel(*tasks: asyncio.Task[Any] | None) -> None:
     """Ends those that were started."""
     for task in filter(None, tasks):
         task.cancel()

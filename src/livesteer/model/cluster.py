@@ -71,6 +71,7 @@ class Restore(Struct, frozen=True, forbid_unknown_fields=True):
     id: str
     epoch: int  # the number of restores so far
     position: int
+    crc: int  # of the records up to there
 
 
 class Cluster(Struct, dict=True, forbid_unknown_fields=True):
