@@ -189,6 +189,7 @@ class Member:
     async def _wait_for_turn(self, witnessed: Sighting | None) -> tuple[list[ListedMember], list[MemberReport]]:
         """Until it has become a learner, or is to found the cluster, when the first list is empty."""
         reader, began = None, self._now()
+        heard_at = dict.fromkeys(self._others.indices, began)  # A founder's port is shut while its etcd starts.
         try:
             while True:
                 reports = await self._reports()
@@ -203,7 +204,10 @@ class Member:
                 if self._report.pair and not everybody[self._index].pair:
                     await to_the_end(self._disk.forget_pair)
                 self._report = everybody[self._index]
-                if await self._is_to_found(everybody, waited_s):
+                absent = founding.absentees(everybody)
+                heard_at |= dict.fromkeys(reports.keys() - absent, self._now())
+                absent_s = min([self._now() - heard_at[index] for index in absent], default=0.0)
+                if await self._is_to_found(everybody, absent_s):
                     return [], everybody
                 if founding.is_blocked(everybody):
                     self._say(_BLOCKED)
@@ -219,11 +223,11 @@ class Member:
         finally:
             await cancel(reader)
 
-    async def _is_to_found(self, reports: list[MemberReport], waited_s: float) -> bool:
+    async def _is_to_found(self, reports: list[MemberReport], absent_s: float) -> bool:
         absent = founding.absentees(reports)
         if founding.founder(reports) == self._index:  # but the others may have gone on by the marks
             return not absent or await self._holds_marks() is not False
-        if waited_s < founding.patience_s(reports, self._index):
+        if absent_s < founding.patience_s(reports, self._index):
             return False
         return await self._marks.speak_for(absent) and await self._holds_marks() is True
 
