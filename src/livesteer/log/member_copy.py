@@ -100,10 +100,9 @@ class OwnCopy:
     async def _read(self, position: int, count: int = 8 * LOOSE_READ_MAX) -> list[bytes]:
         """Sound records that follow each other. A pack's were checked as it was made, and it has a checksum."""
         for _ in range(2):  # Loose records may be packed meanwhile.
-            for pack in await self._get(key_of(self._prefix, b"p", position), self._pack_after(position), limit=1):
-                first, records = unpack(pack)
-                return records[position - first :] if position >= first else []
             try:
+                if packed := await self._read_packs(position, max(count // 16, 1)):
+                    return packed
                 loose = await self._get(*(key_of(self._prefix, b"r", at) for at in (position, position + count)))
             except TooLarge:
                 if count == 1:
@@ -115,9 +114,18 @@ class OwnCopy:
                 return [pair.value for pair in loose]
         return []
 
-    def _pack_after(self, position: int) -> bytes:
-        """etcd walks all the keys of a range, whatever its limit."""
-        return key_of(self._prefix, b"p", position + PACK_RECORDS_MAX)
+    async def _read_packs(self, position: int, count: int) -> list[bytes]:
+        """etcd walks all the keys of a range whatever its limit, so the range is short too."""
+        keys = [key_of(self._prefix, b"p", at) for at in (position, position + count * PACK_RECORDS_MAX)]
+        found: list[bytes] = []
+        for pack in await self._get(*keys, limit=count):
+            first, records = unpack(pack)
+            if first > position + len(found):
+                break
+            if found:
+                decode_record(records[0], first, tag_of(found[-1]))
+            found += records[max(position - first, 0) :]
+        return found
 
     async def _get(self, key: bytes, end: bytes | None = None, **options: Any) -> list[Pair]:
         request = {"key": key, "range_end": end, "serializable": True, **options}
