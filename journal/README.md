@@ -77,6 +77,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [A SQLite log where locks can't be trusted](log-shared-file-systems.md)
 - [What two voters may do without the third](log-two-voters.md)
 - [Going on without a member that is lost for good](log-absent-member.md)
+- [Restoring and moving a run, and what that could not replace](log-restoring.md)
 - [Starting processes from a warm parent](launch-supervisor.md)
 - [Each rank is signalled once, and no script is read](launch-signals.md)
 - [Running a script and its told solver by turns: tried, and undone](launch-turns.md)

@@ -31,6 +31,8 @@ A member that returns with more than the log has keeps that disk, and says so.
 
 A member that had waited 2 s restarted the log by the marks just as its partner was about to, as a witness. Nothing was lost, but two founders can wait for each other. A witness that has its backer now goes first.
 
+The 2 s were first counted from the start of the wait. With a long log that was over before the disks had been read, so a founder that shut its port to start etcd was taken for lost, and a second member founded too. They now count from when the absent member was last heard.
+
 ## Replacing a member
 
 The new member starts with the new list of addresses and a higher version. It writes that list to etcd, and only then removes whoever it leaves out. So the old host, should it return with the old list, can remove nobody.

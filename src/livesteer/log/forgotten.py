@@ -25,6 +25,10 @@ def may_hold(names: bytearray, name: str) -> bool:
     return bool(names) and all(names[byte] >> bit & 1 for byte, bit in _places(name))
 
 
+def every_name() -> bytearray:
+    return bytearray(b"\xff" * BYTES)
+
+
 def _places(name: str) -> list[tuple[int, int]]:
     hashes = _HASHES.unpack(blake2b(name.encode(), digest_size=_HASHES.size).digest())
     return [divmod(number % (8 * BYTES), 8) for number in hashes]

@@ -110,6 +110,8 @@ class State(Struct):
         state = msgspec.msgpack.decode(records.unseal_bytes(snapshot, "the snapshot"), type=cls)
         if refusal := unknown_kind(state.kinds):
             raise Damaged(f"the command log {refusal}")
+        if state.horizon and not state.dropped:  # Snapshots before format 4 don't say which clients were dropped.
+            state.dropped = forgotten.every_name()
         return state
 
     def snapshot(self) -> bytes:
