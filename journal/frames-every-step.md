@@ -38,6 +38,7 @@ after the solver had written them. The gain is memory: records take 1 to 2 copie
 | Each row of the ring owns its header's buffer | Writing a header fell from 28 µs to 14 |
 | Idle buffers lose their pages after 1 s, not 10. That doubles whenever a large one is needed again | Not measured by itself |
 | Nothing is decided anew while each step has a frame | Not measured by itself |
+| A slow view pins the newest frame after half a step, not 5 ms | A query of under 10 ms had made a rank allocate five buffers, which took 52 ms and 5.6 copies of a field |
 | An agent tries a batch again at once if a field has only been edited | Without it, each regrid would cost a round trip |
 
 Headers then lasted for eight frames, not four, and a fault test failed. Slow views that could no longer finish had been held back only by losing their frame. Agents now refuse them.
@@ -55,4 +56,31 @@ It now rests for 4 s, and twice as long each time. In the controller's test such
 
 ## What is left
 
-A frame in which only the step has changed takes about 150 µs, of which a third is the solver's own functions.
+These are single runs of `python -m bench table --step-ms 25 --nodes 1`, with 488 patches a rank unless it says. Those by turns were checked by replay, and had no wrong answer.
+
+| Case | Served | Median; p99, ms | Added | Target |
+|---|---|---|---|---|
+| Tuned, two ranks, before, with no replay | 100% | 2.4; 5.7 | 3.1 ± 2.1% | |
+| Tuned, after, at 19 ms steps | 100% | 2.1; 5.2 | 2.4 ± 2.1%; status 3.7 | 1.5%: **missed** |
+| Tuned at 4,000 a second, one rank of 1,950 patches, steady | 100% | 1.3; 13 | Status 3.8 | 20 ms. An earlier run at 3,000, with timers in the agent, served 99% |
+| `--share`, three ranks and their agent on three cores, budget lifted, 100 a second | 100% | 3.6; 30 | 4.8 ± 1.3%; status 6.9 | 3%: **missed** |
+| The same at 150 a second, steady | 100% | 2.2; 12 | Status 8.2, with timers | 15 ms |
+| The same at 100, with the default budget and no replay | 100% | 24; 45 | 1.9 ± 1.7% | The ranks answer, so 15 ms is **missed** |
+
+Turns probably overstate the waits of arrays in place, since a bare turn overwrites the newest frame. They understate lent memory's cost, since a solver borrows and edits in bare turns too.
+
+**A rank still spends 600 to 700 µs a step, where 1.5% allows 375.** A frame in which only the step has changed takes 160 to 210 µs, against a limit of about 50. A third is
+the solver's own functions. The rest is some 200 lines of Python with cold caches, and no one of them stands out. These were not built, and their gains are guesses:
+
+| Next | µs a step |
+|---|---|
+| One native call that repeats the last header, with the ring and `Kept` | 100 |
+| Saving no row that no kept frame owns, and one call for all of a regrid's edits | 50 |
+| An agent on a spare core that looks for frames, and isn't rung | 40 |
+| Native `empty` and `release` | 35 |
+
+**On shared cores the agent is the larger half.** It takes about 490 µs to report each frame, and 330 for each batch, timers included. The prototype that added 1.7% sent no reports.
+
+**Memory.** A rank's shared memory settles at 51 to 54 MB, of which 36 are the solver's own eight arrays. That is 4 to 4.5 copies of a field, and the library's private memory is about one more.
+`python -m experiments.speed.memory` read 5.0 copies in one run and 10.1 in another. The benchmark gives the peak, and read 10.3 and 14.4. All four were before the change to pins. Any slow view's pin
+still adds 5.6 copies for a second or two, and a run that nobody watches keeps a copy of each edited static field. So **the target of 6 is missed as a peak.** The solver's own memory is as it was.

@@ -19,6 +19,7 @@ from livesteer.agent.answers import Answerer
 from livesteer.agent.frames import NodeFrame
 from livesteer.agent.meter import Meter
 from livesteer.budget import clock
+from livesteer.frames.control import NEWEST, STEP_S
 from livesteer.model.view import Abort, blame
 from livesteer.tree.fanout import send_up
 from livesteer.views import batch as batches
@@ -27,6 +28,7 @@ from livesteer.wire.link import Link
 
 _WAITING_MAX = 1024
 _PIN_AFTER_S, _PIN_AGAIN_S = 0.005, 0.1
+_PIN_AFTER_S_MAX = 0.05
 _RUN_S_MAX = 0.24  # a lease is four times the cost, and must stay shorter than a gather's
 logger = logging.getLogger(__name__)
 
@@ -80,7 +82,7 @@ class SlowViews:
             worker = self._idle[-1]
             worker.began_at = self._loop.time()
             worker.run(partial(self._evaluate, worker, link, batch, frame, until))
-            worker.timer = self._loop.call_later(_PIN_AFTER_S, self._pin, worker, batch, frame, until)
+            worker.timer = self._loop.call_later(_unpinned_s(frame), self._pin, worker, batch, frame, until)
             self._idle.pop()
 
     def _check_wanted(self, link: Link, until: float) -> None:
@@ -147,6 +149,13 @@ class SlowViews:
             if answer is None and cpu_s:
                 message.records = [memoryview(batches.record(batches.numbers(batch.questions)[0], None, cost_s=cpu_s))]
             send_up(link, message)
+
+
+def _unpinned_s(frame: NodeFrame) -> float:
+    """A pin makes each rank allocate a set of buffers, and the newest frame lasts for another step without one."""
+    reader = frame.frames[0].reader
+    lasts_s = reader.floats[STEP_S] if reader.ints[NEWEST] == frame.mark.serial else 0.0
+    return float(min(max(lasts_s / 2, _PIN_AFTER_S), _PIN_AFTER_S_MAX))
 
 
 def _order(batch: tree.Batch) -> tuple[int, float]:
