@@ -63,7 +63,7 @@ class Reporter:
         for serial in range(max(self.reported + 1, newest - 1, 1), newest + 1):
             if frame := frames.frame(frames.attempt, serial):
                 summaries.append(frames.summary(frame))
-        safe = self._safe_mark(frames.most(control.PROVED if ended else control.SAFE))
+        safe = self._safe_mark(frames.most(control.SAFE))
         if placed != (frames.attempt, frames.ranks):  # reading a frame found ranks that the figures leave out
             return False
         self.reported, first, before = newest, frames.readers[0], self._vitals

@@ -26,7 +26,7 @@ import numpy as np
 from livesteer.budget import clock
 from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
-from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED
+from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED, SAFE
 from livesteer.frames.fence import fence
 from livesteer.frames.writer import FrameWriter
 from livesteer.rank import parting, standing
@@ -258,13 +258,16 @@ class Boundary:
             self._part(parting.CLOSING)
         self._commands.close()
         self._objects.check()
-        last = np.array([-self._kept], float)  # the run ends with the newest frame for which any rank had room
+        # The run ends with the newest frame for which any rank had room. One that is read in place may yet be lost.
+        last = -np.array([self._kept, self._publisher.fleeting], float)
         if self._attempt:
             self._comm.minimum(last)
         if writer:
             self._show_state(step, time)
             steered = writer.announce(self._ledger.applied)  # before the end, or commands would seem not applied
             fence()
+            if not last[1]:
+                writer.ints[SAFE] = -int(last[0])
             writer.ints[PROVED] = -int(last[0])
             writer.ints[ENDED] = 1
             if steered:
