@@ -78,6 +78,8 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [What two voters may do without the third](log-two-voters.md)
 - [Going on without a member that is lost for good](log-absent-member.md)
 - [Restoring and moving a run, and what that could not replace](log-restoring.md)
+- [The topology is data: replacing a host while the run goes on](topology.md)
+- [Resuming with nobody awake](restarts.md)
 - [Starting processes from a warm parent](launch-supervisor.md)
 - [Each rank is signalled once, and no script is read](launch-signals.md)
 - [Running a script and its told solver by turns: tried, and undone](launch-turns.md)

@@ -10,4 +10,6 @@ One of the two must be wrong. This refusal loses nothing, and ends once the old 
 
 Letting the unheard rank send its own sign of life was weighed too. It would tell a dead agent from a lost machine, but not a lost machine from one that only steering can't reach.
 
+**Since then,** `livesteer replace` and `tend` state that the node is lost, and [the next attempt takes over](restarts.md#fencing). Without that statement the refusal stays.
+
 **Test.** `tests/found/test_takeover_from_a_hung_job.py` is expected to fail.

@@ -1,0 +1,49 @@
+# The topology is data: replacing a host while the run goes on
+
+## The problem
+
+Every process read its addresses once. A model that operated a long run found that a lost gateway could be replaced only under its old name, that a moved
+lone gateway needed every station restarted and was never found by its clients, and that the first node of a run with one station took all steering with it.
+
+## Slots, not members
+
+| Option | Verdict |
+|---|---|
+| Add and remove gateways live | Not built. Their number is in each node's board, in every batch and in each gateway's share of the budget, and all ranks would have to change it at one step |
+| A fixed number of slots, whose addresses change | Chosen. Nothing below a link knows of a move. The number changes only between attempts, by a backup |
+| Read `cluster.json` again everywhere | Not alone. The folder may be a copy, a thousand agents would poll one file, and two operators could overwrite each other |
+
+A topology has a version, and the log keeps the first that is offered for each. It flows down the tree's links, to ranks through their node's folder, and to Python
+clients after login. Each `init` draws a new layout id, which overrules the log, so a restore needs to know nothing of this.
+
+## Who can't be told
+
+- **A lone gateway can't log its own loss.** `replace` writes the folder and calls the stations, and the successor logs it. That skips a version, since a gateway that is only cut off may still log an earlier request.
+- **Its clients know nobody else.** So they are told the first four spares beforehand, and read their connection file again while nobody answers. That also carries them from job to job.
+  A client follows only addresses that it was given, or one behind a tunnel would dial hosts of another network.
+- **Agents of a lone station** ask the gateways. By default there is now a standby station instead. It has no cell, so it adds no answers for a gateway to merge, and scripts that start one station still work.
+
+## What failed
+
+| Found by | What | Cure |
+|---|---|---|
+| The simulator | Agents asked the gateways only after their dial had timed out, and were back in 2.1 s | They ask while they dial |
+| The simulator | A station took a spare's first port, where clients were looking for a gateway | Only a gateway gets that port |
+| The soak | A lone gateway was cut off from all but the file system, and kept the log's lock for ever | Gateways and members read the folder twice a second, and end when replaced |
+| The runbook's test | A live member and its successor shared one data folder | The folder's name has the version at which its member joined |
+| The soak | 34 commands that were on their way during a move stayed in doubt for good | See below |
+
+A restored log refused every old name, since a newer checkpoint may hold a command that the backup lacks. I first wanted to prove from the folder that a backup was complete, but a folder can be
+restored too. The log can prove something better: once the run has resumed with no gap, what the log lacks is not in the run. It then answers `unlogged`, bars any later gap, and the client sends the command under a new name.
+
+## The soak
+
+`python -m faults.week` ran on three cores of a busy machine, with every role, etcd and the clients on them. It had two MPI ranks on two nodes, 100 ms steps and the default budget.
+The same 42 clients sent 400 queries and about 6 commands a second through all 15 jobs.
+
+SOAK
+
+## Left
+
+A frozen lone gateway that holds a working lock keeps its successor out, and a dead one does until the file system drops the lock. Browsers and HTTP clients don't follow a move.
+With copied folders, a replaced member is shut out but doesn't end unless its host's gateway hears of the move. Nothing was tried on separate machines.
