@@ -41,7 +41,24 @@ restored too. The log can prove something better: once the run has resumed with 
 `python -m faults.week` ran on three cores of a busy machine, with every role, etcd and the clients on them. It had two MPI ranks on two nodes, 100 ms steps and the default budget.
 The same 42 clients sent 400 queries and about 6 commands a second through all 15 jobs.
 
-SOAK
+The first of three soaks had the 34 violations above. The same seed and a new one then had none, in 20 attempts each, with 89,783 and 84,430 replies replayed. In seconds:
+
+| Fault | Longest query | Longest wait until a command had applied |
+|---|---|---|
+| A station's host is lost | 0.77, 0.78, 0.79 | 0.77, 0.79, 0.81 |
+| A gateway's host is lost, with the log's leader | 0.52, 0.43, 0.28 | 0.72, 1.12, 0.50 |
+| A gateway's host is cut off | 0.87, 0.62, 0.61 | 1.20, 0.81, 0.45 |
+| A live gateway and member are replaced | 0.12, 0.11, 0.07 | 0.37, 0.30, 0.18 |
+| A live lone gateway is replaced | 1.77, 1.34, 1.11 | 1.24, 1.08, 0.89 |
+
+| Fault | Until the next step, with the solver's start |
+|---|---|
+| A rank is killed | 4.5, 4.6, 3.9 |
+| A node is lost; cut off | 12.2, 10.0, 10.2; 13.2, 10.7, 11.0 |
+| The first node, with the lone gateway and the station, is lost; cut off | 11.3, 9.2, 9.0; 11.7, 10.1, 10.4 |
+
+After the first soak, `tend` stopped waiting 2 s for news of other nodes once it had already waited 5 s for one.
+About a quarter of all queries failed, since the load goes on while the run is down, and 2 to 3% were refused as overloaded. The soak doesn't measure added step time.
 
 ## Left
 

@@ -20,10 +20,12 @@ BACK_S = 2.0
 
 
 @contextmanager
-def booted(seed: int = 0, **shape: int) -> Iterator[World]:
+def booted(seed: int = 0, standby: bool = False, **shape: int) -> Iterator[World]:
     with World(Shape(**shape), seed) as world:
         hosts = {kind: [it for it in world.names if it.startswith(kind)] for kind in ("gateway", "station")}
         world.cluster.layout = Layout("first", port=80, hosts=hosts, spares=SPARES)
+        if standby:
+            world.cluster.standbys = [world.cluster.stations.pop()]
         (world.folder / FILE_NAME).write_bytes(msgspec.json.encode(world.cluster))
         world.boot()
         try:
@@ -74,6 +76,16 @@ def test_every_steering_host_is_replaced_in_turn_and_the_ranks_still_close_the_l
         log = world.roles["gateway0"].log
         world.until(lambda: log.sealed, "the ranks closed without the log")
         assert log.topology == world.cluster.topology
+
+
+def test_a_standby_serves_while_the_lone_station_is_away_and_then_gives_its_nodes_back():
+    with booted(standby=True) as world:
+        user = world.user("ann").ready()
+        world.kill("station0", quietly=True)
+        assert_served(world, user)
+        world.start("station0")
+        world.run(12)
+        assert {node.station for node in user.call(lambda run: run.status()).nodes} == {"station0"}
 
 
 def test_two_replacements_at_once_both_stand():
