@@ -67,6 +67,10 @@ These are single runs of `python -m bench table --step-ms 25 --nodes 1`, with 48
 | The same at 150 a second, steady | 100% | 2.2; 12 | Status 8.2, with timers | 15 ms |
 | The same at 100, with the default budget and no replay | 100% | 24; 45 | 1.9 ± 1.7% | The ranks answer, so 15 ms is **missed** |
 
+On a quiet Desk at 356285fa, in 20 s of turns, tuned added 3.0 ± 0.8% at 28 ms steps, with a p99 of 8.5 ms. Before, it had added 3.8 ± 0.7% at 21 ms, which is about the same time a step.
+At 4,000 a second it served 99.65% with a p99 of 175 ms, and added 7.8 ± 1.3% while status said 4.4. **So capacity is missed there, and so is the 5%.** We guess that spare agents harm the
+ranks' caches by more than is charged. With `--share` on shared cores, the ranks answered.
+
 Turns probably overstate the waits of arrays in place, since a bare turn overwrites the newest frame. They understate lent memory's cost, since a solver borrows and edits in bare turns too.
 
 **A rank still spends 600 to 700 µs a step, where 1.5% allows 375.** A frame in which only the step has changed takes 160 to 210 µs, against a limit of about 50. A third is
@@ -82,5 +86,6 @@ the solver's own functions. The rest is some 200 lines of Python with cold cache
 **On shared cores the agent is the larger half.** It takes about 490 µs to report each frame, and 330 for each batch, timers included. The prototype that added 1.7% sent no reports.
 
 **Memory.** A rank's shared memory settles at 51 to 54 MB, of which 36 are the solver's own eight arrays. That is 4 to 4.5 copies of a field, and the library's private memory is about one more.
-`python -m experiments.speed.memory` read 5.0 copies in one run and 10.1 in another. The benchmark gives the peak, and read 10.3 and 14.4. All four were before the change to pins. Any slow view's pin
+`python -m experiments.speed.memory` read 5.0 copies in one run and 10.1 in another. The benchmark gives the peak, and read 10.3 and 14.4. After the change to pins it read 8.7 and 9.1. We did not trace the gap to our own count.
+Any slow view's pin
 still adds 5.6 copies for a second or two, and a run that nobody watches keeps a copy of each edited static field. So **the target of 6 is missed as a peak.** The solver's own memory is as it was.

@@ -1,6 +1,11 @@
 """A large lent static field that keeps being edited: what that costs, and that frames and the solver stay right."""
 
+import multiprocessing
 import os
+import random
+import time
+from collections import Counter
+from contextlib import suppress
 from time import thread_time
 
 import numpy as np
@@ -8,6 +13,8 @@ import pytest
 
 from livesteer import Field
 from livesteer.agent.bulk.holds import Hold
+from livesteer.agent.frames import NodeFrames
+from livesteer.frames.control import NEWEST
 from livesteer.frames.reader import FrameLost
 from tests.core.scene import KEY, Scene, field
 
@@ -197,3 +204,41 @@ def test_with_no_room_for_a_copy_frames_name_the_array(tmp_path, monkeypatch):
         scene.prove()
         scene.water.edit("bed", [1])[1] = value
         assert (field(scene.publish(), "bed")[1] == value).all()
+
+
+def _edit_in_turn(folder, stop):
+    """Step n writes n into row n % 6."""
+    scene = Scene(folder, cells=CELLS // 2)
+    while not stop.is_set():
+        scene.compute()
+        scene.water.edit("bed", [scene.step % 6])[scene.step % 6] = scene.step
+        time.sleep(random.random() * 4e-4)
+        scene.publish()
+        time.sleep(random.random() * 4e-4)
+    assert not scene.frames.problem()
+
+
+def test_a_reader_that_races_edits_is_right_or_knows_that_it_lost(tmp_path):
+    context, frames, seen = multiprocessing.get_context("fork"), NodeFrames(tmp_path / "node"), Counter()
+    stop, deadline = context.Event(), time.monotonic() + 120
+    (tmp_path / "node").mkdir(mode=0o700)
+    solver = context.Process(target=_edit_in_turn, args=(tmp_path, stop))
+    solver.start()
+    try:
+        while min(seen[list], seen[np.ndarray], seen["wrong, and known to be"]) < 50:
+            assert time.monotonic() < deadline and solver.is_alive(), seen
+            frames.scan()
+            if frame := frames.frame(1, frames.least(NEWEST) - random.randrange(5)):
+                with suppress(FrameLost):
+                    frame = frame.apart()
+                    bed = field(frame, "bed") if random.getrandbits(1) else frame.pieces(KEY).storages("bed")[0]
+                    time.sleep(random.random() * 6e-4)
+                    step = frame.mark.step
+                    right = [it[-1, -1] for it in bed] == [max(step - (step - row) % 6, 0) or -1 for row in range(6)]
+                    intact = frame.intact()
+                    assert right or not intact
+                    seen[type(bed) if intact else "lost" if right else "wrong, and known to be"] += 1
+    finally:
+        stop.set()
+        solver.join()
+    assert solver.exitcode == 0
