@@ -1,4 +1,4 @@
-"""A job in which only some ranks pass `last` ends, and says why."""
+"""A job in which only some ranks pass `last`, or take a checkpoint that all must, ends, and says why."""
 
 import subprocess
 import sys
@@ -8,12 +8,26 @@ import pytest
 from tests.examples.support import simulation
 
 
+def run(tmp_path, *program):
+    command = [sys.executable, "-m", "livesteer", "run", "--ranks", "2", "--dir", tmp_path / "run", "--"]
+    return subprocess.run(command + simulation(*program), capture_output=True, text=True, timeout=120)
+
+
 @pytest.mark.parametrize(
     ("others_last_step", "patience_s", "told"),
     [(20, 1000, "others have called close() with no last step"), (30, 0.3, "only some ranks passed last=True")],
 )
 def test_the_job_ends_with_the_cure(tmp_path, others_last_step, patience_s, told):
-    command = [sys.executable, "-m", "livesteer", "run", "--ranks", "2", "--dir", tmp_path / "run", "--"]
-    command += simulation("parting", others_last_step, patience_s)
-    ended = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    ended = run(tmp_path, "parting", others_last_step, patience_s)
     assert ended.returncode and told in ended.stderr and "pass last=True on all ranks" in ended.stderr
+
+
+@pytest.mark.parametrize("solver", ["agrees", "drifts"])
+def test_a_lone_checkpoint_after_vouching_ends_the_job_with_the_cure(tmp_path, solver):
+    ended = run(tmp_path, "vouched_checkpoint", solver, 20)
+    assert ended.returncode and "call checkpoint() on all ranks" in ended.stderr and "saved" not in ended.stdout
+
+
+def test_one_rank_may_take_the_checkpoint_of_the_last_step(tmp_path):
+    ended = run(tmp_path, "vouched_checkpoint", "agrees", 40)
+    assert ended.returncode == 0 and "saved" in ended.stdout

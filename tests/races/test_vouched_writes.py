@@ -169,3 +169,17 @@ def test_ranks_that_differ_about_the_promise_are_told(boot):
     world.job.ranks[1].steering.vouch_for_writes()
     world.until(lambda: world.job.ended, "the ranks have gone on")
     assert "vouch_for_writes" in world.job.refusal
+
+
+@pytest.mark.parametrize("shape", [{}, {"step_s": 0.001}, {"reduces": False}], ids=str)
+def test_a_checkpoint_on_one_rank_is_refused_on_all(boot, shape):
+    class SavingAlone(Vouching):
+        def _advance(self):
+            super()._advance()
+            if self.rank == 0 and self.step >= self.job.last_step - 50:
+                self.steering.checkpoint()
+
+    world = boot(toy=SavingAlone, **shape)
+    world.job.last_step = world.job.step + 300
+    world.until(lambda: all(it.phase == "ended" for it in world.job.ranks), "some rank has not been refused", 30)
+    assert "call checkpoint() on all ranks" in world.job.refusal

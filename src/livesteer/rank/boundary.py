@@ -191,11 +191,11 @@ class Boundary:
 
         False if some rank has been told that nothing is looking. Its objects may be stale, so this is no last boundary.
         """
-        excused, node = self.excused, self._node
+        excused, node, vote = self.excused, self._node, parting.LAST + int(step)
         self.apply(step, time, last=True)
         self.catch_up()
-        with parting.watched(step, lambda: node is not None and node.ints[PASSED] > step):
-            if self._part(parting.LAST + int(step), -float(excused)):
+        with parting.watched(vote, lambda: node is not None and node.ints[PASSED] > step):
+            if self._part(vote, -float(excused)):
                 return False
         self._voter.parted = True
         self._skips = 0
@@ -203,6 +203,13 @@ class Boundary:
             self._voter.align()
             self._keeping = _LASTING
         return True
+
+    def meet_to_save(self, step: int) -> None:
+        """Raises unless all ranks are taking a checkpoint. A ballot that is under way stays so. Collective."""
+        voter, node = self._voter, self._node
+        with parting.watched(parting.SAVING, lambda: node is not None and node.ints[PASSED] > max(step + 1, 0)):
+            short, alone = self._reduces and self._skips > 0, not (self._reduces or voter.under_way)
+            voter.part(parting.SAVING, 0.0, short, alone)
 
     def publish(self, step: int, time: float) -> None:
         began = clock.now_s()

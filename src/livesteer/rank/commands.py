@@ -241,14 +241,19 @@ class Commands:
         self._fates.write(time)
         return True
 
+    @property
+    def saves_together(self) -> bool:
+        """The ranks meet even if no fate is open, so that a solver which saves on only some finds out at once."""
+        is_over = self._closing or self.is_last or self._astray or self.failures.spoiled
+        return self._vouched and self._comm.size > 1 and not (is_over or self.applying)
+
     def checkpoint(self, values: dict[str, dict[str, Any]], units: dict[str, dict[str, str]]) -> bytes:
         if self.applying:
             raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
         if why := self._astray or self.failures.spoiled:
             raise UsageError(why)
         ledger = self.ledger
-        # The ranks meet even if no fate is open, so that a solver which calls this on only some finds out at once.
-        self._fates.settle(meet=self._vouched and not self._closing)
+        self._fates.settle()
         if self._sealer.is_taken_over():
             raise UsageError(
                 "another job has taken the run over, and their commands may differ, so this one's checkpoint "
@@ -277,6 +282,7 @@ class Commands:
         """In the last `apply`: seal the log, apply all that it has acked, and return the effects. Collective."""
         if self.is_last and not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
             self._drain()
+        self._fates.settle()  # No ballot follows.
         self._raise_held()
         return self.take_effects()
 
@@ -391,7 +397,7 @@ class Commands:
         self.applying, self.batch_full = True, False
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
-            self._fates.end_batch(may_wait=trusting and not self._repeated)
+            self._fates.end_batch(may_wait=trusting and not (self._repeated or self.is_last))
         except BrokenWord as broken:
             self._go_astray(
                 f"command {self.index} has failed on rank {self._comm.rank} ({broken}), though the solver has called "

@@ -59,11 +59,11 @@ class Fates:
         if len(self._open) > OPEN_MAX * may_wait:
             self.settle()
 
-    def settle(self, meet: bool = False) -> None:
-        """Decide all that are open. Collective, unless there are none and the ranks needn't `meet`."""
+    def settle(self) -> None:
+        """Decide all that are open. Collective, unless there are none."""
         receipts = self._cast + self._open
         self._cast, self._open = [], []
-        if receipts or meet:
+        if receipts:
             self._comm.minimum(votes := np.array(self._votes(receipts) or [inf], np.float64))
             self._decide(receipts, votes.tolist())
 

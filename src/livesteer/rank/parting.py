@@ -1,6 +1,7 @@
-"""All ranks must end alike: with `last` at one step, or with `close()` alone.
+"""All ranks must end alike: with `last` at one step, or with `close()` alone. If they have vouched for their writes,
+they must take checkpoints alike too.
 
-A rank that ends says so in the very reduction that it would have entered next had it gone on. So it meets the others
+A rank that ends or saves says so in the very reduction that it would otherwise have entered next. So it meets the rest
 whichever they do, and all are refused together. Ranks that go on may wait for it in the solver's own messages instead,
 where no call of the library's can raise. If its node's board shows one that has gone on, it then ends the job.
 """
@@ -10,42 +11,47 @@ from __future__ import annotations
 import logging
 import os
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from threading import Event, Thread
 
 from livesteer.model.errors import UsageError
 
-GOING_ON, CLOSING, LAST = range(3)  # A rank's vote. LAST is added to its step.
+GOING_ON, SAVING, CLOSING, LAST = range(4)  # A rank's vote. LAST is added to its step.
 _PATIENCE_S = 10.0
-_CURE = "pass last=True on all ranks at the same step, deciding it from a value that they share"
+_CURES = {
+    SAVING: "after vouch_for_writes, call checkpoint() on all ranks at the same step, even if only one saves it",
+    LAST: "pass last=True on all ranks at the same step, deciding it from a value that they share",
+}
 logger = logging.getLogger(__name__)
 
 
 def refusal(least: float, most: float) -> UsageError:
-    return UsageError(f"some ranks {_deed(most)}, and others {_deed(least)}; {_CURE}")
+    cure = _CURES[SAVING if SAVING in (least, most) else LAST]
+    return UsageError(f"some ranks have {_deed(most)}, and others have {_deed(least)}; {cure}")
 
 
 def _deed(vote: float) -> str:
     if vote >= LAST:
-        return f"have passed last=True at step {vote - LAST:.0f}"
-    return "have called close() with no last step" if vote == CLOSING else "have gone on"
+        return f"passed last=True at step {vote - LAST:.0f}"
+    return ("gone on", "called checkpoint()", "called close() with no last step")[int(vote)]
 
 
 @contextmanager
-def watched(step: int, others_went_on: Callable[[], bool]) -> Iterator[None]:
-    """Around the wait for the other ranks at the last step. A long wait proves nothing, since one may be slow."""
-    met = Event()
+def watched(vote: int, others_went_on: Callable[[], bool]) -> Iterator[None]:
+    """Around the wait for the other ranks. A long wait proves nothing, since one may be slow."""
+    met, deed, cure = Event(), _deed(vote), _CURES[min(vote, LAST)]
 
     def watch() -> None:
         if not met.wait(_PATIENCE_S) and not others_went_on():
-            logger.warning("apply(%d, last=True) is waiting for other ranks. If the job hangs here, %s", step, _CURE)
+            logger.warning("this rank has %s, and is waiting for the others. If the job hangs here, %s", deed, cure)
         while not met.is_set():
-            if others_went_on():
-                logger.critical("ending the job, since only some ranks passed last=True at step %d; %s", step, _CURE)
+            went_on = others_went_on()  # After a checkpoint, one may just have left the meeting first.
+            if not met.wait(_PATIENCE_S) and went_on:
+                logger.critical("ending the job, since only some ranks %s; %s", deed, cure)
                 os._exit(1)
-            met.wait(_PATIENCE_S)
 
-    Thread(target=watch, daemon=True).start()
+    with suppress(RuntimeError):  # No thread starts in an `atexit` function, from Python 3.12.
+        Thread(target=watch, daemon=True).start()
     try:
         yield
     finally:

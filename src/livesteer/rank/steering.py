@@ -302,6 +302,8 @@ class Steering:
         self._boundary.catch_up()
         units = {key: it for key, it in self._commands.resumed.units.items() if key in self._saved_values}
         units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
+        if self._commands.saves_together:
+            self._boundary.meet_to_save(self.step)
         return self._commands.checkpoint(values, units)
 
     def close(self) -> frozenset[str]:

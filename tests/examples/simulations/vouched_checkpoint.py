@@ -1,0 +1,23 @@
+"""All ranks vouch for their writes, and only rank 0 takes a checkpoint, at the step given. The last step is 40."""
+
+import sys
+import time
+
+from mpi4py import MPI
+
+import livesteer
+from livesteer.rank import parting
+
+parting._PATIENCE_S = 0.3
+world = MPI.COMM_WORLD
+with livesteer.attach(world) as steering:
+    steering.vouch_for_writes()
+    for step in range(1, 41):
+        time.sleep(0.01)
+        if sys.argv[1] == "agrees":
+            steering.agree(1.0)
+        steering.apply(step, last=step == 40)
+        steering.publish(step, step)
+        if world.rank == 0 and step == int(sys.argv[2]):
+            steering.checkpoint()
+            print("saved")
