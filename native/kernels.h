@@ -394,9 +394,6 @@ typedef struct {
 
 enum { LEFT_OUT, KEPT, UNKNOWN }; /* what a mask says of a cell; UNKNOWN if a condition's field is NaN there */
 
-/* A NaN never counts. An infinity counts in a sum, and in the extreme that it wins. */
-INLINE bool counts(double value, int sign) { return !isnan(value) && sign * value != -INFINITY; }
-
 INLINE bool pair_above(Pair a, Pair b) { return a.value > b.value || (a.value == b.value && a.rest > b.rest); }
 
 INLINE bool place_before(const Place *a, const Place *b) {

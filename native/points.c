@@ -41,7 +41,7 @@ INLINE Tally tally_as(Kind kind, const Points *points, const Array *values, int 
         if (!isfinite(value.value) || kept == UNKNOWN) {
             Place place = place_of(points, row);
             tally_spoil(&tally, 1, &place);
-            if (!counts(value.value, sign) || kept == UNKNOWN) continue;
+            if (isnan(value.value) || kept == UNKNOWN) continue;
         }
         count++;
         if (!sign) {

@@ -93,11 +93,11 @@ Summary summarise(const double *values, const double *rests, const uint8_t *keep
         Pair value = {values ? values[at] : 0, rests ? rests[at] : 0};
         if (!isfinite(value.value) || (keep && keep[at] == UNKNOWN)) {
             if (!summary.bad++) summary.bad_at = at;
-            if (!counts(value.value, sign) || (keep && keep[at] == UNKNOWN)) continue;
+            if (isnan(value.value) || (keep && keep[at] == UNKNOWN)) continue;
         }
         summary.count++;
         Pair turned = {sign * value.value, sign * value.rest};
-        if (sign && pair_above(turned, summary.value))
+        if (sign && (summary.count == 1 || pair_above(turned, summary.value)))
             summary.value = turned, summary.at = at;
         else if (!sign && rests)
             pair_add(&summary.value, value);
@@ -107,7 +107,11 @@ Summary summarise(const double *values, const double *rests, const uint8_t *keep
     return summary;
 }
 
-Tally tally_blank(void) { return (Tally){{sizeof(Tally), TALLY}, .best = {-INFINITY, 0}}; }
+/* Its place is the last of all, so that even minus infinity wins against it. */
+Tally tally_blank(void) {
+    Place last = {{INT64_MAX, INT64_MAX, INT64_MAX, INT64_MAX}};
+    return (Tally){{sizeof(Tally), TALLY}, .best_at = last, .best = {-INFINITY, 0}};
+}
 
 /* `value` has been multiplied by the sign. */
 void tally_offer(Tally *tally, Pair value, const Place *place) {

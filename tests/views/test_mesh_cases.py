@@ -118,6 +118,16 @@ def test_a_sum_that_overflows_says_so():
     assert ask(nodes, "max", field="level")["value"] == 1e308
 
 
+@pytest.mark.parametrize(("view", "only"), [("min", np.inf), ("max", -np.inf)])
+def test_the_extreme_of_nothing_but_infinities_is_infinite(view, only):
+    spec, parts = plain(8, 4, 4)
+    for part in parts:
+        part.fields["level"][:] = only if part.rank else np.nan
+        part.fields["level"][:, 0] = np.nan
+    result = ask(on_nodes(spec, parts, 2), view, field="level")
+    assert (result["value"], result["position"]) == (only, [4.5, 1.5])
+
+
 def counted(level):
     READ.append(level.size)
     return level

@@ -100,7 +100,7 @@ def check_reductions(mesh, nodes, field, region):
         pytest.approx(total / areas.sum(), abs=1e-9, nan_ok=True) if len(values) else None
     )
     for name, turned in (("max", values), ("min", -values)):
-        best = turned.argmax() if (turned > -np.inf).any() else None
+        best = turned.argmax() if len(values) else None
         expected = (None, None) if best is None else (values[best], centres[best].tolist())
         assert (results[name]["value"], results[name]["position"]) == expected
 

@@ -105,6 +105,14 @@ def test_a_query_for_an_id_that_names_no_point_is_refused(world, view, region):
         assert ask(nodes, view, ids=ids, allow_unknown=True, **args)["unknown_ids"].tolist() == [-5, 1 << 40]
 
 
+@pytest.mark.parametrize(("view", "only"), [("min", np.inf), ("max", -np.inf)])
+def test_the_extreme_of_nothing_but_infinities_is_infinite(view, only):
+    cloud = Cloud(50)
+    cloud.columns["level"][:] = [np.nan] * 3 + [only] * 47
+    result = ask(on_nodes(cloud.spec, cloud.deal(4), 2), view, field="level")
+    assert (result["value"], result["id"]) == (only, cloud.ids[3])
+
+
 def test_values_by_id(world):
     cloud, nodes = world
     result = ask(nodes, "values", field="history", ids=[*cloud.ids[[9, 2]].tolist(), 1 << 40], allow_unknown=True)
