@@ -72,6 +72,7 @@ class FakeGateway:
         self.world, self.log, self.cluster = world, log, Cluster(world.run_id, "", [], [], [])
         self.counters: Counter[str] = Counter()
         self.fit, self.run_state = True, FakeRunState(world)
+        self.lag_s = 0.0
         self.subscriptions = Subscriptions(
             self.run_state, SimpleNamespace(is_possible=False), self.handle, self.counters
         )

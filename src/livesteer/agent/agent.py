@@ -75,7 +75,9 @@ class Agent:
             cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer, self._stager
         )
         self._reporter.bulk_address = await self._bulk.start(self.listen)
-        self._uplink = Uplink(cluster, self.node, self._parents, self._opened, self._receive)
+        self._uplink = Uplink(
+            cluster, self.node, self._parents, self._opened, self._receive, timings=self._reporter.timings
+        )
         cluster.followers.append(self._follow_move)
         self._loop.add_reader(self.folder.doorbell, self._rung)
         self._listener = Listener(self.folder.path, self._follow_boundary, self._take_file)

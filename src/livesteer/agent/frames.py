@@ -184,6 +184,8 @@ class NodeFrames:
 
     def problem(self) -> str:
         """What the first rank here with something to tell clients says, or nothing."""
+        if self.readers and (words := self.readers[0].ints)[control.SIZE] and words[control.PROTOCOL] != tree.PROTOCOL:
+            return "its ranks and its agent run different releases of Livesteer; upgrade and restart the older"
         return next(filter(None, [reader.problem() for reader in self.readers]), self._absence)
 
     def frame(self, attempt: int, serial: int) -> NodeFrame | None:

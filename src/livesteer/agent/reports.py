@@ -29,6 +29,7 @@ class Reporter:
         self._vitals: tree.Vitals | None = None
         self._safe: tuple[int, tree.Mark | None] = (0, None)  # with its attempt
         self._problem = ""
+        self._work_s = 0.0
         self._ballots, self._moved_at = 0, 0.0
 
     def forget(self) -> None:
@@ -40,6 +41,7 @@ class Reporter:
         frames = self._frames
         ballots, ended = frames.least(control.BALLOTS), frames.least(control.ENDED)
         self._problem = frames.problem() or own_problem
+        self._work_s = 0.0 if ended else max([it.floats[control.WORK_S] for it in frames.readers], default=0.0)
         self.deaths.follow(frames.attempt, frames.readers)
         if not frames.readers or ballots != self._ballots or ended:
             self._ballots, self._moved_at, self.stall = ballots, now, ""
@@ -99,6 +101,9 @@ class Reporter:
             self._vitals = vitals
             uplink.send(tree.Report(frames.attempt, summaries, vitals, receipts))
         return True
+
+    def timings(self, stamp: float) -> tree.Timings:
+        return tree.Timings(stamp, self._work_s)
 
     def _has_reported_all(self) -> bool:
         """Most boundaries leave only answers. News is what all ranks have done, so it takes one rank to rule it out."""

@@ -44,7 +44,7 @@ class Sensor(Sums):
 
     __slots__ = (
         *("_neighbourly", "_period_seen", "_queued_s", "_recent", "_stopped"),
-        *("copy_s", "fetch_s", "frame_s", "steps"),
+        *("copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
@@ -84,11 +84,16 @@ class Sensor(Sums):
         self.copy_s = 0.0
         self.fetch_s = 0.0
         self.steps = 0
+        self._step_s = self._step_slack_s = 0.0  # this rank's means, in the last period
 
     @property
     def slack_s(self) -> float:
         """This rank's mean wait in the period's ballots."""
         return self._slack_s / (self._ballots or 1)
+
+    def work_s(self, waits_in_ballots: bool) -> float:
+        """A step of the last period, less the waits for other ranks that the library can see."""
+        return max(self._step_s - self._step_slack_s * waits_in_ballots, 0.0)
 
     def peek(self) -> tuple[float, float]:
         """The time since `begin`, by `held_s` and `cpu_s`."""
@@ -153,6 +158,9 @@ class Sensor(Sums):
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [self._commanded_s, self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
         most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, *spent_s, *signals]
+        if self.steps:
+            self._step_s = (self._period_s - self._drift_s) / self.steps
+            self._step_slack_s = self._slack_s / min(self._ballots + 1, self.steps)
         self._period_s = self._slack_s = self._commanded_s = self._drift_s = 0.0
         return least + [-float(it) for it in most]
 

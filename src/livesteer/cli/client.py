@@ -36,11 +36,13 @@ _partial = click.option("--allow-partial", is_flag=True, help="Print what arrive
 @click.option("--nodes", is_flag=True, help="Also list every node, with its agent's own figures.")
 @connected
 def status(run: Run, as_json: bool, nodes: bool) -> None:
-    """Show the step, steering's overhead, and anything that is wrong."""
+    """Show the step, steering's overhead, and anything that is slow or wrong. Exits with 3 if a person is needed."""
     from livesteer.cli import client_output as output
 
     found = run.status(nodes)
     output.print_json(found) if as_json else output.show_status(found, nodes)
+    if found.needs_person:
+        raise SystemExit(3)
 
 
 @click.command()

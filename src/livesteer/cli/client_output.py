@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import time
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from statistics import median_low
 from typing import Any
 
 import click
@@ -22,9 +23,17 @@ ROWS_SHOWN_MAX = 40
 NAMES_SHOWN_MAX = 8
 PIPE_COLUMNS = 10_000  # so that a line is never folded for grep
 _LANES = {"frames": "by the agents, from kept steps", "boundary": "by the ranks, between steps"}
-_COLOURS = {"ok": "green", "running": "green", "ended": "cyan", "waiting": "yellow", "silent": "yellow"}
+_COLOURS = {
+    "ok": "green",
+    "running": "green",
+    "ended": "cyan",
+    "waiting": "yellow",
+    "silent": "yellow",
+    "slow": "yellow",
+}
 _COLOURS |= dict.fromkeys(
-    ("stalled", "dead", "unreachable", "lost", "never seen", "problem", "held up by", "INCOMPLETE"), "bold red"
+    ("stalled", "dead", "unreachable", "lost", "never seen", "problem", "held up by", "needs a person", "INCOMPLETE"),
+    "bold red",
 )
 
 
@@ -70,6 +79,8 @@ def show_status(status: api.Status, nodes: bool) -> None:
         rows.append(("held up by", _some(status.holding_up)))
     if status.step is not None:
         rows.append(("step", f"{status.step}, time {status.time or 0:g}, {status.step_s * 1e3:.3g} ms a step"))
+    slow = [name for name, text in status.slow.items() if text not in status.problems]
+    reasons = dict.fromkeys("see the problems" if it in status.problems else it for it in status.needs_person)
     rows += [
         ("overhead", f"{status.overhead:.1%} of step time; the budget is {status.budget:.1%}"),
         ("made of", ", ".join(f"{name} {share:.1%}" for name, share in status.shares.items())),
@@ -77,16 +88,39 @@ def show_status(status: api.Status, nodes: bool) -> None:
         ("ranks", _ranks(status)),
         ("nodes", _tally({node.name: node.state for node in status.nodes})),
         ("stations", _tally(status.stations)),
+        ("gateways", _tally(status.gateways) if len(status.gateways) > 1 else ""),
+        ("nodes' work", _spread({node.name: node.work_s for node in status.nodes})),
+        ("delays", _spread({node.name: node.link_s for node in status.nodes} | status.delay_s)),
+        ("log syncs", _spread(status.log_sync_s)),
         ("pieces", _pieces(status)),
         ("commands", f"{status.logged} logged, {status.applied} applied"),
         *(("problem", problem) for problem in status.problems),
+        *(("slow", status.slow[name]) for name in slow[:NAMES_SHOWN_MAX]),
+        ("slow", _some(slow[NAMES_SHOWN_MAX:])),
         ("advice", status.advice),
+        ("needs a person", _some(list(reasons))),
     ]
     table(row for row in rows if row[1])
     if nodes:
         click.echo()
-        listed = [(n.name, n.state, n.station or "-", spans(n.ranks), _arguments(n.detail)) for n in status.nodes]
-        table(listed, ("node", "state", "station", "ranks", "figures"))
+        listed = [
+            (n.name, n.state, n.station or "-", spans(n.ranks), _ms(n.work_s), _ms(n.link_s), _arguments(n.detail))
+            for n in status.nodes
+        ]
+        table(listed, ("node", "state", "station", "ranks", "work", "delay", "figures"))
+
+
+def _ms(seconds: float | None) -> str:
+    return "-" if seconds is None else f"{1e3 * seconds:.{int(seconds < 0.01)}f} ms"
+
+
+def _spread(times_s: Mapping[str, float | None]) -> str:
+    """One line, however many there are."""
+    known = {name: it for name, it in times_s.items() if it is not None}
+    if len(known) < 2:
+        return "".join(map(_ms, known.values()))
+    worst = max(known, key=known.__getitem__)
+    return f"median {_ms(median_low(known.values()))}, most {_ms(known[worst])} ({worst})"
 
 
 def _ranks(status: api.Status) -> str:

@@ -9,6 +9,8 @@ present one has still not spoken. Both must be near: over a slow link, so short 
 
 A gateway that gives a partial reply may only have lost a station, so the client moves to any that reaches every rank.
 
+A gateway that answers, but slowly, is left for a much quicker one, as `client.slowness` decides.
+
 Each client ranks the gateways at random, and goes back to a higher one as soon as that says that it is fit. This keeps
 clients evenly spread. If they stayed where failovers took them, a few faults would leave them all on one gateway.
 A gateway can't know of every trouble, so one that has failed this client while it was up is asked later each time.
@@ -25,6 +27,7 @@ from random import Random
 from typing import Any
 
 from livesteer.client.places import Place
+from livesteer.client.slowness import Slowness
 from livesteer.client.topology import FileWatch, after_moves
 from livesteer.model.errors import SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api, codec, link, public
@@ -40,6 +43,7 @@ WARY_S_MIN, WARY_S_MAX = 4.0, 32.0  # after shunning one, before asking. It take
 REDIAL_S_MIN, REDIAL_S_MAX = 0.02, 0.25
 ABANDON_S_MIN, ABANDON_S_MAX = 4.0, 32.0  # silence after which the path itself is taken for dead
 SEEK_S, SEEK_AGAIN_S = 0.25, 1.0  # for others to say whether they reach every rank, and between asking them
+QUEUED_BYTES = 256 << 10  # A login's answer that came behind so many was slowed by the client's own replies.
 UNNUMBERED = 0  # the id of logins and pings
 
 _DECODER = codec.decoder(api.Response)
@@ -55,6 +59,8 @@ class Peer:
         self.ready = False  # logged in
         self.fit = False  # by its own word, since the client last moved
         self.near = False  # it has answered some login within PING_S
+        self.lag_s = 0.0  # its last login's round trip, plus the lag that it reported
+        self.timed: tuple[float, int] | None = None  # when the unanswered login was sent, and the bytes heard by then
         self.quiet_s = 0.0
         self.pinged = False
         self.bytes_heard = 0
@@ -92,6 +98,7 @@ class Gateways:
         self._on_response, self._on_move, self._on_refusal = on_response, on_move, on_refusal
         self._loop = asyncio.get_running_loop()
         self._closed, self._moved_at = False, 0.0
+        self._slowness = Slowness(random)
         self._lacking: Link | None = None  # the last to give a partial reply
         self._sought_at, self._sought = float("-inf"), set[Peer]()  # those that have still to answer about that
 
@@ -178,6 +185,19 @@ class Gateways:
             if others:
                 self._ask(min(others, key=lambda peer: max(peer.asked_at, quiet.heard_at)), now)
 
+    def seek_quicker(self) -> None:
+        """Called while requests wait. Each client tries the others in its own order, so those that leave spread out."""
+        now = self._loop.time()
+        present = next((peer for peer in self.peers if peer.link is self.link), None)
+        if not (present and self.link) or len(self.peers) == 1:
+            return
+        if self._slowness.should_time(now) and not present.timed:
+            self._send_login(present, self.link)
+        if self._slowness.take_turn_to_compare(now):
+            others = [peer for peer in self.peers if peer is not present and peer.may_be_asked(now)]
+            if others:
+                self._ask(min(others, key=lambda peer: peer.asked_at), now)
+
     def seek_whole(self, lacking: Link) -> bool:
         """This gateway lacks some ranks. Move if another reaches them all. Returns whether that may yet happen."""
         now = self._loop.time()
@@ -223,6 +243,8 @@ class Gateways:
             self.link, self._moved_at = chosen, self._loop.time()
             for peer in self.peers:
                 peer.fit = False
+                if chosen and peer.link is chosen:
+                    self._slowness.begin(self._moved_at, peer.lag_s)
             if chosen is not None:
                 self.moves += 1
                 self._on_move()
@@ -233,7 +255,19 @@ class Gateways:
             self._open(peer, now)
         else:
             peer.pinged = True
-            peer.link.send(api.Login(UNNUMBERED, self._token))
+            self._send_login(peer, peer.link)
+
+    def _send_login(self, peer: Peer, on: Link) -> None:
+        peer.timed = peer.timed or (self._loop.time(), on.received_bytes)
+        on.send(api.Login(UNNUMBERED, self._token))
+
+    def _time_login(self, peer: Peer, welcome: api.Session) -> None:
+        if peer.timed and peer.link:
+            now, (sent_at, heard) = self._loop.time(), peer.timed
+            peer.timed = None
+            peer.lag_s = welcome.lag_s + (now - sent_at) * (peer.link.received_bytes - heard < QUEUED_BYTES)
+            if peer.link is self.link:
+                self._slowness.add(now, peer.lag_s)
 
     def _dial_another(self, now: float) -> None:
         if self._closed or any(peer.opening and now < peer.dialled_at + STAGGER_S for peer in self.peers):
@@ -263,7 +297,7 @@ class Gateways:
         except (OSError, UnicodeError) as error:
             return self._end(peer, Unavailable(str(error) or type(error).__name__))
         peer.dial, peer.link, peer.asked_at = None, opened, self._loop.time()
-        opened.send(api.Login(UNNUMBERED, self._token))
+        self._send_login(peer, opened)
         if opened.closed:
             self._lost(peer, opened)
 
@@ -287,11 +321,16 @@ class Gateways:
         self.welcome = welcome
         peer.abandon_s = min(max(ABANDON_S_MIN, 3 * peer.quiet_s), ABANDON_S_MAX)
         peer.ready, peer.quiet_s, peer.error, peer.hopeless = True, 0.0, None, False
-        peer.pinged, peer.fit = False, welcome.fit
+        self._time_login(peer, welcome)
+        peer.pinged = False
+        peer.fit = welcome.fit and self._slowness.may_return_to(peer.lag_s)
         prompt = self._loop.time() < peer.asked_at + PING_S
         peer.near |= prompt
-        if peer.fit and prompt and self.link and self.link.heard_at < peer.asked_at and self.is_in_doubt(self.link):
+        if welcome.fit and prompt and self.link and self.link.heard_at < peer.asked_at and self.is_in_doubt(self.link):
             self._move(peer.link)
+        elif peer.fit and (slow := self.link) and slow is not peer.link and self._slowness.should_leave_for(peer.lag_s):
+            self._move(peer.link)
+            self.shun(slow)
         if peer in self._sought:
             self._sought.remove(peer)
             if welcome.whole and self.link and self.link is self._lacking:

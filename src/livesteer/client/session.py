@@ -318,6 +318,7 @@ class Session:
         self.gateways.tick(waited_s, {call.trusts for call in self._calls.values()})
         if now > self._retry_at + OVERDUE_S_MIN:  # in an overload, a move would only add work
             self.gateways.ask_another()
+            self.gateways.seek_quicker()
         self.pipeline.tick(now)
         slow: dict[Link, None] = {}
         for id, call in list(self._calls.items()):

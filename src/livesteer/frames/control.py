@@ -33,6 +33,8 @@ ANSWERING = 13  # the rank is at work on queries (1), or on commands and their e
 # Float words.
 SINGLE_FRAME_UNTIL = 14
 STEP_S, RESERVED_UNTIL = 15, 16
+WORK_S = 17  # a step, less this rank's waits for the others
+PROTOCOL = 63  # This integer word keeps its place in every release.
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum
 _SIZES = [512, FRAME_RING * FRAME_ROW.size, SLOTS * 8, SLOTS * 8, SLOTS * 8, receipts.BYTES]

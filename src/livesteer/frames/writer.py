@@ -19,6 +19,7 @@ from livesteer.frames.late_bell import hand_over
 from livesteer.frames.life import show_life
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.pool import Buffer, Pool
+from livesteer.wire.tree import PROTOCOL
 
 OFFERS = 3
 _SUPERSEDED = (
@@ -67,6 +68,7 @@ class FrameWriter:
         self._times = self.control.ring.cast("d")[2::width]
         self._heads: list[Buffer | None] = [None] * FRAME_RING  # each row's header has a buffer of its own
         self._generations = self.control.generations
+        self.ints[control.PROTOCOL] = PROTOCOL
         self.ints[control.SIZE] = size
 
     def appear(self, have: int, applied: int) -> None:

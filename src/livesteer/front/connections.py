@@ -335,6 +335,7 @@ class Connections:
             gateway.log.birth,
             gateway.fit,
             gateway.run_state.is_whole,
+            gateway.lag_s,
         )
 
     def sweep(self) -> None:

@@ -46,6 +46,8 @@ class _Figures(Collector):
             ("commands_logged", "The index of the newest logged command", status.logged),
             ("commands_applied", "The index of the newest applied command", status.applied),
             ("problems", "Problems that `livesteer status` lists", len(status.problems)),
+            ("needs_person", "Reasons for which the run needs a person", len(status.needs_person)),
+            ("slow_parts", "Nodes, stations, gateways and disks that are slow", len(status.slow)),
             ("connections", "Open connections on the public port", len(connections.open)),
             ("client_bytes", "Memory held for clients' requests and replies", held),
         ):
@@ -59,6 +61,12 @@ class _Figures(Collector):
         yield _family(gauge, "overhead_part_ratio", "What the overhead is made of", "part", status.shares)
         yield _family(gauge, "held_back_seconds", "The wait for a user's next dear request", "user", status.held_back)
         yield _family(gauge, "log_sync_seconds", "The time that a sync of the log takes", "disk", status.log_sync_s)
+        work_s = {node.name: node.work_s for node in status.nodes if node.work_s is not None}
+        delay_s = {node.name: node.link_s for node in status.nodes if node.link_s is not None} | status.delay_s
+        yield _family(gauge, "node_work_seconds", "A node's own work in a step", "node", work_s)
+        yield _family(gauge, "delay_seconds", "What a part and its link add to a round trip", "part", delay_s)
+        yield _family(gauge, "slow", "1 for each part that is slow", "part", dict.fromkeys(status.slow, 1))
+        yield _family(gauge, "gateways", "Gateways in each state", "state", Counter(status.gateways.values()))
         lanes = {lane: int(lane == status.lane) for lane in ("frames", "boundary")}
         yield _family(gauge, "lane", "1 for the way in which meshes are read now", "lane", lanes)
         yield _family(gauge, "nodes", "Nodes in each state", "state", nodes)

@@ -124,6 +124,10 @@ class Gateway:
         """Whether a client that left would lose nothing by coming back."""
         return self.run_state.is_whole and not (self.log.problem or self.recorder.broken or self.queries.any_waiting)
 
+    @property
+    def lag_s(self) -> float:
+        return self.children.lag_s
+
     def in_use(self) -> bool:
         """Whether the simulation may still need it, which ranks that can't be heard also do, in order to close."""
         closed = self.log.sealed and self.log.saved >= self.log.head

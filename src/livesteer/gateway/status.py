@@ -10,6 +10,7 @@ from livesteer.budget.allowance import KINDS
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
+from livesteer.gateway.slow_parts import Survey
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
 from livesteer.tree.children import Children
@@ -18,6 +19,7 @@ from livesteer.wire import api, tree
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
+_HUNG_S, _HUNG_STEPS = 60.0, 10  # A shorter stall may be a checkpoint.
 _WORK = {
     "upkeep": "ballots",
     "commands": "commands",
@@ -58,25 +60,23 @@ class Source(Protocol):
 
 def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     run_state, log, cluster = gateway.run_state, gateway.log, gateway.cluster
-    run_state.watch(asyncio.get_running_loop().time())
+    now = asyncio.get_running_loop().time()
+    run_state.watch(now)
     vitals = run_state.vitals
-    members = {member.node: member for member in run_state.members}
     stations, homes = _cells(gateway)
-    nodes = [
-        api.NodeStatus(name, bits.members(bits.unpack(it.ranks)), homes.get(name), it.state, details.get(name, {}))
-        if (it := members.get(name))
-        else api.NodeStatus(name, [], None, "never seen")
-        for name in cluster.nodes
-    ]
+    survey = Survey(cluster, gateway.index, gateway.children)
     state, (pieces, pieces_step) = _state(run_state), run_state.counts()
-    deaths = [death for it in members.values() for death in it.dead] if state == "dead" else []
+    deaths = [death for it in run_state.members for death in it.dead] if state == "dead" else []
     problems = [
         gateway.recorder.broken,
         log.problem,
         gateway.blobs.problem,
         *log.store.ailments,
         *(f"ranks declare {it!r} differently" for it in run_state.disputed),
+        _mismatch(gateway.children.mismatched()),
     ]
+    slow = survey.slow | log.store.slow_disks
+    faults = [it for it in problems if it and it not in slow.values()] + run_state.problems()
     applied = min(log.saved, run_state.applied) if run_state.published else log.saved
     logged = log.head
     if log.is_unread:
@@ -106,7 +106,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         run_state.heard.bit_count(),
         run_state.holding_up() if run_state.stuck else [],
         stations,
-        nodes,
+        _nodes(gateway, homes, survey, details),
         pieces,
         logged,
         applied,
@@ -120,7 +120,45 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         sorted(it.rank for it in deaths),
         _first(deaths),
         log.store.syncs_s,
+        dict(sorted(survey.gateways.items())),
+        {name: round(it, 4) for name, it in sorted(survey.delay_s.items())},
+        slow,
+        _losses(run_state, state, stations | survey.gateways, now) + faults,
     )
+
+
+def _nodes(gateway: Source, homes: dict[str, str], survey: Survey, details: dict[str, Any]) -> list[api.NodeStatus]:
+    nodes = {name: api.NodeStatus(name, [], None, "never seen") for name in gateway.cluster.nodes}
+    for it in gateway.run_state.members:
+        if node := nodes.get(it.node):
+            node.ranks = bits.members(bits.unpack(it.ranks))
+            node.station = homes.get(it.node)
+            node.state = it.state
+            node.detail = details.get(it.node, {})
+            if times := survey.nodes.get(it.node):
+                node.work_s = round(times.work_s, 5) or None
+                node.link_s = round(times.link_s, 4)
+    return list(nodes.values())
+
+
+def _mismatch(names: list[str]) -> str:
+    listed = ", ".join(names[:8]) + (f" and {len(names) - 8} more" if names[8:] else "")
+    return listed and f"another release of Livesteer runs on {listed}; upgrade and restart the older processes"
+
+
+def _losses(run_state: RunState, state: str, roles: dict[str, str], now: float) -> list[str]:
+    """Roles may be absent before a run starts and after it ends."""
+    if state in ("waiting", "ended"):
+        return []
+    if state in ("dead", "unreachable"):
+        return [f"the run is {state}"]
+    losses = [f"{name} is {it}" for name, it in roles.items() if it != "ok"]
+    if unheard := (run_state.everyone & ~run_state.heard).bit_count():
+        losses.append(f"{unheard} of the ranks can't be reached")
+    stalled_s = now - run_state.stepped_at
+    if state == "stalled" and stalled_s > max(_HUNG_S, _HUNG_STEPS * run_state.vitals.step_s):
+        losses.append(f"no step has finished for {stalled_s:.0f} s")
+    return losses
 
 
 def _first(deaths: list[tree.Death]) -> int | None:

@@ -66,11 +66,15 @@ class Store(ABC):
     @property
     def ailments(self) -> list[str]:
         """What an operator should mend, though calls may still succeed. It is kept up once `watch` is called."""
-        return [
-            f"the command log's disk at {place} is slow: a sync takes {1000 * sync_s:.0f} ms"
+        return list(self.slow_disks.values())
+
+    @property
+    def slow_disks(self) -> dict[str, str]:
+        return {
+            place: f"the command log's disk at {place} is slow: a sync takes {1000 * sync_s:.0f} ms"
             for place, sync_s in self.syncs_s.items()
             if sync_s > AILING_SYNC_S
-        ]
+        }
 
     @property
     def syncs_s(self) -> dict[str, float]:

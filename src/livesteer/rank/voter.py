@@ -24,7 +24,7 @@ from livesteer.budget import clock
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S
 from livesteer.budget.sensor import COMMANDS, UPKEEP
 from livesteer.frames.board import CALLS, LAST, PLACES, WARY
-from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING
+from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING, WORK_S
 from livesteer.frames.mailbox import STAGED
 from livesteer.frames.outbox import PLACE
 from livesteer.frames.writer import OFFERS, FrameWriter
@@ -308,6 +308,8 @@ class Voter(Votes):
         if self.settled:
             self._due_s = self._accounts.due_s
             self._follow_step_time(self._accounts.rhythm.step_s)
+            if self._writer:
+                self._writer.floats[WORK_S] = self._sensor.work_s(in_step or not self._accounts.rhythm.span_steps)
 
     def _may_relay(self) -> bool:
         """A relay takes two collectives, so while commands are over their rate each waits for more entries."""

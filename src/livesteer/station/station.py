@@ -23,11 +23,13 @@ from livesteer.wire import tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Receipts, Rewind
 
+_CELL_S = 0.5  # between tables of the cell's timings
+
 
 class Station:
     def __init__(self, cluster: Cluster, index: int, listen: str | None = None) -> None:
         self._cluster, self._index, self._listen = cluster, index, listen
-        self._children = Children(cluster, self, partial(topology.answer, cluster), self._orphaned)
+        self._children = Children(cluster, self, partial(topology.answer, cluster), self._orphaned, self._above_s)
         self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
         self._roster = tree.Roster(0, 0, [], Catalogue())
@@ -36,6 +38,7 @@ class Station:
         self._roster_due_at = self._report_due_at = 0.0
         self._roster_stale = self._scheduled = False
         self._uplinks: list[Uplink] = []
+        self._cell_due_at = [0.0] * len(cluster.gateways)
 
     async def start(self) -> None:
         cluster, self._loop = self._cluster, asyncio.get_running_loop()
@@ -45,7 +48,10 @@ class Station:
         self._relay = Relay(self._children, convoy, self._speak_first)
         await self._children.listen(cluster.all_stations[self._index], self._listen)
         name, hear = f"station{self._index}", (self._opened, self._from_gateway, self._feed.forget)
-        self._uplinks = [Uplink(cluster, name, [place.tree], *hear, striped=True) for place in cluster.gateways]
+        self._uplinks = [
+            Uplink(cluster, name, [place.tree], *hear, striped=True, timings=partial(self._timings, number))
+            for number, place in enumerate(cluster.gateways)
+        ]
         cluster.followers.append(self._follow_gateways)
 
     def _follow_gateways(self) -> None:
@@ -90,6 +96,19 @@ class Station:
         if any(uplink.link for uplink in self._uplinks):
             self._linked_at = self._loop.time()
         return self._loop.time() - self._linked_at > self._cluster.heartbeat_s
+
+    def _above_s(self) -> float:
+        """The least, since one slow gateway is no reason to leave this station."""
+        return min([it.lag_s for it in self._uplinks if it.link], default=0.0)
+
+    def _timings(self, gateway: int, stamp: float) -> tree.Timings:
+        children, now = self._children, self._loop.time()
+        if now < self._cell_due_at[gateway]:
+            return tree.Timings(stamp)
+        self._cell_due_at[gateway] = now + _CELL_S
+        lags_s = [it.lag_s if it.link else None for it in self._uplinks]
+        cell = tree.Cell(children.held_s, lags_s, children.node_timings(), children.mismatched())
+        return tree.Timings(stamp, cell=cell)
 
     def _opened(self, link: Link) -> None:
         self._feed.add_source(link)

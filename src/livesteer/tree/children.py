@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue, newest
 from livesteer.model.cluster import Cluster
+from livesteer.tree.delays import Stamper
 from livesteer.tree.pulse import Pulse
 from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
@@ -22,7 +23,10 @@ from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 SUMMARIES_KEPT = 4
 _DROP_AFTER_SILENCES = 5
 _GREETING_S, _STRANGERS_MAX = 10.0, 4096
-_ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat))
+_ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat, tree.Timings))
+_MISMATCH_S = (
+    3.0  # A child of another release may be dropped whenever it dials, so it is remembered for this long.
+)
 _NEWEST, _SERIAL = attrgetter("newest"), attrgetter("serial")
 _OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged", "vitals.safe", "vitals.revised")
 _OF_HEARD = attrgetter("applied", "ended", "shared", "allowance.period")
@@ -54,8 +58,9 @@ def total_areas(holdings: list[Holding]) -> dict[str, int]:
 
 
 class Child:
-    def __init__(self, link: Link, name: str, number: int) -> None:
+    def __init__(self, link: Link, name: str, number: int, lag_s: Callable[[], float] = float) -> None:
         self.link, self.name, self._number = link, name, number
+        self.stamper = Stamper(link, lag_s)
         self.roster = tree.Roster(0, 0, [], Catalogue())
         self.ranks = self.ranks_ok = 0
         self.vitals = tree.Vitals()
@@ -98,7 +103,7 @@ class Owner(Protocol):
 
 
 class Children:
-    """`on_caller` is given the requests of rank 0, which isn't a child."""
+    """`on_caller` is given the requests of rank 0, which isn't a child. `above_s` is the lag of a station's way up."""
 
     def __init__(
         self,
@@ -106,6 +111,7 @@ class Children:
         owner: Owner,
         on_caller: Callable[[Link, Any], None] | None = None,
         orphaned: Callable[[], bool] = lambda: False,
+        above_s: Callable[[], float] = float,
     ) -> None:
         self.by_name: dict[str, Child] = {}
         self.current: list[Child] = []  # those with ranks of the newest attempt
@@ -116,6 +122,8 @@ class Children:
         self._strangers: dict[Link, float] = {}
         self._joined = 0
         self._orphaned = orphaned
+        self._above_s = above_s
+        self._mismatched: dict[str, float] = {}  # when each last dialled
         cluster.followers.append(self._tell_of_move)
 
     async def listen(self, address: str, host: str | None) -> None:
@@ -133,6 +141,26 @@ class Children:
     def listing(self) -> list[Child]:
         """The current children, and stations that have lost all of their nodes, which only they can name."""
         return [it for it in self.by_name.values() if self._lists_ranks(it)]
+
+    @property
+    def held_s(self) -> float:
+        return self._pulse.held.value
+
+    @property
+    def lag_s(self) -> float:
+        """What this process, or its own link, adds to a round trip to any child."""
+        trips_s = [it.stamper.trip.value for it in self.by_name.values() if not it.silent]
+        return max(self.held_s, min(trips_s, default=0.0))
+
+    def node_timings(self) -> dict[str, tree.NodeTimes]:
+        heard = [it for it in self.current if not it.silent]
+        return {it.name: tree.NodeTimes(it.stamper.work.value, it.stamper.trip.value) for it in heard}
+
+    def mismatched(self) -> list[str]:
+        """The stations and nodes below that run another release."""
+        since = self._loop.time() - _MISMATCH_S
+        own = [name for name, at in self._mismatched.items() if at > since or name in self.by_name]
+        return sorted({*own, *(name for it in self.by_name.values() for name in it.stamper.cell.mismatched)})
 
     def members(self) -> list[tree.Member]:
         """Every node of this attempt that has been heard of. One that has moved is listed as it was last heard."""
@@ -166,6 +194,9 @@ class Children:
             staged=list(map(max, zip(*filter(None, staged), strict=True))),
         )
 
+    def _onward_s(self) -> float:
+        return max(self.held_s, self._above_s())
+
     def _accept(self) -> Link:
         link = Link(_upward, self._greet, lambda link: self._forget_stranger(link), accepted=True)
         self._strangers[link] = self._loop.time()
@@ -188,10 +219,13 @@ class Children:
         if earlier:
             earlier.link.close()
         self._joined += 1
-        child = self.by_name[hello.name] = Child(link, hello.name, self._joined)
+        child = self.by_name[hello.name] = Child(link, hello.name, self._joined, self._onward_s)
+        self._mismatched.pop(hello.name, None)
+        if hello.protocol != tree.PROTOCOL:
+            self._mismatched[hello.name] = link.heard_at
         link.on_message = partial(self._receive, child)
         link.on_close = lambda _: self._lose(child)
-        link.send(tree.Beat(orphaned=self._orphaned()))
+        link.send(tree.Beat(orphaned=self._orphaned(), lag_s=self._onward_s()))
         if self._cluster.layout.version:
             link.send(tree.Moved(self._cluster.topology))
         self._owner.roster_changed(child)
@@ -213,6 +247,9 @@ class Children:
         elif kind is tree.Roster:
             self.registry_bytes += link.message_bytes
             self._take_roster(child, message)
+        elif kind is tree.Timings:
+            link.received_messages -= 1  # It rode with another.
+            child.stamper.take(message)
 
     def _take_roster(self, child: Child, roster: tree.Roster) -> None:
         if roster.attempt != child.roster.attempt:

@@ -6,11 +6,14 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 
+from livesteer.tree.delays import Lasting
+
 _HOLDUPS_MAX = 64
 
 
 class Pulse:
     def __init__(self, interval_s: float, tick: Callable[[], None]) -> None:
+        self.held = Lasting()  # how long a message waits for this process, if it comes at a random moment
         self._loop = asyncio.get_running_loop()
         self._interval_s, self._tick = interval_s, tick
         self._fired_at = self._loop.time()
@@ -33,6 +36,10 @@ class Pulse:
         now = self._loop.time()
         if now - self._fired_at > 2 * self._interval_s:
             self._holdups.append((self._fired_at + self._interval_s, now))
+        # Each tick that a pause has displaced is a sample too, or a long pause would weigh no more than a short run.
+        late_s = now - self._fired_at - self._interval_s
+        for missed in range(min(int(late_s / self._interval_s), _HOLDUPS_MAX) + 1):
+            self.held.add(now, late_s - missed * self._interval_s)
         self._fired_at = now
         self._timer = self._loop.call_later(self._interval_s, self._fire)
         self._tick()

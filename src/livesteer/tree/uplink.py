@@ -4,19 +4,24 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
+import zlib
 from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
 
+from livesteer.model import lags
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
-from livesteer.tree import topology
+from livesteer.tree import delays, topology
 from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import Link, dial
 from livesteer.wire.tasks import keep_running
 
 _HOME_RETRY_S = 10.0
+_COMPARE_S_MIN, _COMPARE_S_MAX = 0.5, 300.0  # between looks for a quicker parent, doubling
+_SPREAD_S = 0.5  # over which a cell's agents begin to look
 _LIFE_S_MIN = 0.1  # a link that ends sooner may do so every time, so the next waits for the rest of this
 _PATIENCE_MAX, _CALM_S = 8, 5.0
 _downward = codec.decoder(tree.Downward)
@@ -30,6 +35,9 @@ class Uplink:
     beats, and its one timer, for when silence would run out, is put back before it fires. A parent that falls silent is
     left, as one that resets is. If its successor falls silent too, the fault is probably load, or ours, so the wait
     doubles and a slow network doesn't cause endless reconnections.
+
+    A parent says what it and the link add to a round trip. If that is slow, the others are tried in turn, ever more
+    rarely, and one that is much better is taken. Each such move doubles the wait before the first is tried again.
     """
 
     def __init__(
@@ -41,7 +49,15 @@ class Uplink:
         on_message: Callable[[Link, Any], None],
         on_close: Callable[[Link], None] = lambda link: None,
         striped: bool = False,
+        timings: Callable[[float], tree.Timings] = tree.Timings,
     ) -> None:
+        self.lag_s = 0.0
+        self._timings = timings
+        self._compare_at = -math.inf
+        self._compare_s = _COMPARE_S_MIN
+        self._comparisons = 0
+        self._compare_due = False
+        self._home_s = _HOME_RETRY_S
         self.link: Link | None = None
         self.dials = 0
         self._cluster, self._name, self._addresses = cluster, name, addresses
@@ -90,9 +106,11 @@ class Uplink:
                 self._changed.clear()
                 again_at = self._adopted_at + _LIFE_S_MIN
                 try:
-                    await asyncio.wait_for(self._changed.wait(), _HOME_RETRY_S if self._at else None)
+                    await asyncio.wait_for(self._changed.wait(), self._home_s if self._at else None)
                 except TimeoutError:
-                    await self._try(0)
+                    await self._try(0, lags.is_no_worse)
+                if self._compare_due:
+                    await self._compare()
                 if (left_s := again_at - self._loop.time()) > 0:
                     await asyncio.sleep(left_s)
             elif not await self._try(turn % count):
@@ -101,20 +119,53 @@ class Uplink:
                 if failures >= min(count, 3):
                     await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.link else 0.5)))
 
+    async def _compare(self) -> None:
+        if self.link and not self._troubled:
+            others = [at for at in range(len(self._addresses)) if at != self._at]
+            self._comparisons += 1
+            if await self._try(others[(self._comparisons - 1) % len(others)], lags.is_much_better):
+                logger.warning("%s has left a slow parent", self._name)
+                self._home_s = min(2 * self._home_s, _COMPARE_S_MAX)
+        self._compare_due = False
+        self._compare_at = self._loop.time() + self._compare_s
+        self._compare_s = min(2 * self._compare_s, _COMPARE_S_MAX)
+
+    def _take_stamp(self, link: Link, stamp: tree.Stamp, now: float) -> None:
+        link.received_messages -= 1  # It rode with another.
+        delays.answer(link, stamp, self._timings)
+        was_slow = self.lag_s > lags.SLOW_S
+        self.lag_s = stamp.lag_s
+        if now > self._compare_at + 2 * _COMPARE_S_MAX:
+            self._compare_s = _COMPARE_S_MIN
+            self._home_s = _HOME_RETRY_S
+        if self.lag_s <= lags.SLOW_S or len(self._addresses) == 1 or self._compare_due:
+            return
+        if not was_slow:
+            self._compare_at = max(self._compare_at, now + _SPREAD_S * zlib.crc32(self._name.encode()) / 2**32)
+        elif now >= self._compare_at:
+            self._compare_due = True
+            self._changed.set()
+
     def _seek_lone_station(self) -> None:
         """No other station can say that it has moved, so the gateways are asked."""
         is_lone = self._cluster.layout.id and self._addresses == self._cluster.stations[:1]
         if is_lone and (not self._seeking or self._seeking.done()):
             self._seeking = self._loop.create_task(topology.swap_with_a_gateway(self._cluster))
 
-    async def _try(self, at: int) -> bool:
-        """A frozen parent's kernel still accepts connections, so the link counts only once it has been answered."""
+    async def _try(self, at: int, is_worth: Callable[[float, float], bool] = lambda *_: True) -> bool:
+        """A frozen parent's kernel still accepts connections, so the link counts only once it has been answered.
+
+        `is_worth` is given that parent's lag and the present one's.
+        """
         answered: asyncio.Future[None] = self._loop.create_future()
 
         def first(link: Link, message: Any) -> None:
             if not answered.done():
                 answered.set_result(None)
-                if not (self.link and isinstance(message, tree.Beat) and message.orphaned):
+                beat = message if isinstance(message, tree.Beat) else tree.Beat()
+                lag_s = beat.lag_s + link.heard_at - link.sent_at
+                if not self.link or (not beat.orphaned and is_worth(lag_s, self.lag_s)):
+                    self.lag_s = beat.lag_s
                     self._adopt(link, at)
                     self._receive(link, message)
 
@@ -131,7 +182,7 @@ class Uplink:
         try:
             async with asyncio.timeout(allowed_s):
                 link = await dial(self._addresses[at], _downward, first, closed, secure.tree_keys(self._cluster))
-            link.send(tree.Hello(self._name))
+            link.send(tree.Hello(self._name, protocol=tree.PROTOCOL))
             async with asyncio.timeout(allowed_s):
                 await answered
         except OSError:
@@ -165,6 +216,8 @@ class Uplink:
         kind, now = type(message), link.heard_at
         if kind is tree.Beat:
             self._take_beat(message, now)
+        elif kind is tree.Stamp:
+            self._take_stamp(link, message, now)
         elif kind is tree.Moved:
             self._cluster.adopt(message.topology)
         else:

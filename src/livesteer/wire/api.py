@@ -33,6 +33,7 @@ class Session(Message):
     position: int  # the log's position, which a new client puts in `Submit.born`
     fit: bool = False  # the gateway reaches the log and every rank, and no query queues, so clients may come back
     whole: bool = False  # it reaches every rank
+    lag_s: float = 0.0  # what its own pauses, or its link to the stations, add to a query
 
 
 class Moves(Message):
@@ -306,6 +307,8 @@ class NodeStatus(Struct):
     station: str | None
     state: str  # ok, silent, lost or never seen
     detail: dict[str, Any] = {}
+    work_s: float | None = None  # its slowest rank's step, less the waits for other ranks
+    link_s: float | None = None  # a round trip from its station
 
 
 class Status(Message):
@@ -336,6 +339,10 @@ class Status(Message):
     dead_ranks: list[int] = []  # `ranks_reachable` counts these too, since their last kept step can be read
     first_dead: int | None = None  # the rank that was seen to die first, by the nodes' clocks
     log_sync_s: dict[str, float] = {}  # how long a sync has lately taken on each of the log's disks
+    gateways: dict[str, str] = {}  # ok, or lost if no station reaches it
+    delay_s: dict[str, float] = {}  # what each station and gateway, with its link, adds to a round trip
+    slow: dict[str, str] = {}  # a sentence about each slow node, station, gateway or disk
+    needs_person: list[str] = []  # the reasons, if there are any
 
 
 class SetBudget(Message):

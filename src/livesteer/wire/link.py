@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import os
 import struct
 from collections.abc import Callable, Sequence
@@ -137,6 +138,8 @@ class Link(asyncio.BufferedProtocol):
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
         self.corked = False  # `send` only posts
         self.posted_bytes = 0
+        self.rider: Callable[[float], Any]  # makes a message that leads the first write from `rider_at` on
+        self.rider_at = math.inf
         self._posted: list[Any] = []
         self._loop = asyncio.get_running_loop()
         self.heard_at = self.sent_at = self._loop.time()
@@ -275,6 +278,9 @@ class Link(asyncio.BufferedProtocol):
             self.posted_bytes = 0
             if self._can_send():
                 self.sent_at = self._loop.time()
+                if self.sent_at >= self.rider_at:
+                    pieces.insert(0, frame(self.rider(self.sent_at)))
+                    size += len(pieces[0])
                 self.sent_bytes += size
                 self.transport.writelines(pieces)
 

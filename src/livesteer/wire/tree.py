@@ -18,6 +18,7 @@ from livesteer.model.cluster import Topology
 from livesteer.model.entries import Entry, Outcome, Progress, Script
 from livesteer.wire.receipts import Receipts, Rewind
 
+PROTOCOL = 4  # Raise it in a release that changes these messages or the layout of shared memory.
 WATCHED_S = 60.0  # after a query or a command, in which the ranks keep fresh frames if they can afford them
 FOLLOWED_S = 5.0  # after a query that names a step, as a subscription's do, in which they show each if they can
 NODE, BOUNDARY = 0, -1  # in place of a frame's serial: a question for the agent itself, or for the ranks
@@ -39,6 +40,7 @@ class Hello(Message):
 
     name: str  # a node, a station, or empty for rank 0
     stripe: bool = False  # an extra connection for that child's link
+    protocol: int = 0  # a child's
 
 
 class Beat(Message):
@@ -46,6 +48,34 @@ class Beat(Message):
 
     unheard: bool = False  # nothing from this child has arrived for a while
     orphaned: bool = False  # this station reaches no gateway
+    lag_s: float = 0.0  # in the answer to a Hello: what this parent adds to a round trip
+
+
+class Stamp(Message):
+    """From a parent. It and its answer only ride other writes, as `tree.delays` describes."""
+
+    at: float
+    lag_s: float  # what this link and the parent add to a round trip
+
+
+class NodeTimes(Struct, frozen=True, array_like=True, gc=False):
+    work_s: float
+    link_s: float
+
+
+class Cell(Struct, frozen=True, array_like=True):
+    """What a station has measured."""
+
+    held_s: float = 0.0  # the mean wait that its own pauses cause
+    gateways_s: list[float | None] = []  # each one's lag, or None if there is no link to it
+    nodes: dict[str, NodeTimes] = {}
+    mismatched: list[str] = []  # nodes whose agents have another PROTOCOL
+
+
+class Timings(Message):
+    stamp: float  # the Stamp's time, plus how long the child has kept it
+    work_s: float = 0.0  # an agent's: its slowest rank's step, less the waits for other ranks
+    cell: Cell | None = None  # a station's, now and then
 
 
 class Death(Struct, frozen=True, array_like=True):
@@ -343,6 +373,7 @@ class Denied(Message):
 Upward = (
     Hello
     | Beat
+    | Timings
     | Roster
     | Report
     | Receipts
@@ -359,5 +390,5 @@ Upward = (
     | Moved
     | Move
 )
-Downward = Beat | Batch | Stand | Keep | Entries | Rewind | Settings | Moved
+Downward = Beat | Stamp | Batch | Stand | Keep | Entries | Rewind | Settings | Moved
 Verdict = Granted | Page | Denied

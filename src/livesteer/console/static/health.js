@@ -6,6 +6,8 @@ import { clip, count, number, percent, quantity, rankList } from "./format.js";
 const NOUNS = { mesh: ["patch", "patches"], points: ["point"] };
 const TONES = { ok: "", silent: "warn" };
 const toneOf = (state) => TONES[state] ?? "bad";
+const SLOW_SHOWN = 4;
+const ms = (seconds) => `${number(1000 * seconds, 3)} ms`;
 
 export function showState(state) {
   byId("state").textContent = byId("state").dataset.state = state;
@@ -46,25 +48,47 @@ export function showStatus(status, objects) {
       make("p", { className: "warn" }, `The next costly request of ${user} waits ${number(seconds, 2)} s or more`),
     ),
     tree(status),
+    ...timings(status).map((text) => make("p", { className: "quiet" }, text)),
+    ...slowParts(status).map((text) => make("p", { className: "warn" }, clip(`Slow: ${text}`, 300))),
     ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
   );
 }
 
 /** A row for each station, or for the gateway if there is none, with a square for each of its nodes. */
-function tree({ stations, nodes, holding_up, dead_ranks }) {
+function tree({ stations, nodes, holding_up, dead_ranks, slow, delay_s }) {
+  const toneFor = (name, state) => toneOf(state) || (Object.hasOwn(slow, name) ? "warn" : "");
   const dead = new Set(dead_ranks);
   const cells = Map.groupBy(nodes, (node) => node.station);
   const others = [...cells.keys()].filter((name) => !(name in stations)).map((name) => [name, name ? "ok" : "lost"]);
   const rows = [...Object.entries(stations), ...others].flatMap(([name, state]) => {
     const squares = (cells.get(name) ?? []).map((node) => {
-      const tone = holding_up.includes(node.name) ? "bad" : toneOf(node.state);
+      const tone = holding_up.includes(node.name) ? "bad" : toneFor(node.name, node.state);
       const lost = node.ranks.filter((rank) => dead.has(rank));
       const words = lost.length ? `${rankList(lost)} dead` : `${node.state}, ${rankList(node.ranks)}`;
-      return make("span", { className: `node ${tone}`, title: `${node.name}: ${words}` });
+      const times = node.work_s && !lost.length ? `, work ${ms(node.work_s)}, delay ${ms(node.link_s)}` : "";
+      return make("span", { className: `node ${tone}`, title: `${node.name}: ${words}${times}` });
     });
-    return [make("dt", { className: toneOf(state) }, name ?? "out of touch"), make("dd", {}, ...squares)];
+    const title = name in delay_s ? `delay ${ms(delay_s[name])}` : "";
+    return [make("dt", { className: toneFor(name, state), title }, name ?? "out of touch"), make("dd", {}, ...squares)];
   });
   return make("dl", { className: "cells" }, ...rows);
+}
+
+/** The worst figure of each kind. */
+function timings({ nodes, delay_s, log_sync_s }) {
+  return [
+    ["Most work in a step", nodes.map((node) => [node.name, node.work_s])],
+    ["Longest delay", [...nodes.map((node) => [node.name, node.link_s]), ...Object.entries(delay_s)]],
+    ["Longest log sync", Object.entries(log_sync_s).map(([disk, seconds]) => [disk.split("/").pop(), seconds])],
+  ].flatMap(([label, times]) => {
+    const [name, seconds] = times.reduce((worst, it) => (it[1] > worst[1] ? it : worst), ["", 0]);
+    return name ? [`${label}: ${ms(seconds)} (${clip(name, 40)})`] : [];
+  });
+}
+
+function slowParts({ slow }) {
+  const others = Object.keys(slow).slice(SLOW_SHOWN);
+  return [...Object.values(slow).slice(0, SLOW_SHOWN), ...(others.length ? [others.join(", ")] : [])];
 }
 
 function deaths({ nodes, dead_ranks, first_dead }) {
@@ -73,8 +97,8 @@ function deaths({ nodes, dead_ranks, first_dead }) {
   return [first, (!first || dead_ranks.length > 1) && `Dead: ${rankList(dead_ranks)}.`].filter(Boolean).join(" ");
 }
 
-function troubles({ stations, nodes, holding_up, problems, dead_ranks }) {
-  const members = [...Object.entries(stations), ...nodes.map((node) => [node.name, node.state])];
+function troubles({ gateways, stations, nodes, holding_up, problems, dead_ranks, slow }) {
+  const members = [...Object.entries({ ...gateways, ...stations }), ...nodes.map((node) => [node.name, node.state])];
   const unwell = Map.groupBy(
     members.filter(([, state]) => state !== "ok"),
     ([, state]) => state,
@@ -82,6 +106,6 @@ function troubles({ stations, nodes, holding_up, problems, dead_ranks }) {
   return [
     ...(holding_up.length && !dead_ranks.length ? [`Holding up the step: ${holding_up.join(", ")}`] : []),
     ...[...unwell].map(([state, group]) => `${state}: ${group.map(([name]) => name).join(", ")}`),
-    ...problems,
+    ...problems.filter((text) => !Object.values(slow).includes(text)),
   ].map((text) => clip(text, 300));
 }

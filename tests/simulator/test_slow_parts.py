@@ -1,0 +1,228 @@
+"""Parts that are slow but alive: each is named alone within 5 s, and left if there is a better one."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any
+from unittest.mock import patch
+
+import pytest
+
+from livesteer.frames import control
+from livesteer.tree.uplink import Uplink
+from livesteer.wire import api, tree
+from livesteer.wire.link import Link
+from tests.simulator import checks
+from tests.simulator.seams import watch
+from tests.simulator.traffic import Stream, Team, probe
+from tests.simulator.world import Shape, World
+
+Undo = Callable[[], Any]
+CALM = {"gateways": 3, "stations": 3, "nodes": 6, "ranks": 6, "checkpoint_every": 10**6}
+
+
+class Site:
+    """Twelve clients, each of which knows every gateway. Some of their requests are recorded for the promises."""
+
+    def __init__(self, world: World, rate: float) -> None:
+        self.world = world
+        team = Team(world, "team", 0)
+        self.clients = team.clients = [world.user(f"client{it}").ready() for it in range(12)]
+        self.queries = Stream(team, probe, rate, burst=2)
+        self.moves: Counter[str] = Counter()  # of agents and stations
+
+    def p99_s(self, seconds: float) -> float:
+        self.queries.forget()
+        for _ in range(round(4 * seconds)):
+            client = self.world.random.choice(self.clients)
+            client.ask()
+            client.send()
+            self.world.run(0.25)
+        return self.queries.percentile(0.99)
+
+    def status(self, gateway: int = 0) -> api.Status:
+        return status(self.world, gateway)
+
+    def named(self) -> list[set[str]]:
+        return [set(self.status(it).slow) for it in range(self.world.shape.gateways)]
+
+    def cells(self) -> Counter[str | None]:
+        return Counter(node.station for node in self.status().nodes)
+
+    def crowds(self) -> Counter[str]:
+        return Counter(it.run.session.gateways.link.transport.peer.host for it in self.clients)
+
+    def client_moves(self) -> int:
+        return max(it.run.session.gateways.moves for it in self.clients) - 1
+
+
+@contextmanager
+def running(rate: float = 100, seed: int = 0, **shape: Any) -> Iterator[Site]:
+    with World(Shape(**CALM | shape), seed) as world:
+        world.boot()
+        site = Site(world, rate)
+        world.run(2)
+        with watch(Uplink, "_adopt", before=lambda *_: site.moves.update([world.scheduler.running.name])):
+            yield site
+        checks.check(world)
+
+
+def status(world: World, gateway: int = 0) -> api.Status:
+    async def look() -> api.Status:
+        return world.roles[f"gateway{gateway}"].status()
+
+    task = world.processes[f"gateway{gateway}"].create_task(look())
+    world.until(task.done, "the gateway has given no status")
+    return task.result()
+
+
+def pauses(world: World, name: str, stopped_s: float = 0.45, running_s: float = 0.05) -> Undo:
+    process, over = world.processes[name.replace("node", "agent")], []
+
+    def stop() -> None:
+        if not over:
+            process.frozen = True
+            world.scheduler.later(stopped_s, process.thaw)
+            world.scheduler.later(stopped_s + running_s, stop)
+
+    stop()
+    return lambda: over.append(True)
+
+
+def distance(world: World, host: str, one_way_s: float = 0.05) -> Undo:
+    world.network.slow[host] = one_way_s
+    return lambda: world.network.slow.pop(host)
+
+
+@pytest.mark.parametrize("lane", ["", "boundary"])
+@pytest.mark.parametrize("fault", [pauses, distance])
+@pytest.mark.parametrize(("part", "load"), [("station1", Site.cells), ("gateway1", Site.crowds)])
+def test_a_slow_part_is_named_left_and_returned_to(part, load, fault, lane):
+    with running(lane=lane) as site:
+        calm_s, before = site.p99_s(5), load(site)
+        assert before[part] and not any(site.named())
+        undo = fault(site.world, part)
+        site.p99_s(4.5)
+        assert site.named() == [{part}] * 3
+        site.p99_s(3.5)
+        assert site.p99_s(15) <= 3 * calm_s
+        assert not load(site)[part] and site.named() == [{part}] * 3
+        assert not site.status().needs_person
+        undo()
+        site.world.run(25)
+        assert load(site) == before and not any(site.named())
+        assert max(site.moves.values(), default=0) <= 2
+        assert site.client_moves() <= (10 if fault is pauses else 2) * (part == "gateway1")
+
+
+@pytest.mark.parametrize("fault", [pauses, distance])
+def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
+    with running(20) as site:
+        fault(site.world, "node2")
+        site.p99_s(5)
+        assert site.named() == [{"node2"}] * 3
+        site.world.run(30)
+        assert site.moves.pop("agent2", 0) <= 6 * (fault is pauses)
+        assert not site.moves and not site.client_moves()
+
+
+@pytest.mark.parametrize("role", ["station", "gateway", "client"])
+def test_nobody_moves_when_all_ways_are_equally_slow(role):
+    with running(40) as site:
+        for number in range(12):
+            distance(site.world, f"{role}{number}")
+        site.p99_s(30)
+        assert not site.moves and not site.client_moves()
+        assert bool(site.status().slow) == (role != "client")
+
+
+def test_a_station_that_is_slow_only_while_it_is_used_is_tried_ever_more_rarely():
+    with running(1, gateways=1, stations=2, nodes=2, ranks=2, step_s=0.2) as site:
+        world = site.world
+        for _ in range(300):
+            world.network.slow["station1"] = 0.05 * bool(world.roles["station1"]._children.current)
+            world.run(0.5)
+        assert 3 <= site.moves["agent1"] <= 6
+
+
+def test_a_slow_stations_nodes_spread_over_the_others():
+    with running(10, gateways=1, stations=4, nodes=48, ranks=48, step_s=0.25) as site:
+        distance(site.world, "station1")
+        site.world.run(6)
+        assert not site.cells()["station1"] and max(site.cells().values()) <= 19
+
+
+def test_one_stall_or_a_heavy_load_names_and_moves_nothing():
+    with running(1500, unevenness=0.6) as site:
+        for name in ("station1", "agent0", "rank3"):
+            site.world.scheduler.later(0.4, site.world.freeze(name))
+            for _ in range(6):
+                site.world.run(0.5)
+                assert not any(site.named())
+        assert not site.moves and not site.client_moves()
+
+
+@pytest.mark.parametrize("shape", [{}, {"reduces": False}, {"stations": 0, "gateways": 1}, {"step_s": 0.3}], ids=str)
+def test_a_node_whose_ranks_are_slow_stands_out(shape):
+    with running(10, **shape) as site:
+        world, step_s = site.world, site.world.shape.step_s
+        process = world.job.ranks[4].process
+        sleep = process.sleep
+        with patch.object(process, "sleep", lambda seconds: sleep(seconds * (2 if seconds > step_s / 2 else 1))):
+            world.run(5)
+            seen = site.status()
+        assert set(seen.slow) == {"node4"}
+        assert [it.work_s / step_s for it in seen.nodes] == pytest.approx([0.9, 0.9, 0.9, 0.9, 1.8, 0.9], rel=0.25)
+
+
+@pytest.mark.parametrize(
+    ("victim", "reason"),
+    [("gateway2", "gateway2 is lost"), ("station2", "station2 is lost"), ("agent2", "1 of the ranks can't be reached")],
+)
+def test_a_dead_process_needs_a_person_until_it_is_back(victim, reason):
+    with running(1e-9) as site:
+        assert not site.status().needs_person
+        site.world.kill(victim, quietly=True)
+        site.world.run(5)
+        assert site.status().needs_person == [reason] and not site.status().slow
+        site.world.start(victim)
+        site.world.run(5)
+        assert not site.status().needs_person
+
+
+def test_only_a_long_stall_needs_a_person():
+    with running(1e-9) as site:
+        thaw = site.world.freeze("rank1")
+        site.world.run(55)
+        assert site.status().state == "stalled" and not site.status().needs_person
+        site.world.run(10)
+        assert site.status().needs_person[0].startswith("no step has finished for 6")
+        thaw()
+
+
+@pytest.mark.parametrize(("role", "name"), [("station1", "station1"), ("agent1", "node1")])
+def test_a_role_of_another_release_is_named_until_it_is_upgraded(role, name):
+    def age(_: Link, message: Any, *__: Any) -> None:
+        if isinstance(message, tree.Hello) and message.name == name:
+            message.protocol = 0
+
+    def reasons_after_a_restart() -> list[str]:
+        site.world.kill(role)
+        site.world.start(role)
+        site.world.run(5)
+        return site.status().needs_person
+
+    with running(1e-9) as site:
+        with watch(Link, "send", before=age):
+            (reason,) = reasons_after_a_restart()
+        assert f"another release of Livesteer runs on {name};" in reason
+        assert not reasons_after_a_restart()
+
+
+def test_ranks_of_another_release_are_named():
+    with running(1e-9) as site:
+        site.world.roles["agent3"].frames.readers[0].ints[control.PROTOCOL] = 0
+        site.world.run(2)
+        assert site.status().needs_person[0].startswith("node3: its ranks and its agent run different releases")
