@@ -44,7 +44,7 @@ def shell(served, monkeypatch):
 def test_status_names_the_overhead_the_budget_and_the_node_that_holds_up_the_step(shell):
     lines = [" ".join(line.split()) for line in shell("status", "--nodes").splitlines()]
     assert {"held up by node1", "overhead 1.2% of step time; the budget is 5.0%", "problem [b]x"} <= set(lines)
-    assert "node1 silent - 2-3" in lines
+    assert "node1 silent - 2-3 - -" in lines
     assert json.loads(shell("status", "--json"))["holding_up"] == ["node1"]
 
 

@@ -44,8 +44,8 @@ def test_health_names_the_rank_that_died_first(start_cluster, page, victim):
     console.shows("#health", f"Rank {victim}, on node0, died first")
     expect(page.locator("#health")).not_to_contain_text("reachable")
     expect(page.locator("#health .node.bad")).to_have_count(1)
-    said = subprocess.check_output([*LIVESTEER, "status", "--dir", cluster.folder], text=True)
-    assert f"rank {victim} died first" in said
+    said = subprocess.run([*LIVESTEER, "status", "--dir", cluster.folder], text=True, capture_output=True)
+    assert f"rank {victim} died first" in said.stdout and said.returncode == 3
     metrics = page.request.get(f"{cluster.urls[0]}/metrics", headers={"Authorization": f"Bearer {cluster.token}"})
     assert "livesteer_ranks_dead 2" in metrics.text()
 

@@ -10,6 +10,7 @@ from unittest.mock import patch
 
 import pytest
 
+from livesteer.client.slowness import Slowness
 from livesteer.frames import control
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import api, tree
@@ -129,12 +130,19 @@ def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
 
 
 @pytest.mark.parametrize("role", ["station", "gateway", "client"])
-def test_nobody_moves_when_all_ways_are_equally_slow(role):
-    with running(40) as site:
+def test_nobody_leaves_for_slowness_when_all_ways_are_equally_slow(role):
+    """A client still moves when a query is overdue, or its gateway is silent."""
+
+    def refuse(slowness: Slowness, lag_s: float) -> bool:
+        assert not should_leave_for(slowness, lag_s)
+        return False
+
+    should_leave_for = Slowness.should_leave_for
+    with running(40) as site, patch.object(Slowness, "should_leave_for", refuse):
         for number in range(12):
             distance(site.world, f"{role}{number}")
         site.p99_s(30)
-        assert not site.moves and not site.client_moves()
+        assert not site.moves
         assert bool(site.status().slow) == (role != "client")
 
 

@@ -30,6 +30,7 @@ from livesteer.client.places import Place
 from livesteer.client.slowness import Slowness
 from livesteer.client.topology import FileWatch, after_moves
 from livesteer.model.errors import SteeringError, Unauthorized, Unavailable
+from livesteer.model.lags import SLOW_S
 from livesteer.wire import api, codec, link, public
 from livesteer.wire.link import Link
 
@@ -324,7 +325,7 @@ class Gateways:
         self._time_login(peer, welcome)
         peer.pinged = False
         peer.fit = welcome.fit and self._slowness.may_return_to(peer.lag_s)
-        prompt = self._loop.time() < peer.asked_at + PING_S
+        prompt = self._loop.time() < peer.asked_at + PING_S and welcome.lag_s <= SLOW_S
         peer.near |= prompt
         if welcome.fit and prompt and self.link and self.link.heard_at < peer.asked_at and self.is_in_doubt(self.link):
             self._move(peer.link)

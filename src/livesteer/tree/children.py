@@ -24,9 +24,7 @@ SUMMARIES_KEPT = 4
 _DROP_AFTER_SILENCES = 5
 _GREETING_S, _STRANGERS_MAX = 10.0, 4096
 _ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat, tree.Timings))
-_MISMATCH_S = (
-    3.0  # A child of another release may be dropped whenever it dials, so it is remembered for this long.
-)
+_MISMATCH_S = 3.0  # A child of another release may be dropped whenever it dials, so it is remembered for this long.
 _NEWEST, _SERIAL = attrgetter("newest"), attrgetter("serial")
 _OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged", "vitals.safe", "vitals.revised")
 _OF_HEARD = attrgetter("applied", "ended", "shared", "allowance.period")

@@ -15,6 +15,7 @@ from livesteer.wire.link import Link
 
 STAMP_S = 0.15
 _SPAN_S, _SPANS = 0.7, 4
+SETTLED_S = _SPAN_S * _SPANS
 _BUSY_BYTES = 1 << 20  # in a span. Such a link queues its own traffic, so only its quickest round trip counts.
 
 
@@ -60,7 +61,7 @@ class Stamper:
 
     def _stamp(self, now: float) -> tree.Stamp:
         self._link.rider_at = now + STAMP_S
-        return tree.Stamp(now, self.trip.value + self._lag_s())
+        return tree.Stamp(now, self.trip.value, self._lag_s())
 
 
 def answer(link: Link, stamp: tree.Stamp, timings: Callable[[float], tree.Timings]) -> None:

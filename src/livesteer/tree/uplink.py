@@ -38,6 +38,7 @@ class Uplink:
 
     A parent says what it and the link add to a round trip. If that is slow, the others are tried in turn, ever more
     rarely, and one that is much better is taken. Each such move doubles the wait before the first is tried again.
+    If the parent admits to no lag, the fault may be this node's, so the other link is first measured in the same way.
     """
 
     def __init__(
@@ -56,7 +57,7 @@ class Uplink:
         self._compare_at = -math.inf
         self._compare_s = _COMPARE_S_MIN
         self._comparisons = 0
-        self._compare_due = False
+        self._compare_due = self._parent_admits = False
         self._home_s = _HOME_RETRY_S
         self.link: Link | None = None
         self.dials = 0
@@ -108,7 +109,7 @@ class Uplink:
                 try:
                     await asyncio.wait_for(self._changed.wait(), self._home_s if self._at else None)
                 except TimeoutError:
-                    await self._try(0, lags.is_no_worse)
+                    await self._try(0, lags.is_no_worse, measure=self._home_s > _HOME_RETRY_S)
                 if self._compare_due:
                     await self._compare()
                 if (left_s := again_at - self._loop.time()) > 0:
@@ -122,8 +123,9 @@ class Uplink:
     async def _compare(self) -> None:
         if self.link and not self._troubled:
             others = [at for at in range(len(self._addresses)) if at != self._at]
+            at = others[self._comparisons % len(others)]
             self._comparisons += 1
-            if await self._try(others[(self._comparisons - 1) % len(others)], lags.is_much_better):
+            if await self._try(at, lags.is_much_better, measure=not self._parent_admits):
                 logger.warning("%s has left a slow parent", self._name)
                 self._home_s = min(2 * self._home_s, _COMPARE_S_MAX)
         self._compare_due = False
@@ -134,7 +136,8 @@ class Uplink:
         link.received_messages -= 1  # It rode with another.
         delays.answer(link, stamp, self._timings)
         was_slow = self.lag_s > lags.SLOW_S
-        self.lag_s = stamp.lag_s
+        self.lag_s = stamp.link_s + stamp.lag_s
+        self._parent_admits = stamp.lag_s > self.lag_s / 4
         if now > self._compare_at + 2 * _COMPARE_S_MAX:
             self._compare_s = _COMPARE_S_MIN
             self._home_s = _HOME_RETRY_S
@@ -152,18 +155,29 @@ class Uplink:
         if is_lone and (not self._seeking or self._seeking.done()):
             self._seeking = self._loop.create_task(topology.swap_with_a_gateway(self._cluster))
 
-    async def _try(self, at: int, is_worth: Callable[[float, float], bool] = lambda *_: True) -> bool:
+    async def _try(
+        self, at: int, is_worth: Callable[[float, float], bool] = lambda *_: True, measure: bool = False
+    ) -> bool:
         """A frozen parent's kernel still accepts connections, so the link counts only once it has been answered.
 
-        `is_worth` is given that parent's lag and the present one's.
+        `is_worth` is given that parent's lag and the present one's. To `measure` the first takes a few seconds.
         """
         answered: asyncio.Future[None] = self._loop.create_future()
+        measured_at = self._loop.time() + delays.SETTLED_S
+        link_s: float | None = None
 
         def first(link: Link, message: Any) -> None:
-            if not answered.done():
+            nonlocal link_s
+            if link_s is None:
+                link_s = link.heard_at - link.sent_at
+            is_pressed = not self.link or self._troubled or (self._parent_admits and self.lag_s > lags.SLOW_S)
+            if isinstance(message, tree.Stamp):
+                link.send(tree.Timings(message.at))
+                link_s = message.link_s or link_s
+            elif not answered.done() and (not measure or is_pressed or link.heard_at > measured_at):
                 answered.set_result(None)
                 beat = message if isinstance(message, tree.Beat) else tree.Beat()
-                lag_s = beat.lag_s + link.heard_at - link.sent_at
+                lag_s = beat.lag_s + link_s
                 if not self.link or (not beat.orphaned and is_worth(lag_s, self.lag_s)):
                     self.lag_s = beat.lag_s
                     self._adopt(link, at)

@@ -55,7 +55,8 @@ class Stamp(Message):
     """From a parent. It and its answer only ride other writes, as `tree.delays` describes."""
 
     at: float
-    lag_s: float  # what this link and the parent add to a round trip
+    link_s: float  # a round trip on this link, which the child's own pauses lengthen too
+    lag_s: float  # what the parent adds to that
 
 
 class NodeTimes(Struct, frozen=True, array_like=True, gc=False):
