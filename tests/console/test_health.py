@@ -5,6 +5,8 @@ from __future__ import annotations
 import re
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from playwright.sync_api import expect
@@ -120,3 +122,31 @@ def test_colour_limits_in_the_wrong_order_are_refused(console, page):
     page.fill("#high", "3")
     expect(page.locator("#colour-problem")).to_be_hidden()
     wait_until(lambda: console.colours((4, 4)) != plain)
+
+
+def test_a_station_that_keeps_pausing_is_named_everywhere_and_left(start_cluster, page):
+    cluster = start_cluster(nodes=2, ranks=2, cell_size=1, saltmarsh=SALTMARSH)
+    console, over = Console(page).open(cluster), threading.Event()
+
+    def pulse():
+        while not over.wait(0.05):
+            cluster.stop("station1")
+            over.wait(0.35)
+            cluster.cont("station1")
+
+    def metrics():
+        return page.request.get(f"{cluster.urls[0]}/metrics", headers={"Authorization": f"Bearer {cluster.token}"})
+
+    def said():
+        return subprocess.run([*LIVESTEER, "status", "--dir", cluster.folder], text=True, capture_output=True)
+
+    with ThreadPoolExecutor() as pool, cluster.connect(timeout=60) as run:
+        pool.submit(pulse)
+        try:
+            console.shows("#health", "Slow: station1's pauses add")
+            console.shows("#health", "Most work in a step")
+            wait_until(lambda: {node.station for node in run.status().nodes} == {"station0"})
+            wait_until(lambda: 'livesteer_slow{part="station1"} 1' in metrics().text())
+            wait_until(lambda: "station1's pauses add" in (it := said()).stdout and it.returncode == 0)
+        finally:
+            over.set()
