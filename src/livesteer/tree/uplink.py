@@ -197,7 +197,7 @@ class Uplink:
             async with asyncio.timeout(allowed_s):
                 link = await dial(self._addresses[at], _downward, first, closed, secure.tree_keys(self._cluster))
             link.send(tree.Hello(self._name, protocol=tree.PROTOCOL))
-            async with asyncio.timeout(allowed_s):
+            async with asyncio.timeout(allowed_s + delays.SETTLED_S * measure):
                 await answered
         except OSError:
             pass
