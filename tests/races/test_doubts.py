@@ -64,8 +64,24 @@ def test_false_alarms_repeat_a_small_share_of_queries_and_the_client_goes_back(b
             user.ask("probe")
         keep_asking(world, [user], 1)
         assert in_use(world, user) == home
+        world.run(3)
     assert user.run.session.gateways.moves == moves + 20
     assert 0 < served(world) - len(user.asked) <= COPIES_MAX + COPIES_SHARE * len(user.asked)
+
+
+def test_a_gateway_that_is_held_up_every_second_is_left_until_that_ends(boot):
+    world = boot(gateways=3)
+    user = world.user("ann").ready()
+    home, moves = in_use(world, user), user.run.session.gateways.moves
+    for turn in range(10):
+        hold_up(world, home, 0.4)
+        for _ in range(40):
+            user.ask("probe")
+        keep_asking(world, [user], 1)
+        assert turn < 3 or in_use(world, user) != home
+    assert 0 < served(world) - len(user.asked) <= COPIES_MAX + COPIES_SHARE * len(user.asked)
+    keep_asking(world, [user], 6)
+    assert in_use(world, user) == home and user.run.session.gateways.moves <= moves + 8
 
 
 def test_nobody_leaves_early_for_a_gateway_that_is_not_fit(boot, monkeypatch):
