@@ -81,8 +81,8 @@ def test_status_shows_a_log_that_takes_no_commands(site, etcd):
         if not code:
             raise RuntimeError(f"the command was taken: {said}")
         time.sleep(3)
-        status = json.loads(site.must("livesteer", "status", "--dir", site.folder, "--json"))
-    assert status["problems"]
+        code, said = site.call("livesteer", "status", "--dir", site.folder, "--json")
+    assert code == 3 and json.loads(said)["problems"]
 
 
 def make_certificates(site: Deployment) -> None:
