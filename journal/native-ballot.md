@@ -5,7 +5,7 @@
 An ordinary rank spent about 690 µs a step on steering, against a limit of about 100. Its caches are cold at each call, and then Python takes about 0.12 µs for each bytecode,
 five times its usual. The ballot alone took 130 µs, with or without clients. With four ranks a core, all of that counts four times.
 
-Figures are from five cores of a virtual machine that was busy with other work, and each is one run. Intervals are 95%. None is at Desk size.
+Figures are from five cores of a virtual machine that was busy with other work, and each is one run. Intervals are 95%. They are from one node of four ranks unless they say otherwise.
 
 ## The design
 
@@ -45,7 +45,7 @@ Saltmarsh has stacks, so no benchmark had shown that. Lists are now checked nati
 
 ## What is left
 
-µs a step, with four ranks on one node, 21 ms steps and 300 queries a second. It was taken before the last three changes of the second table, and includes about 30 for its timers.
+Rounded µs a step, with four ranks on one node, 21 ms steps and 300 queries a second. It was taken before the last three changes of the second table, and includes about 30 for its timers.
 
 | A rank: 400 | | The agent: 970 | |
 |---|---|---|---|
@@ -71,10 +71,32 @@ So a rank is at three times its limit, and no part is large. **Kernels still cal
 The fifth row (`experiments/speed/ranks_send.patch`) prices ranks that send their own answers, and is no working design. On loopback it would save over a point, as the agent would still have to
 receive. Between machines it needs a sealed link for each rank, and a message costs 0.25 to 0.5 ms there, which four ranks on a core would each pay. It was not tried between machines.
 
+### A design for ranks that send
+
+It is not built. At Desk size lockstep adds 5.5 ± 0.9%, of which the agent is charged 1.8, so it is the next thing to try.
+
+1. The agent dials and proves one more link for each *core* of its node, and hands the socket to that core's ranks, by the folder's socket. The key and the record counter lie on the board.
+2. The core's last rank to finish joins its ranks' answers, seals them and sends them without blocking, in one native call. So the work is spread over all cores, in warm caches, and wakes nobody.
+3. Only a whole send advances the outboxes' `TAKEN`. After a short one, or any error, the rank drops the link and rings. The agent then sends from the outbox as it does today, and dials again.
+   The receiver discards the torn record, and tallies already count each rank once.
+4. The agent keeps staging, reports and receipts. It would have to read wariness from the labels at its ticks.
+
+Stations would get a message for each core, eight times as many on Wide. So cores with nothing but empty records should leave those to one that sends, and it must be measured on Small first.
+
 ## Solvers with no reduction
 
-Their agent had no reading of slack. Each ballot now finds when the last rank voted, and a rank's slack is how far it is ahead of that. Only differences within a node are used, so other
-nodes' clocks cancel. Its gain was not measured: the one trial was spoilt by other load.
+They had no reading of slack, so all that was taken from any rank counted, and their agent could not choose a core. At Desk size, examples/stencil.py was charged 4.1% where the instrument read 0.9 ± 2.5,
+and was served 71%. Now a rank votes the time of day, and its slack is how far it is ahead of the last. The sensor then treats it like any other solver. A node whose clock is far ahead only
+makes its own slowest rank pass for the last. It has not been measured at Desk size since.
+
+The model of cores showed a second cause. Whenever ballots cost no waits, their span shrank, down to 0, where they block and the waits came back. Under overload that cycle took the run to 5.2%.
+The last step of a span is now given up only while no gateway is short. With twelve ranks, and nodes whose steps sway by 2 to 10%, in four cases:
+
+| Under overload | Added, % | Status, % | Served, % | Span at the end |
+|---|---|---|---|---|
+| Before | 4.4 to 4.7 | 5.2 to 5.4 | 35 to 38 | 2 |
+| The slack reading, in one case | 5.2 | 5.2 | 40 | 0 |
+| And keeping the span | 4.1 to 4.5 | 5.0 to 5.2 | 39 to 41 | 1 |
 
 Queries with no ballot were not built. The gateway would name a step that the leading rank has not passed, and the reply would wait until the last rank reached it. So the wait would still
 grow with the ranks' drift, and would be about one span where it is now two. Nor was the ballot what refused the stencil's queries. At 200 a second on four ranks it was charged 0.8% for upkeep,

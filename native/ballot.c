@@ -24,7 +24,6 @@ typedef struct {
     double kept; /* the last frame that every rank has kept */
     double call; /* an agent has news for the accounts, so the next ballot is to settle them */
     double standing;
-    double latest; /* the moment at which the last rank voted, by its own node's clock */
     double times[TIMES];
     Range batches[]; /* by gateway */
 } Words;
@@ -132,7 +131,6 @@ static PyObject *cast(Votes *it, PyObject *const *args, Py_ssize_t given) {
     memcpy(words->offers, it->at[OFFERED], sizeof words->offers);
     words->kept = it->cramped ? 0 : it->published;
     words->standing = it->standing;
-    words->latest = -now;
     for (int at = 0; at < TIMES; at++) words->times[at] = -times[at];
     if (words->news && tell(it, NAME("_cast_news"), NULL)) return NULL;
     words->call = -(WORD(CALLS) != it->calls);
@@ -150,9 +148,7 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     for (int at = 0; at < TIMES; at++) times[at] = -words->times[at];
     if ((apart && tell(it, NAME("_refuse"), NULL)) || sums_count(sensor, times)) return NULL;
     count_batches(it, words->batches, sensor->cast_at);
-    /* With no reduction, a rank's slack is how far it is ahead. Another node's clock shifts all of this node's alike.
-     */
-    sensor->slack_s += (in_step == Py_True ? sensor->left_at : -words->latest) - sensor->cast_at;
+    sensor->slack_s += in_step == Py_True ? sensor->left_at - sensor->cast_at : times[BUSY] - sensor->busy_s;
     it->standing_least = words->standing;
     if ((it->eventful = words->news < 0) && tell(it, NAME("_count_news"), in_step)) return NULL;
     it->called |= words->call < 0 || sensor->elapsed_s + HASTE * sensor->most_s >= it->due_s;

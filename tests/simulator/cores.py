@@ -35,6 +35,8 @@ class Costs:
 
     step_s: float = 0.025
     imbalance: float = 0.0  # The ranks of each further node have this much less of the step to compute.
+    reduces: bool = True  # False for a solver that never calls `agree`.
+    sway: float = 0.0  # Each node's steps are longer by this part for five, and then shorter for five, at other times.
     upkeep_s: float = 4e-5  # of a ballot
     binding_s: float = 3e-5  # whenever the field is asked for
     fetch_s: float = 0.0  # for which that also blocks, as in a copy from an accelerator
@@ -146,8 +148,10 @@ class Costly(Toy):
 
     def _advance(self) -> None:
         node = self.rank % self.shape.nodes
-        self.process.compute(self.costs.step_s * (1 - node * self.costs.imbalance))
-        self.steering.agree(1.0)
+        sway = self.costs.sway * (-1) ** ((self.step + 3 * node) // 5)
+        self.process.compute(self.costs.step_s * (1 - node * self.costs.imbalance + sway))
+        if self.costs.reduces:
+            self.steering.agree(1.0)
         self.steering.apply(self.step, self.step / 10)
         self._show()
         self.steering.publish(self.step, self.step / 10)

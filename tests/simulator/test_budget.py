@@ -161,3 +161,16 @@ def test_those_trials_notice_a_broken_budget(name, monkeypatch):
     with patch.object(*planted), pytest.raises(Violation) as violation:
         try_overload("ordinary", overload)
     assert violation.value.kind == kind
+
+
+@pytest.mark.parametrize(
+    ("imbalance", "sway"), [(0.0, 0.0), (0.05, 0.0), (0.0, 0.05)], ids=["even", "uneven", "swaying"]
+)
+def test_a_solver_with_no_reduction_is_charged_what_an_overload_adds(imbalance, sway):
+    costs = Costs(query_s=6e-5, wake_s=3e-4, reduces=False, imbalance=imbalance, sway=sway)
+    with started("ordinary", costs) as world:
+        Stream(Team(world, "greedy", 10), probe, 400)
+        world.run(ONSET_S)
+        stretch = measure(world, LASTING_S)
+    assert BUDGET / 2 < stretch.added < BUDGET
+    assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)

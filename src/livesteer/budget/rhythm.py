@@ -91,7 +91,7 @@ class Rhythm:
         span = self.span_steps
         if reading.drift > share and reading.drift_s_max > share * reading.elapsed_s:
             span += 1 + span // 4
-        elif reading.drift < share / 8:
+        elif reading.drift < share / 8 and (span > 1 or not reading.signals.short):  # trying no span takes spare budget
             span -= 1 + span // 8
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
         if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:

@@ -73,7 +73,7 @@ class Accounts:
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
-        reading = self.sensor.count_period(votes[2:], in_step and not rhythm.skipped_steps)
+        reading = self.sensor.count_period(votes[2:], not rhythm.skipped_steps)
         reading = reading._replace(admitted_s=-votes[1])
         if starting := controller.allowance.period < STARTING_PERIODS:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands))

@@ -199,7 +199,7 @@ class Voter(Votes):
             return False
         else:
             self._steps_left = self._accounts.rhythm.span_steps
-            self.cast(0.0, step, self._commands.habits, self._objects.changed)
+            self._cast_alone(step)
             with self._sensor.aside(UPKEEP):
                 self._comm.minimum(self.votes)
                 self.count(False)
@@ -209,7 +209,7 @@ class Voter(Votes):
         """Cast a ballot that has a span, if they have one. Collective."""
         self._steps_left = self._accounts.rhythm.span_steps
         if self._start and self._steps_left:
-            self.cast(0.0, step, self._commands.habits, self._objects.changed)
+            self._cast_alone(step)
             began = clock.now_s()
             self._request = self._start(self.votes)
             self.under_way = True
@@ -268,6 +268,11 @@ class Voter(Votes):
     def _prove(self) -> None:
         if self._writer:
             self._writer.prove(int(self._proved), self._words[_OFFERS])
+
+    def _cast_alone(self, step: int) -> None:
+        """Ranks that drift have left no reduction together, so they compare the times of day at which they vote."""
+        self._sensor.left_at = clock.now_s() - clock.unix_s()
+        self.cast(0.0, step, self._commands.habits, self._objects.changed)
 
     def _cast_news(self) -> None:
         ledger = self._ledger
