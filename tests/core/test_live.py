@@ -52,8 +52,8 @@ def test_bounds_from_a_function_are_fetched_only_by_what_needs_them(scene):
     for view, args, expected in (("probe", {"at": (1, 0.5)}, 0), ("min", {}, 0), ("max", {}, 1)):
         scene.water.set_bounds("level", high=lambda: calls.append(1) or np.ones(6))
         assert ask(scene, view, **args) == 1 and len(calls) == expected
-    scene.water.set_bounds("level", high=lambda: np.arange(6))
-    assert list(scene.publish().pieces(KEY).bounds("level", 1)[0]) == [0, 1, 2, 3, 4, 5]
+    scene.water.set_bounds("level", high=lambda: np.arange(1, 7))
+    assert list(scene.publish().pieces(KEY).bounds("level", 1)[0]) == [1, 2, 3, 4, 5, 6]
     scene.water.set_bounds("level", high=lambda: 1 / 0)
     with pytest.raises(BadRequest, match="bounds from a function that failed: ZeroDivisionError"):
         ask(scene, "max")
