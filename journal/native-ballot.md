@@ -43,6 +43,8 @@ Two scripts in `experiments/speed` time the kernels' side, with cold caches:
 
 Saltmarsh has stacks, so no benchmark had shown that. Lists are now checked natively, and a compiled solver's views outlast a regrid.
 
+With 18 ms steps and one rank, the C example spends 134 µs a step in the library when idle, and 372 at 40 queries a second. Fortran's spends 144 and 461 (`experiments/embedding/overhead.py`).
+
 ## What is left
 
 Rounded µs a step, with four ranks on one node, 21 ms steps and 300 queries a second. It was taken before the last three changes of the second table, and includes about 30 for its timers.
