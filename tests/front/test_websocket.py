@@ -74,6 +74,14 @@ async def test_a_subscription_skips_and_says_so_until_the_run_ends(served, socke
     assert (await ask(socket, "Ping"))["type"] == "Ping"
 
 
+@pytest.mark.parametrize("kind", ["Subscribe", "SubscribeAll"])
+async def test_float32_adds_no_error_to_a_tolerance(socket, kind):
+    question = {"object": "water", "view": "window", "args": {"tolerance": 1e-9}}
+    asked = question if kind == "Subscribe" else {"questions": [question]}
+    update = await ask(socket, kind, float32=True, **asked)
+    assert update.get("replies", [update])[0]["result"]["value"].dtype == np.float64
+
+
 async def test_a_subscriber_that_has_seen_the_last_step_is_told_of_the_end(served, socket):
     assert not (await ask(socket, "Subscribe", object="water", view="echo"))["ended"]
     served.world.ended = True

@@ -85,11 +85,12 @@ class Browser(Exchange):
         request, shown = subscriber.request, update.shown
         if self.closing or self._socket.closed:
             return (), 0
-        if not (encoded := update.encodings.get((Browser, request.float32))):
-            before, rest, binary = text.to_update_frame(update.response, request.float32)
+        float32 = request.float32 and not _has_tolerance(request)
+        if not (encoded := update.encodings.get((Browser, float32))):
+            before, rest, binary = text.to_update_frame(update.response, float32)
             size = len(before) + len(text.stamp(0, 0)) + sum(map(len, rest))
             before = _head(WSMsgType.BINARY if binary else WSMsgType.TEXT, size) + before
-            encoded = update.encodings[Browser, request.float32] = before, rest, size
+            encoded = update.encodings[Browser, float32] = before, rest, size
             update.size += size
         before, rest, size = encoded
         self.note_step(shown.attempt, shown.step)
@@ -130,3 +131,9 @@ def _id_of(data: bytes) -> int:
         return msgspec.json.decode(data, type=Numbered).id
     except (ValueError, msgspec.DecodeError, RecursionError):
         return 0
+
+
+def _has_tolerance(request: api.Subscribe | api.SubscribeAll) -> bool:
+    """The nodes may have used all of it, so nothing else may round."""
+    questions = request.questions if isinstance(request, api.SubscribeAll) else [request]
+    return any(it.args.get("tolerance") is not None for it in questions)

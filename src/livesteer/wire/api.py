@@ -128,7 +128,7 @@ class Standing(Message, kw_only=True):
     timeout_s: float = 10.0
     seen: Seen = Seen()
     after: Shown | None = None
-    float32: bool = False  # over a WebSocket
+    float32: bool = False  # over a WebSocket, and unless a question has a tolerance
 
 
 class Subscribe(Standing):
