@@ -183,3 +183,16 @@ def test_a_checkpoint_on_one_rank_is_refused_on_all(boot, shape):
     world.job.last_step = world.job.step + 300
     world.until(lambda: all(it.phase == "ended" for it in world.job.ranks), "some rank has not been refused", 30)
     assert "call checkpoint() on all ranks" in world.job.refusal
+
+
+def test_last_on_one_rank_is_refused_at_a_step_that_leaves_a_fate_open(trusted):
+    class EndingAlone(Vouching):
+        def _is_last(self):
+            return self.rank == 0 and self.step >= self.job.last_step - 50
+
+    world, user = trusted(toy=EndingAlone)
+    step = world.job.step + 100
+    world.job.last_step = step + 50
+    user.call(lambda run: run.schedule("mud", "add", {"field": "depth", "value": 1}, at_step=step))
+    world.until(lambda: all(it.phase == "ended" for it in world.job.ranks), "some rank has not been refused", 30)
+    assert f"some ranks have passed last=True at step {step}" in world.job.refusal

@@ -397,7 +397,7 @@ class Commands:
         self.applying, self.batch_full = True, False
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
-            self._fates.end_batch(may_wait=trusting and not (self._repeated or self.is_last))
+            self._fates.end_batch(may_wait=trusting and not (self._repeated or self._draining))
         except BrokenWord as broken:
             self._go_astray(
                 f"command {self.index} has failed on rank {self._comm.rank} ({broken}), though the solver has called "
