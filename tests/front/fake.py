@@ -50,6 +50,7 @@ class World:
         self.run_id, self.disk = "run-1", MemoryDisk()
         self.attempt, self.step, self.ended = 1, 0, False
         self.missing: list[api.Gap] = []
+        self.applied: int | None = None  # by default, all that is logged
 
 
 class FakeRunState:
@@ -133,7 +134,7 @@ class FakeGateway:
             if world.missing:
                 value[-1] = np.nan
                 result["mask"] = np.arange(value.size).reshape(shape) >= value.size - shape[1]
-        when = (world.attempt, world.step, world.step / 2, self.log.head)
+        when = (world.attempt, world.step, world.step / 2, self.log.head if world.applied is None else world.applied)
         return api.Reply(query.id, *when, result, world.missing, world.ended, world.step + 1)
 
     async def _queryall(self, caller, request):

@@ -9,7 +9,7 @@ import pytest
 import livesteer.aio
 from livesteer import Overloaded
 from livesteer.front import text
-from livesteer.wire import link
+from livesteer.wire import api, link
 from tests.front import test_websocket as ws
 from tests.front.fake import until
 from tests.front.test_websocket import socket  # noqa: F401
@@ -102,3 +102,51 @@ async def test_one_subscription_too_many_is_refused_and_closing_makes_room(serve
             await anext(second)
         await first.aclose()
         assert (await anext(second)).step == 0 and [it async for it in first] == []
+
+
+async def confirm_a_command(socket):  # noqa: F811
+    command = {"object": "water", "command": "add", "args": {"field": "level", "value": 1}}
+    ack = await ws.ask(socket, "Submit", 2, client="ada", born=0, seq=1, **command)
+    assert (await ws.ask(socket, "Await", 3, index=ack["index"]))["type"] == "Done"
+
+
+async def evaluate(served, step, index, ended=False):
+    """Have the one topic evaluated at this step of a resumed run."""
+    (topic,), world = served.gateway.subscriptions.topics.values(), served.world
+    world.attempt, world.step, world.applied, world.ended = 2, step, index, ended
+    await until(lambda: (topic.newest.attempt, topic.newest.step) == (2, step))
+
+
+async def test_no_update_lacks_a_command_that_its_socket_has_had_confirmed(served, socket):  # noqa: F811
+    await ws.ask(socket, "Subscribe", object="water", view="echo", interval_s=0)
+    await confirm_a_command(socket)
+    await evaluate(served, 5, index=0)
+    await evaluate(served, 6, index=1)
+    assert ((update := await ws.receive(socket))["step"], update["index"]) == (6, 1)
+
+
+async def test_a_first_update_that_a_confirmed_command_overtakes_is_asked_for_again(served, socket):  # noqa: F811
+    held = []
+    served.gateway.intercept = lambda it, respond: type(it) is api.Query and not held and not held.append(respond)
+    await socket.send_json({"type": "Subscribe", "id": 1, "object": "water", "view": "echo", "every": 1000})
+    await confirm_a_command(socket)
+    held[0](api.Reply(0, 1, 0, 0.0, 0, {}))
+    assert (await ws.receive(socket))["index"] == 1
+
+
+async def test_an_update_is_no_older_than_what_its_socket_had_seen_at_the_one_before(served, socket):  # noqa: F811
+    await ws.ask(socket, "Subscribe", object="water", view="echo", interval_s=0)
+    served.gateway.intercept = lambda it, respond: it.id == 2 and not respond(api.Reply(2, 2, 9, 0.0, 0, {}))
+    assert (await ws.ask(socket, "Query", 2, object="water", view="echo"))["step"] == 9
+    for step in (5, 6, 9):
+        await evaluate(served, step, index=0)
+    assert [(await ws.receive(socket))["step"] for _ in range(2)] == [5, 9]
+
+
+async def test_a_subscription_fails_if_a_resumed_run_ends_short_of_its_clients_command(served, web):
+    served.world.applied = 1
+    async with web.get(UPDATES.format("echo") + "?seen=1,0,1") as response, asyncio.timeout(30):
+        await response.content.readline()
+        await evaluate(served, 5, index=0, ended=True)
+        failure = json.loads(await response.read())
+    assert failure["final"] and failure["code"] == "unavailable" and "command 1" in failure["message"]

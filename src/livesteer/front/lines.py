@@ -20,6 +20,7 @@ _ARRAY_BYTES_MAX = 1 << 20  # An update's text is made in one go, and more would
 class Lines:
     def __init__(self, conversation: Conversation, request: web.Request) -> None:
         self._conversation = conversation
+        self.added_to = conversation.added_to
         self._request = request
         self._ended = asyncio.Event()
         self._is_chunked = False

@@ -25,6 +25,8 @@ _ID_MAX = 1 << 63
 class Writer(Protocol):
     """How a front writes updates."""
 
+    def added_to(self, seen: api.Seen) -> api.Seen: ...
+
     def encode_update(self, subscriber: Subscriber, update: Update) -> tuple[tuple[Any, ...], int]:
         """The pieces to write, and their bytes."""
 
@@ -40,6 +42,7 @@ class Outlet:
     def __init__(self, connection: Connection, writer: Writer) -> None:
         self._connection = connection
         self._writer = writer
+        self.added_to = writer.added_to
         self._subscriptions = connection.all.gateway.subscriptions
         self._memory = connection.all.memory
         self._requests_memory = Allowance(connection.all.subscription_memory)

@@ -8,13 +8,14 @@ from collections.abc import Callable, Iterator
 from itertools import islice
 
 from livesteer.gateway.topics import Cadence, Subscriber, Update
+from livesteer.wire.api import Shown
 
 _IN_A_PASS = 6  # of the loop
 _STALE_S = 0.1  # An update that has waited so long for its turn gives way to a later one.
 
 
 class Offers:
-    def __init__(self, on_end: Callable[[Subscriber], None]) -> None:
+    def __init__(self, on_end: Callable[[Subscriber, Shown], None]) -> None:
         """`on_end` is called for each subscriber that has been offered the run's last step."""
         self._on_end = on_end
         self._loop = asyncio.get_running_loop()
@@ -42,7 +43,7 @@ class Offers:
                 for subscriber in list(cadence.subscribers):
                     subscriber.offer(update, is_due)
                     if update.shown.ended:
-                        self._on_end(subscriber)
+                        self._on_end(subscriber, update.shown)
                     yield True
         finally:
             self._is_working = False

@@ -46,7 +46,7 @@ class Subscriptions:
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._cadences: dict[Cadence, None] = {}
-        self._offers = Offers(self._close_if_done)
+        self._offers = Offers(self._ended)
         self._memory = Memory()  # for answers on their way, apart from what queries use
         self._callers: WeakValueDictionary[str, Caller] = WeakValueDictionary()
         self._condition = self._present_condition()
@@ -61,7 +61,7 @@ class Subscriptions:
             return
         request = subscriber.request
         caller = self._patient(subscriber.caller.user) if request.after else subscriber.caller
-        query = query_for(questions_of(request), type(request) is api.Subscribe, request.timeout_s, request.seen)
+        query = query_for(questions_of(request), type(request) is api.Subscribe, request.timeout_s, subscriber.seen)
         self._ask(caller, query, partial(self._opened, subscriber, self._present_condition()))
 
     def close(self, subscriber: Subscriber, failure: api.Failure | None = None) -> None:
@@ -120,6 +120,8 @@ class Subscriptions:
             self._loop.call_later(_pause_after(response), self.open, subscriber)
             return None if response.code == Overloaded.code else sink.tell(replace(response, id=request.id))
         update = Update(response, self._loop.time())
+        if update.shown.index < subscriber.seen.index:  # A command has been confirmed meanwhile.
+            return self.open(subscriber)
         if not updates.is_news(update.shown, subscriber.last, request.every):
             sink.tell(api.Ack(request.id, update.shown.index))
         subscriber.offer(update, is_due=True)
@@ -151,6 +153,12 @@ class Subscriptions:
         self._sweeper = self._sweeper or self._loop.call_later(SWEEP_S, self._sweep)
         self.run_state_changed()
         return topic
+
+    def _ended(self, subscriber: Subscriber, last: api.Shown) -> None:
+        if last.index < (index := subscriber.seen.index):
+            error = Unavailable(f"the resumed run has ended at step {last.step}, before it repeated command {index}")
+            self.close(subscriber, api.Failure.of(0, error))
+        self._close_if_done(subscriber)
 
     def _close_if_done(self, subscriber: Subscriber) -> None:
         if subscriber.last and subscriber.last.ended:

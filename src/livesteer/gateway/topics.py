@@ -32,6 +32,9 @@ class Update:
 class Sink(Protocol):
     """A client's connection, as its subscriptions see it."""
 
+    def added_to(self, seen: api.Seen) -> api.Seen:
+        """With all that the connection has been shown, and has had confirmed."""
+
     def push(self, subscriber: Subscriber, update: Update) -> bool:
         """False if it can't be sent now. The sink then calls `Subscriptions.catch_up` when it can."""
 
@@ -52,14 +55,25 @@ class Subscriber:
         self.is_owed = False
         self.is_closed = False
 
+    @property
+    def seen(self) -> api.Seen:
+        return self.sink.added_to(self.request.seen)
+
     def offer(self, update: Update, is_due: bool) -> None:
-        """An update that is not due is sent only if it tells of more than a later step."""
+        """An update that is not due is sent only if it tells of more than a later step.
+
+        It must have the connection's confirmed commands, and be no older than what that had seen at the one before.
+        If it had to be as new as all answers since, a quick subscription would starve a slower one.
+        """
         request, shown = self.request, update.shown
         every = request.every if is_due or self.is_owed else updates.EVERY_MAX
-        if not self.is_closed and shown.index >= request.seen.index and updates.is_news(shown, self.last, every):
+        if self.is_closed or not updates.is_news(shown, self.last, every):
+            return
+        before, seen = request.seen, self.seen
+        if shown.index >= seen.index and (shown.attempt, shown.step) >= (before.attempt, before.step):
             self.is_owed = not self.sink.push(self, update)
             if not self.is_owed:
-                self.last = shown
+                self.last, request.seen = shown, seen
 
 
 class Cadence:
