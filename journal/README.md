@@ -98,6 +98,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [The clients and the front, against bare sockets](fronts-speed.md)
 - [Failing over without reconnecting](client-failover.md)
 - [Keeping clients spread over the gateways](clients-spread.md)
+- [Naming and leaving slow parts](slow-parts.md)
 - [What each way in costs](client-paths.md)
 - [Sending only what the user meant](console-intent.md)
 - [How the console stays current](console-updates.md)

@@ -1,0 +1,67 @@
+# Naming and leaving slow parts
+
+## The problem
+
+Every rule for failing over went by silence. A station that was stopped for 450 ms in each 500, or was 100 ms away, was never
+silent for long enough. Query p99 was 0.7 to 0.8 s, against 30 ms, and the status said "ok".
+
+## The design
+
+| Figure | How it is measured | Cost |
+|---|---|---|
+| A link's delay | A parent's stamp leads a write that is going anyway, and the child's echo leads its next | No write. Up to 7 small frames a second each way |
+| A station's or gateway's pauses | How late its own timer fires | The timer was there |
+| A node's work | A rank's step less its waits in reductions, from the sensor's sums | One word a period |
+| Other gateways | Stations say which they reach, and with what lag | No links between gateways |
+| A client's gateway | A timed login, plus the lag that the gateway reports | One each 2 s, only while requests wait |
+
+A figure is the second lowest of the means of four spans of 0.7 s, so one stall names nothing. A link that carries a megabyte
+in a span counts by its quickest round trip, since its queue is its own. A station's table for 32 nodes is 900 bytes, twice a second.
+Finding the slow ones among 1,024 made-up nodes takes 0.27 ms, when a status is asked for.
+
+Leaving takes a delay of 40 ms and another part with a third of it. Going back takes under 30 ms, or 1.5 times the present
+delay. A part that has been left is still measured, so nobody returns to find out. One that is slow only when used would still
+flap, so each such move doubles the wait. Every agent and client tries the others in its own order.
+
+Not built: judging by queries' waits, which are mostly for the step; and listing slow parts as problems, which a busy host would fill.
+
+## Measured
+
+`python -m experiments.slow_parts 5 chosen pauses:station1 distance:gateway1 distance:station0 pauses:gateway2`: real processes
+behind delaying relays, with 3 gateways, 2 stations, 4 nodes, 50 ms steps and 200 queries a second. Everything shared three cores.
+Each side is one run, and tests ran beside part of the later one. That run came before the last three rows of "What went wrong".
+
+| p99, ms | Before: calm | From 7 s on | After: calm | First 7 s | From 7 s on | Named after |
+|---|---|---|---|---|---|---|
+| A station pauses | 30 | 819 | 64 | 797 | 65 | 2.1 s |
+| A gateway is 100 ms away | 31 | 370 | 74 | 402 | 43 | 2.7 s |
+| A station is 100 ms away | 36 | 677 | 56 | 758 | 107 | 2.0 s |
+| A gateway pauses | 123 | 1,283 | 31 | 272 | 39 | 2.6 s |
+
+Nothing else was named, no query failed, and 23,904 replies and 969 commands kept the promises.
+
+## What it misses
+
+A packet relay between network namespaces gave loss and a rate limit. Calm p99 was 20 to 39 ms. Two runs, from 7 s on:
+
+| Link | p99, ms | Named |
+|---|---|---|
+| A station's, with 5% loss | 230, 667 | No |
+| A gateway's, with 20% loss | 348, 481 | In one run |
+| A station's, at 1 Mbit/s | 2,007, 2,491; before, 703 and 2,607 | Not at the two moments that were read |
+
+In one run at 1 Mbit/s, 22% of the first 7 s of replies were incomplete, and said so. Two trials of the earlier code had none. The cause was not traced.
+
+Loss delays a few messages by 200 ms or more and leaves the rest alone, so a figure that ignores single stalls ignores it too.
+The next thing to try is the kernel's count of retransmissions, from `TCP_INFO`.
+
+Waits for halos count as work, since the library can't see them. A client that only subscribes seldom has a request waiting, so it seldom times its gateway.
+
+## What went wrong
+
+| First try | What happened | Now |
+|---|---|---|
+| An agent compared its link's figure with one round trip to another station | An agent that was itself pausing was not named. Moving starts its figure again | Unless the station admits to a lag, the other link is measured in the same way first |
+| That measurement kept the timeout of a greeting | It never finished, so nobody went home | It has its own time |
+| One late login counted against a gateway | Found by reading: it would delay the return after a single stall | Only for one that this client has left as slow |
+| A client would not flee a quiet gateway for one that reported a lag | With all gateways hiccuping, clients stayed on the frozen one | A prompt answer is enough, as before |
