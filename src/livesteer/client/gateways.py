@@ -60,7 +60,6 @@ class Peer:
         self.fit = False  # by its own word, since the client last moved
         self.near = False  # it has answered some login within PING_S
         self.lag_s = 0.0  # its last login's round trip, plus the lag that it reported
-        self.was_slow = False  # Until the client has left it for that, one late answer is not held against it.
         self.timed: tuple[float, int] | None = None  # when the unanswered login was sent, and the bytes heard by then
         self.quiet_s = 0.0
         self.pinged = False
@@ -324,14 +323,12 @@ class Gateways:
         peer.ready, peer.quiet_s, peer.error, peer.hopeless = True, 0.0, None, False
         self._time_login(peer, welcome)
         peer.pinged = False
-        peer.fit = welcome.fit and self._slowness.may_return_to(peer.lag_s if peer.was_slow else welcome.lag_s)
+        peer.fit = welcome.fit and self._slowness.may_return_to(peer.lag_s)
         prompt = self._loop.time() < peer.asked_at + PING_S
         peer.near |= prompt
         if welcome.fit and prompt and self.link and self.link.heard_at < peer.asked_at and self.is_in_doubt(self.link):
             self._move(peer.link)
         elif peer.fit and (slow := self.link) and slow is not peer.link and self._slowness.should_leave_for(peer.lag_s):
-            for other in self.peers:
-                other.was_slow |= other.link is slow
             self._move(peer.link)
             self.shun(slow)
         if peer in self._sought:
