@@ -63,5 +63,5 @@ Waits for halos count as work, since the library can't see them. A client that o
 |---|---|---|
 | An agent compared its link's figure with one round trip to another station | An agent that was itself pausing was not named. Moving starts its figure again | Unless the station admits to a lag, the other link is measured in the same way first |
 | That measurement kept the timeout of a greeting | It never finished, so nobody went home | It has its own time |
-| A late login counted only against a gateway that had been left as slow | A client moved up to 7 times around a distant gateway | Any late login puts off the return, and it moves twice |
+| A late login counted only against a gateway that had been left as slow | A client moved up to 7 times around a distant gateway | Any late login puts off the return, and it leaves once |
 | A client would not flee a quiet gateway for one that reported a lag | With all gateways hiccuping, clients stayed on the frozen one | A prompt answer is enough, as before |

@@ -10,6 +10,7 @@ from unittest.mock import patch
 
 import pytest
 
+from livesteer.client.gateways import Gateways
 from livesteer.client.slowness import Slowness
 from livesteer.frames import control
 from livesteer.tree.uplink import Uplink
@@ -33,6 +34,11 @@ class Site:
         self.clients = team.clients = [world.user(f"client{it}").ready() for it in range(12)]
         self.queries = Stream(team, probe, rate, burst=2)
         self.moves: Counter[str] = Counter()  # of agents and stations
+        self.paths: dict[Gateways, list[int]] = {}  # the places in its own order to which each client has moved
+
+    def note_move(self, gateways: Gateways, link: Link | None) -> None:
+        if link and link is not gateways.link:
+            self.paths.setdefault(gateways, []).append([peer.link for peer in gateways.peers].index(link))
 
     def p99_s(self, seconds: float) -> float:
         self.queries.forget()
@@ -65,7 +71,10 @@ def running(rate: float = 100, seed: int = 0, **shape: Any) -> Iterator[Site]:
         world.boot()
         site = Site(world, rate)
         world.run(2)
-        with watch(Uplink, "_adopt", before=lambda *_: site.moves.update([world.scheduler.running.name])):
+        with (
+            watch(Uplink, "_adopt", before=lambda *_: site.moves.update([world.scheduler.running.name])),
+            watch(Gateways, "_move", before=site.note_move),
+        ):
             yield site
         checks.check(world)
 
@@ -115,7 +124,9 @@ def test_a_slow_part_is_named_left_and_returned_to(part, load, fault, lane):
         site.world.run(25)
         assert load(site) == before and not any(site.named())
         assert max(site.moves.values(), default=0) <= 2
-        assert site.client_moves() <= (10 if fault is pauses else 2) * (part == "gateway1")
+        assert site.client_moves() <= 10 * (part == "gateway1")
+        for path in site.paths.values() if fault is distance else ():
+            assert path == sorted(set(path), reverse=True)  # It leaves once, and then only goes up its own order.
 
 
 @pytest.mark.parametrize("fault", [pauses, distance])
