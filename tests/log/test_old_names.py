@@ -49,3 +49,15 @@ async def test_a_command_that_a_newer_checkpoint_may_hold_stays_in_doubt(restore
     await log.begin_epoch(1, 2)
     await log.begin_attempt("third", later, [])
     assert await code_for_the_third(log) == "forgotten"
+
+
+async def test_a_name_that_was_taken_while_the_log_was_empty_is_old_too(restored):
+    log, _, later = restored
+    empty = await CommandLog.open(MemoryStore(MemoryDisk()), "run")
+    first = command("early", 1, born=empty.birth)
+    assert await empty.submit(first) == 1
+    await empty.close()
+    await log.begin_attempt("second", later, [])
+    with pytest.raises(Unavailable) as raised:
+        await log.submit(first)
+    assert raised.value.code == "forgotten"

@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from livesteer.log import chain, resume
 from livesteer.log.history import History, outcome_bytes
-from livesteer.log.records import EPOCH_BITS, Damaged, Refusal, tag_of
+from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Damaged, Refusal, tag_of
 from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Refused, Submission, answer_to, clip
 from livesteer.log.state import State
 from livesteer.log.store import SLOW_SYNC_S, RefusedStore, Store, cancel
@@ -216,8 +216,8 @@ class CommandLog:
 
     @property
     def birth(self) -> int:
-        """What a client that takes its name now gives as `born`."""
-        return self.epoch << EPOCH_BITS | self.position
+        """What a client that takes its name now gives as `born`. It is never 0, which stands for any epoch."""
+        return self.epoch << EPOCH_BITS | self.position or BORN_FIRST
 
     def may_lack(self, progress: Progress) -> bool:
         """Whether a restore can be why this checkpoint holds more commands than the log."""

@@ -22,6 +22,7 @@ MARKED_FORMAT = 3  # the first with revisions and marks of closing
 FIRM_CLOSINGS_FORMAT = 4  # the first whose closings only `close()` repeats
 TAG_BYTES = 8
 EPOCH_BITS = 40  # a client's birth is a position, with the epoch above these bits
+BORN_FIRST = 1  # the birth of a name that may be older than every record
 _LOST_BODY = msgspec.msgpack.encode(Command("", LOST, {}, parts=(Command("", LOST, {}),)))
 
 

@@ -14,7 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import forgotten, records
-from livesteer.log.records import EPOCH_BITS, Decision, Gap, Record, Refusal
+from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Decision, Gap, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.cluster import Layout, Topology
 from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, times_differ
@@ -164,7 +164,7 @@ class Draft:
         return Unlogged("the log has been restored from a backup, and the run lacks this command; take a new name")
 
     def _last_seq(self, submission: Submission) -> int:
-        born = submission.born - (submission.born and len(self.control.restores) << EPOCH_BITS)
+        born = submission.born - (len(self.control.restores) << EPOCH_BITS) if submission.born > BORN_FIRST else 0
         if submission.client in self._seqs:
             return self._seqs[submission.client]
         if known := self.state.clients.get(submission.client):
