@@ -26,6 +26,7 @@ from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted, reading
 from livesteer.model.cluster import Cluster, Restore
 from livesteer.model.errors import Unavailable, UsageError
+from livesteer.wire import packed
 
 if TYPE_CHECKING:
     from livesteer.log.etcd import EtcdStore
@@ -76,6 +77,9 @@ def _copy(backup: Path, path: Path) -> str:
         (run_id,) = source.execute("SELECT max(id) FROM run").fetchone()
         copy.execute("PRAGMA locking_mode = EXCLUSIVE")
         source.backup(copy)
+        is_sound = copy.execute("PRAGMA integrity_check(1)").fetchone() == ("ok",)
+    if not is_sound or any(packed.unpack(path, digest) is None for digest in packed.digests(path)):
+        raise Unavailable("it is damaged, or cut short; copy it again, or use another backup")
     return str(run_id)
 
 
