@@ -36,6 +36,13 @@ def test_only_deaths_are_restarted_and_each_start_has_the_whole_input(tmp_path, 
     assert (tmp_path / "starts").read_text().splitlines() == [f"{start} cards" for start in range(len(fates))]
 
 
+@pytest.mark.parametrize("moment", ["start", "attached"])
+def test_a_death_before_the_first_step_is_noticed_while_the_other_ranks_hang(tmp_path, moment):
+    argv = [*LIVESTEER, "run", "--restarts", 1, "--ranks", 2, "--", sys.executable, PROGRAMS / "stillborn.py", moment]
+    with running(argv, tmp_path / "out", cwd=tmp_path) as launcher:
+        assert launcher.wait(4 * TIMEOUT_S) == 0
+
+
 def _step_of_attempt(run, attempt: int) -> int:
     wait_until(lambda: (status := run.status()).attempt == attempt and status.state == "running", 180.0)
     return wait_for_step(run)

@@ -211,7 +211,8 @@ def _reporting_deaths(run: Run) -> Iterator[None]:
             with suppress(SteeringError):
                 if (found := run.status()).state == "dead" and found.attempt != reported:
                     reported = found.attempt
-                    click.echo(f"A rank has died after step {found.step}. Waiting for the run to resume.", err=True)
+                    when = "before its first step" if found.step is None else f"after step {found.step}"
+                    click.echo(f"A rank has died {when}. Waiting for the run to resume.", err=True)
 
     done = threading.Event()
     threading.Thread(target=report, daemon=True).start()

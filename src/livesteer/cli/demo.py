@@ -27,7 +27,7 @@ from livesteer.launch.local import load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
-from livesteer.launch.restarts import Restarts, StatusWatch, is_a_death
+from livesteer.launch.restarts import SURVIVORS_S, Restarts, StatusWatch, is_a_death
 from livesteer.launch.simulation import ENDED_BY_SIGTERM, Streams
 from livesteer.launch.supervisor import describe_exit
 from livesteer.launch.system import WARNING_SIGNALS, hide_last_arguments
@@ -232,13 +232,15 @@ def _follow(
     source = subprocess.DEVNULL if sys.stdin is None or sys.stdin.isatty() else sys.stdin.fileno()
     streams = Streams(source, terminal.out, terminal.errors)
     cluster.start_command(command, env={"PYTHONUNBUFFERED": "1", **(env or {})}, ranks=ranks, streams=streams)
-    remark_at = time.monotonic() + SLOW_ATTACH_S
+    remark_at, whole_at = time.monotonic() + SLOW_ATTACH_S, time.monotonic()
     while running:
         terminal.pause()
         if time.monotonic() > remark_at and not cluster.has_attached():
             remark_at = math.inf
             terminal.say("The command has not called `attach` yet, so it can't be steered.")
-        if watch and watch.survivors_hang and not terminal.ending:
+        if not any(map(is_a_death, cluster.early_statuses())):
+            whole_at = time.monotonic()
+        if watch and (watch.survivors_hang or time.monotonic() > whole_at + SURVIVORS_S) and not terminal.ending:
             cluster.signal_simulation(signal.SIGKILL)
         code = cluster.exit_code()
         running = code is None

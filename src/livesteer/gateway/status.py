@@ -206,7 +206,7 @@ def _cells(gateway: Source) -> tuple[dict[str, str], dict[str, str]]:
 def _state(run_state: RunState) -> str:
     """A run that can't be heard may be going on or not, so it is never called stalled."""
     if not run_state.is_current:
-        return "waiting"
+        return "dead" if run_state.dead and run_state.attempt >= run_state.newest_attempt else "waiting"
     if run_state.vitals.ended:
         return "ended"
     if not run_state.heard:

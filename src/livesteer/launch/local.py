@@ -312,6 +312,9 @@ class LocalCluster:
         """Whether any process of the simulation has called `attach`."""
         return self._simulations[SIMULATION].has_attached
 
+    def early_statuses(self) -> list[int]:
+        return self._simulations[SIMULATION].early_statuses()
+
     def was_refused(self) -> bool:
         """Whether the simulation was ended for being started wrongly."""
         return bool(self._simulations[SIMULATION].refusal)

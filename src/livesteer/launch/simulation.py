@@ -124,6 +124,12 @@ class Simulation:
     def has_attached(self) -> bool:
         return bool(self._attached)
 
+    def early_statuses(self) -> list[int]:
+        """Of the ranks that have ended while none has attached. No agent knows of those, and mpiexec may wait on."""
+        with self._turn:
+            is_early = self.exit_code is None and not self._attached
+            return list(map(int, os.pread(self._reports.fileno(), _PIPE_BYTES, 0).split())) if is_early else []
+
     def signal(self, number: int) -> None:
         """After SIGTERM it may take as long as it needs."""
         with self._turn:
