@@ -59,6 +59,27 @@ def test_neither_a_firewall_nor_a_slow_first_start_loses_a_host(troubles):
     assert losses.lost(*watch(losses, 600.0, "stalled", troubles), is_idle=False) == []
 
 
+def test_if_no_host_answers_then_tend_may_be_the_one_that_is_cut_off():
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    silence = dict.fromkeys(to_probe(laid_out(), None), Answer.NONE)
+    assert losses.lost(*watch(losses, 50.0, "", silence), is_idle=False) == []
+    assert losses.lost(*watch(losses, ROUND_S, "", {"c2": Answer.NONE}), is_idle=False) == []
+    assert "c2" in losses.lost(*watch(losses, (EMPTY_FACTOR + 1) * LOST_S, "", silence), is_idle=False)
+
+
+@pytest.mark.parametrize(("host", "is_idle"), [("g1", False), ("c1", True)])
+def test_a_spare_whose_roles_never_start_is_lost_too(host, is_idle):
+    losses, troubles = Losses(LOST_S), {host: Answer.REFUSED}
+    losses.expect_roles(host)
+    assert losses.lost(*watch(losses, EMPTY_FACTOR * LOST_S - ROUND_S, "", troubles), is_idle) == []
+    assert losses.lost(*watch(losses, ROUND_S, "", troubles), is_idle) == [host]
+
+
+def test_a_spare_whose_process_has_died_is_taken_after_the_others():
+    watch(losses := Losses(LOST_S), ROUND_S, "running", {"x0": Answer.REFUSED})
+    assert losses.spare(laid_out()) == "x1"
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_any_series_of_replacements_keeps_the_slots_and_gives_no_address_twice(seed):
     random, cluster, first = Random(seed), laid_out(spares=12), laid_out()

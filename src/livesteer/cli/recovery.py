@@ -6,8 +6,7 @@ import asyncio
 import shutil
 import signal
 import sys
-import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -21,7 +20,7 @@ from livesteer.launch.claims import Claims
 from livesteer.launch.losses import LOST_S_DEFAULT
 from livesteer.launch.restarts import Restarts, StatusWatch
 from livesteer.launch.tending import Tender
-from livesteer.model.cluster import load_cluster, same_host
+from livesteer.model.cluster import Cluster, load_cluster, same_host
 from livesteer.model.errors import SteeringError, UsageError
 
 _LOOK_S = 0.1
@@ -76,11 +75,23 @@ def spare(folder: Path, supervise: bool, linger: float, **given: Any) -> None:
         signal.signal(number, lambda *_: sys.exit())
     for kind in topology.KINDS:
         roles.preload(kind)
-    while not (slots := topology.slots_on(cluster, host)):
-        time.sleep(_LOOK_S)
-        with suppress(UsageError):  # The file system may be away for a moment.
-            cluster = load_cluster(folder)
-    role_commands.run_roles(slots, folder, True, linger, **given)
+    if not topology.slots_on(cluster, host):
+        cluster = asyncio.run(_stand_by(folder, cluster, host, given["listen"]))
+    role_commands.run_roles(topology.slots_on(cluster, host), folder, True, linger, **given)
+
+
+async def _stand_by(folder: Path, cluster: Cluster, host: str, listen: str | None) -> Cluster:
+    """It holds the host's first port meanwhile, which shows `tend` that it is ready."""
+    layout = cluster.layout
+    address = listen or next(layout.addresses.get(it, it) for it in layout.spares if same_host(it, host))
+    with ExitStack() as stack:
+        with suppress(OSError):  # With its port taken, it can still replace a node.
+            stack.callback((await asyncio.start_server(lambda _, writer: writer.close(), address, layout.port)).close)
+        while not topology.slots_on(cluster, host):
+            await asyncio.sleep(_LOOK_S)
+            with suppress(UsageError):  # The file system may be away for a moment.
+                cluster = load_cluster(folder)
+    return cluster
 
 
 @click.command(context_settings={"allow_interspersed_args": False})

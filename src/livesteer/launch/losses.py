@@ -1,9 +1,10 @@
 """Which of a run's hosts are lost.
 
 1. A host is *silent* if its kernel, which had answered, no longer does. A refused connection is an answer.
-2. It is *empty* if its roles, which had answered, no longer do. A gateway may only be reading a long log, so that
-   takes much longer to lose a host.
+2. It is *empty* if its roles no longer answer, or a spare's never do. A gateway may only be reading a long log, so
+   that takes much longer to lose a host.
 3. Steering never ends a simulation that works. While one runs, a node is lost only if it is silent and no step is seen.
+4. While no spare answers, silence takes as long as emptiness. Haste gains nothing, and this host may be cut off.
 
 Time is counted in rounds, so that a pause of this process makes no host seem lost.
 """
@@ -72,8 +73,13 @@ class Losses:
         self._lost_s = lost_s
         self._answered: set[str] = set()  # hosts whose kernels ever have
         self._served: set[str] = set()  # and whose gateway or station has
+        self._waiting: set[str] = set()  # spares on which `livesteer spare` answers
+        self._starting_s: dict[str, float] = {}  # of spares whose gateway or station has yet to answer
         self._silent_s: dict[str, float] = {}
         self._empty_s: dict[str, float] = {}
+
+    def expect_roles(self, spare: str) -> None:
+        self._starting_s[spare] = 0.0
 
     def take_round(self, cluster: Cluster, status: Status | None, answers: dict[str, Answer]) -> None:
         self._answered.update(host for host, it in answers.items() if it is not Answer.NONE)
@@ -83,7 +89,13 @@ class Losses:
         empty = [host for host in listeners if answers[host] is Answer.REFUSED and host in self._served]
         if status and "ok" in status.stations.values():
             empty += [node.name for node in status.nodes if node.state in ("lost", "silent")]
-        self._silent_s = {host: self._silent_s.get(host, 0.0) + ROUND_S for host in silent}
+        self._starting_s = {
+            host: it + ROUND_S for host, it in self._starting_s.items() if host in listeners.keys() - self._served
+        }
+        self._waiting = {host for host in cluster.layout.spares if answers[host] is Answer.ACCEPTED}
+        has_spare = any(answers[host] is not Answer.NONE for host in cluster.layout.spares)
+        round_s = ROUND_S if has_spare else ROUND_S / EMPTY_FACTOR
+        self._silent_s = {host: self._silent_s.get(host, 0.0) + round_s for host in silent}
         self._empty_s = {host: self._empty_s.get(host, 0.0) + ROUND_S for host in empty}
 
     def lost(self, cluster: Cluster, status: Status | None, is_idle: bool) -> list[str]:
@@ -93,9 +105,10 @@ class Losses:
 
         def is_lost(host: str) -> bool:
             is_silent, empty_s = self._silent_s.get(host, 0.0) >= self._lost_s, self._empty_s.get(host, 0.0)
+            has_failed = self._starting_s.get(host, 0.0) >= EMPTY_FACTOR * self._lost_s
             if host in nodes:
-                return (is_silent and not works) or (is_idle and empty_s >= self._lost_s)
-            return is_silent or empty_s >= EMPTY_FACTOR * self._lost_s
+                return (is_silent and not works) or (is_idle and (has_failed or empty_s >= self._lost_s))
+            return is_silent or has_failed or empty_s >= EMPTY_FACTOR * self._lost_s
 
         return [host for host in dict.fromkeys([*hosts["gateway"], *hosts["station"], *cluster.nodes]) if is_lost(host)]
 
@@ -105,4 +118,4 @@ class Losses:
     def spare(self, cluster: Cluster) -> str | None:
         """One that has never answered may only be behind a firewall."""
         sound = [host for host in cluster.layout.spares if not self.is_in_doubt(host)]
-        return min(sound, key=lambda host: host not in self._answered, default=None)
+        return min(sound, key=lambda host: (host not in self._waiting, host not in self._answered), default=None)

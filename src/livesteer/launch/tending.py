@@ -107,8 +107,14 @@ class Tender:
         await asyncio.gather(self._look(self._watch.status), asyncio.sleep(ROUND_S))
         cluster = self._cluster
         lost = [] if self._ending else self._losses.lost(cluster, self._watch.status, is_idle)
-        for host in lost:
-            await self._replace(host)
+        now = asyncio.get_running_loop().time
+        for host in list(lost):
+            began = now()
+            if host in lost:
+                await self._replace(host)
+            if now() > began + ROUND_S:  # It waited for a quorum, so other hosts may have returned.
+                await self._look(self._watch.status)
+                lost = [it for it in lost if self._losses.is_in_doubt(it) or not topology.slots_on(self._cluster, it)]
         return [host for host in lost if host in cluster.nodes]
 
     async def _look(self, status: Status | None) -> None:
@@ -128,6 +134,7 @@ class Tender:
             self._cluster = load_cluster(self._folder)
         except (SteeringError, OSError) as error:
             return self._say_once(f"{host} is lost, and can't be replaced yet: {error}")
+        self._losses.expect_roles(spare)
         self._say(f"{host} is lost, and {spare} has taken its place.")
 
     def _say_once(self, text: str) -> None:
