@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from livesteer.log import CommandLog
 from livesteer.log.memory import MemoryDisk, MemoryStore
+from livesteer.log.records import EPOCH_BITS
 from livesteer.model.errors import BadRequest, Unavailable
 from tests.log.helpers import checkpoint, command, fill
 
@@ -61,3 +62,16 @@ async def test_a_name_that_was_taken_while_the_log_was_empty_is_old_too(restored
     with pytest.raises(Unavailable) as raised:
         await log.submit(first)
     assert raised.value.code == "forgotten"
+
+
+async def test_going_back_behind_a_restore_drops_all_that_was_acked_or_renamed_since():
+    """The run had gone on from a backup of one command. A backup of three is then found, and restored instead."""
+    log = await CommandLog.open(MemoryStore(MemoryDisk()), "run")
+    await fill(log, 3, [1, 2, 7])
+    await log.begin_epoch(1, 2)
+    await log.begin_attempt("third", None, [])
+    assert log.has_lost(1, 2) and not log.has_lost(0, 3) and not log.has_lost(2, 4)
+    with pytest.raises(Unavailable) as raised:
+        await log.submit(command("renamed", 1, born=1 << EPOCH_BITS | 1))
+    assert raised.value.code == "forgotten"
+    await log.close()

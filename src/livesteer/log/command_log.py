@@ -226,7 +226,8 @@ class CommandLog:
 
     def has_lost(self, epoch: int, index: int) -> bool:
         """Whether a restore has dropped the entry that had this index in that epoch."""
-        return any(index > head for head in self._state.control.restores[epoch:])
+        control = self._state.control
+        return epoch in control.void_epochs or any(index > head for head in control.restores[epoch:])
 
     @property
     def head(self) -> int:
@@ -445,7 +446,7 @@ class CommandLog:
         await self._enqueue(lambda draft: draft.begin_epoch(epoch, attempt))
         await cancel(self._snapshotter)
         await self.store.save_snapshot(self.position, self._state.snapshot())
-        return Restore("", self.epoch, self.position, self._state.crc or 0)
+        return Restore("", self.epoch, self.position, self._state.crc or 0, self.head)
 
     async def refresh(self, reserved: bool = False) -> None:
         """Returns once the state holds everything that any gateway had committed before the call."""

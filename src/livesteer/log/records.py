@@ -66,6 +66,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     topology: Topology | None = None  # after the newest replacement of a host
     abandoned: int = 0  # an attempt that has lost a node for good, so the next need not wait for its end
     restores: tuple[int, ...] = ()  # for each epoch that is over, how many entries the next began with
+    void_epochs: tuple[int, ...] = ()  # all of whose entries are gone, since a backup from before them was restored
     last_old_attempt: int = 0  # as far as the newest restore knew
     gap: tuple[int, int] = (0, 0)  # the first and last entry of the newest Gap
     whole_epoch: int = 0  # one in which a client has been told that there is no Gap, so that none may follow

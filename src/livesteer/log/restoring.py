@@ -37,7 +37,7 @@ _RIVAL_S = 5.0  # another gateway that has planted nothing for this long is take
 class Seed(NamedTuple):
     run_id: str
     restore: Restore
-    head: int
+    head: int  # the commands that it shares with the folder's last log, at most
     attempt: int
 
 
@@ -66,7 +66,9 @@ async def make_seed(backup: Path, folder: Path, old: Cluster | None, attempt: in
         sync_folder(folder)
     except (sqlite3.Error, OSError, Unavailable) as error:
         raise UsageError(f"cannot restore from {backup}: {error}") from error
-    return Seed(run_id, restore, log.head, log.attempt)
+    last = old.restore if old else None
+    head = min(last.head, log.head) if last and log.has_lost(last.epoch, 0) else log.head
+    return Seed(run_id, restore, head, log.attempt)
 
 
 def _copy(backup: Path, path: Path) -> str:

@@ -155,7 +155,8 @@ class Draft:
         if control.sealed and not has_resumed:
             return Unavailable("the log has been restored from a backup, and the run has yet to resume")
         is_dropped = submission.client not in state.clients and forgotten.may_hold(state.dropped, submission.client)
-        if not has_resumed or is_dropped or control.gap[1] > control.restores[submission.born >> EPOCH_BITS]:
+        epoch = submission.born >> EPOCH_BITS
+        if not has_resumed or is_dropped or epoch in control.void_epochs or control.gap[1] > control.restores[epoch]:
             return Forgotten(
                 "the log has been restored from a backup since this client took its name, so it can't tell whether an "
                 "earlier copy of this command has applied; take a new name"
@@ -264,6 +265,7 @@ class Draft:
 
     def begin_epoch(self, epoch: int, attempt: int) -> None:
         control = self.control
+        control = replace(control, void_epochs=(*control.void_epochs, *range(len(control.restores) + 1, epoch + 1)))
         restores = control.restores + (self.head,) * (max(epoch - len(control.restores), 0) + 1)
         attempt = max(attempt, control.attempt)
         self.control = replace(

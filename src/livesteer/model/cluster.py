@@ -72,6 +72,7 @@ class Restore(Struct, frozen=True, forbid_unknown_fields=True):
     epoch: int  # the number of restores so far
     position: int
     crc: int  # of the records up to there
+    head: int = 0  # the commands in them
 
 
 class Cluster(Struct, dict=True, forbid_unknown_fields=True):
