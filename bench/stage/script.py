@@ -128,6 +128,7 @@ class Script:
     def bare_roles(self, host: str) -> dict[str, list[str]]:
         """The bare tree's processes on a host, with their arguments. It has Livesteer's cells, and one gateway."""
         hosts, nodes = self.role_hosts(), self.cluster.nodes
+        del hosts["station"][len(self.cluster.stations) :]  # It has no standby.
         cells = [number * len(hosts["station"]) // len(nodes) for number in range(len(nodes))]
         stations, roles = [f"{it}:{self.port + 2}" for it in hosts["station"]], {}
         if host in nodes:
@@ -145,7 +146,7 @@ class Script:
             "agent": cluster.nodes,
             "gateway": [split_address(place.public)[0] for place in cluster.gateways],
             "log": [urlsplit(peer).hostname or "" for peer in cluster.log.peers],
-            "station": [split_address(address)[0] for address in cluster.stations],
+            "station": [split_address(address)[0] for address in cluster.all_stations],
         }
 
     def faults(self) -> list[Fault]:
@@ -156,6 +157,8 @@ class Script:
             if not match or match[0].startswith("kill:node"):
                 raise ValueError(f"{word!r} is not a fault; write one like kill:gateway:0 or freeze:node:-1")
             hosts, index = self.role_hosts()["agent" if match[2] == "node" else match[2]], int(match[3])
+            if match[2] == "station":  # A standby carries nothing, so hurting it would test nothing.
+                hosts = hosts[: len(self.cluster.stations)]
             if -len(hosts) <= index < len(hosts):
                 faults.append(Fault(match[1], match[2], hosts[index], FAULT_LEAD_S + FAULT_GAP_S * len(faults)))
         return faults

@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from bench.setting import Setting
-from bench.stage.script import Run, Step
+from bench.stage.script import Run, Script, Step
+from livesteer.model.cluster import load_cluster
 
 SMALL = ["--ranks-per-node=1", "--patches-per-rank=32", "--patch-size=8", "--work=20"]
 RUNS = ["--run=lent-shared=whole-gather:40/1", "--run=ordinary=turns-standard:40/6,faults-standard:40/8"]
@@ -54,3 +55,11 @@ def test_a_run_names_its_case_variants_and_phases():
 def test_a_mistyped_run_is_refused_before_anything_starts(text):
     with pytest.raises(ValueError, match="is not a"):
         Run.parse(text, Setting())
+
+
+def test_a_lone_stations_standby_is_started_and_left_unhurt(tmp_path):
+    init = ["init", "--dir", tmp_path, "--nodes=a,b", "--station-hosts=s", "--gateway-hosts=g[1-3]"]
+    subprocess.run([sys.executable, "-m", "livesteer", *init], check=True, capture_output=True)
+    script = Script(load_cluster(tmp_path), ["a", "b", "s", "g1", "g2", "g3"], 2, 9000, [], "freeze:station:-1")
+    assert script.role_hosts()["station"] == ["s", "g3"] and not script.bare_roles("g3")
+    assert [it.host for it in script.faults()] == ["s"]

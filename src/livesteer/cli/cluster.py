@@ -177,8 +177,9 @@ def _plan(
     stations = cell_leaders(hosts, cell_size) if station_hosts is None else expand_hosts(station_hosts)
     if busy := [host for host in reserve if host in (*gateways, *stations)]:
         raise UsageError(f"{busy[0]} has a role, so it can't be a spare")
-    # A lone station would take all steering with it.
-    standbys = hosts[-1:] if station_hosts is None and len(stations) == 1 < len(hosts) else []
+    # A lone station would take all steering with it. If it is kept off the nodes, so is its standby.
+    places = hosts if station_hosts is None else gateways
+    standbys = [host for host in places if host not in stations][-1:] if len(stations) == 1 < len(places) else []
     known = addresses_in(addresses.read()) if addresses else {}
     named = {"gateway": gateways, "station": [*stations, *standbys]}
     others = {host: address for host, address in known.items() if address != host}
