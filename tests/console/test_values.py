@@ -41,7 +41,6 @@ def show(cluster, page):
         page.select_option("#object", name)
         if field:
             page.select_option("#field", field)
-        page.evaluate("new Promise(requestAnimationFrame)")
         return console.drawn()
 
     return show
@@ -252,7 +251,6 @@ def test_numbers_are_exact_in_browsers_that_give_no_access_to_the_text_of_json(s
 def test_the_csv_of_a_slice_says_where_it_was_cut(show, page, axis, middle):
     console = show("ocean")
     page.select_option("#axis", axis)
-    page.evaluate("new Promise(requestAnimationFrame)")  # The last picture's caption has then gone.
     console.shows("#shown", f"{axis} = {middle}")
     rows = console.table("#saving")
     assert {"x (m)", "y (m)", "z (m)"} < set(rows[0]) and {row[f"{axis} (m)"] for row in rows} == {middle}

@@ -122,7 +122,7 @@ export class MapView {
 
   #changeField() {
     byId("low").value = byId("high").value = "";
-    this.#scene = null;
+    this.#dropScene();
     this.#refetch();
   }
 
@@ -135,7 +135,7 @@ export class MapView {
     Object.assign(byId("offset"), { min: 0, max: layers - 1, value: Math.floor(layers / 2) });
     this.camera.fit(plane.flatBox(spec.domain));
     this.gestures.cancel();
-    this.#scene = null;
+    this.#dropScene();
     this.#slide();
   }
 
@@ -149,6 +149,12 @@ export class MapView {
     }
     byId("offset-text").value = `= ${quantity(plane.offset, this.spec.unit, 5)}`;
     this.#refetch();
+  }
+
+  /** Its captions go at once, and not at the next paint, since they say that there is something to click or save. */
+  #dropScene() {
+    this.#scene = null;
+    byId("shown").textContent = byId("readout").value = "";
   }
 
   #refetch() {
