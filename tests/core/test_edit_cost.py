@@ -172,6 +172,35 @@ def test_a_gather_keeps_its_step_through_later_edits(tmp_path, edited_first):
         assert np.array_equal(held, before)
 
 
+@pytest.mark.parametrize("edits", [1, 30])
+def test_a_pin_keeps_the_rows_that_were_saved_before_it(tmp_path, edits):
+    scene = Scene(tmp_path)
+    wells = scene.points("wells", bed=Field(static=True))
+    wells.set_rows(np.arange(200), np.zeros((200, 2)))
+    wells["bed"] = np.add(np.zeros((200, 1000)), 0, out=scene.publisher.empty((200, 1000), float))
+    frame = scene.advance().apart()
+    for turn in range(12):
+        for row in range(edits):
+            wells.edit("bed", [row])[row] += 1
+        if not turn:
+            frame.pin(wells.key, 600.0)
+        scene.advance()
+    assert not frame.pieces(wells.key)["bed"].any() and frame.intact()
+    frame.unpin(wells.key)
+    assert not any(scene.writer.control.pins)
+
+
+def test_one_readers_end_leaves_anothers_pin(tmp_path):
+    scene, bed = edited(tmp_path)
+    first, second, before = scene.advance().apart(), scene.advance().apart(), bed.copy()
+    first.pin(KEY, 300.0)
+    held = field(first, "bed")
+    second.pin(KEY, 600.0)
+    second.unpin(KEY)
+    scene.water.edit("bed", [2])[2] = 9
+    assert np.array_equal(held, before) and first.intact()
+
+
 def test_a_frame_whose_former_rows_are_gone_is_lost(tmp_path):
     scene, _ = edited(tmp_path)
     frame = scene.advance().apart()

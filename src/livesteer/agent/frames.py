@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 from functools import lru_cache
+from itertools import count
 from pathlib import Path
 from time import monotonic
 from typing import Any
@@ -20,6 +21,7 @@ from livesteer.model.outlines import is_nested
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import codec, tree
 
+_HOLDERS = count()
 _ABSENT = "rank {} can't use shared memory in {} ({}), so it can't be seen until there is room"
 
 
@@ -65,7 +67,7 @@ class NodeFrame:
     """
 
     __slots__ = (
-        *("_latest", "_pieces", "by_rank", "fleeting", "inventory", "keys"),
+        *("_holder", "_latest", "_pieces", "by_rank", "fleeting", "inventory", "keys"),
         *("mark", "ranks", "reads", "specs"),
     )
 
@@ -76,7 +78,7 @@ class NodeFrame:
         self.fleeting, self.inventory, self.reads = fleeting, inventory, Reads()
         self.ranks, self.keys, self.specs = inventory.ranks, inventory.keys, inventory.specs
         self._pieces: dict[str, Any] = {}
-        self._latest = latest
+        self._latest, self._holder = latest, next(_HOLDERS)
 
     @property
     def frames(self) -> list[RankFrame]:
@@ -119,11 +121,16 @@ class NodeFrame:
 
     def pin(self, key: str, lease_s: float, fields: list[str] | None = None) -> None:
         """Ask the ranks not to reuse these buffers for a while. They may anyway, so still check afterwards."""
-        until = monotonic() + lease_s
+        self._lease(key, fields, monotonic() + lease_s)
+
+    def unpin(self, key: str, fields: list[str] | None = None) -> None:
+        """The pins of other frames stay, and so do those of this one taken `apart`."""
+        self._lease(key, fields, 0.0)
+
+    def _lease(self, key: str, fields: list[str] | None, until: float) -> None:
         with contextlib.suppress(FrameLost):
             for reader, ref in self.refs(key, fields):
-                if reader.holds(ref):
-                    reader.control.pins[ref.slot] = max(reader.control.pins[ref.slot], until)
+                reader.pin(ref, self._holder, until)
 
 
 class NodeFrames:

@@ -19,7 +19,6 @@ from livesteer.agent.answers import Answerer
 from livesteer.agent.frames import NodeFrame
 from livesteer.agent.meter import Meter
 from livesteer.budget import clock
-from livesteer.frames.control import NEWEST, STEP_S
 from livesteer.model.view import Abort, blame
 from livesteer.tree.fanout import send_up
 from livesteer.views import batch as batches
@@ -27,9 +26,9 @@ from livesteer.wire import tree
 from livesteer.wire.link import Link
 
 _WAITING_MAX = 1024
-_PIN_AFTER_S, _PIN_AGAIN_S = 0.005, 0.1
-_PIN_AFTER_S_MAX = 0.05
+_PIN_AGAIN_S = 0.1
 _RUN_S_MAX = 0.24  # a lease is four times the cost, and must stay shorter than a gather's
+_Answer = tuple[bytes, bytes] | None
 logger = logging.getLogger(__name__)
 
 
@@ -81,8 +80,8 @@ class SlowViews:
                 continue
             worker = self._idle[-1]
             worker.began_at = self._loop.time()
+            self._pin(worker, batch, frame, until)  # first, since a field that isn't pinned may be edited in place
             worker.run(partial(self._evaluate, worker, link, batch, frame, until))
-            worker.timer = self._loop.call_later(_unpinned_s(frame), self._pin, worker, batch, frame, until)
             self._idle.pop()
 
     def _check_wanted(self, link: Link, until: float) -> None:
@@ -121,13 +120,16 @@ class SlowViews:
                 b"".join([batches.record(it, None, error=text) for it in batches.numbers(batch.questions)]),
                 frame.ranks,
             )
-        self._loop.call_soon_threadsafe(self._finish, worker, link, batch, answer, clock.cpu_s() - began_s)
+        self._loop.call_soon_threadsafe(self._finish, worker, link, batch, frame, answer, clock.cpu_s() - began_s)
 
     def _finish(
-        self, worker: Worker, link: Link, batch: tree.Batch, answer: tuple[bytes, bytes] | None, cpu_s: float
+        self, worker: Worker, link: Link, batch: tree.Batch, frame: NodeFrame, answer: _Answer, cpu_s: float
     ) -> None:
-        assert worker.timer
-        worker.timer.cancel()
+        if worker.timer:
+            worker.timer.cancel()
+        if not self._waiting:  # or each rank would allocate a set of buffers for nothing
+            for key in filter(None, map(frame.keys.get, batch.covers)):
+                frame.unpin(key)
         self._idle.append(worker)
         self._send(link, batch, answer, cpu_s)
         if answer is None and batch.ask:
@@ -143,19 +145,12 @@ class SlowViews:
             else:
                 self._waiting.append((batch, link, until))
 
-    def _send(self, link: Link, batch: tree.Batch, answer: tuple[bytes, bytes] | None, cpu_s: float = 0.0) -> None:
+    def _send(self, link: Link, batch: tree.Batch, answer: _Answer, cpu_s: float = 0.0) -> None:
         """A view that was given up still says what it took, so that its gateway can charge whoever asked."""
         for message in self._answerer.messages(batch, answer):
             if answer is None and cpu_s:
                 message.records = [memoryview(batches.record(batches.numbers(batch.questions)[0], None, cost_s=cpu_s))]
             send_up(link, message)
-
-
-def _unpinned_s(frame: NodeFrame) -> float:
-    """A pin makes each rank allocate a set of buffers, and the newest frame lasts for another step without one."""
-    reader = frame.frames[0].reader
-    lasts_s = reader.floats[STEP_S] if reader.ints[NEWEST] == frame.mark.serial else 0.0
-    return float(min(max(lasts_s / 2, _PIN_AFTER_S), _PIN_AFTER_S_MAX))
 
 
 def _order(batch: tree.Batch) -> tuple[int, float]:

@@ -50,6 +50,7 @@ _KINDS_MAX = 256
 _SMALL_BYTES = 1 << 20
 _RECORDED_BYTES_MIN = 1 << 19  # a smaller array is copied whole as quickly
 _RECORDS_MAX = 32
+_PINNED_RECORDS_MAX = 2 * _RECORDS_MAX  # of one size, beside PINNED_MAX, since a single frame may need that many
 _UNMAPPED = memoryview(b"")
 
 
@@ -58,7 +59,7 @@ class Buffer:
 
     __slots__ = (
         *("committed", "first", "free", "freed_at", "generation", "in_place"),
-        *("form", "form_shape", "forerunner", "kind", "records"),
+        *("form", "form_shape", "forerunner", "is_record", "kind", "records"),
         *("last", "lent", "memory", "offset", "slot", "span"),
     )
 
@@ -67,7 +68,7 @@ class Buffer:
         self.free = free  # the buffers of its span that have no owner
         self.memory = _UNMAPPED
         self.committed = self.generation = self.first = self.last = self.freed_at = 0
-        self.in_place = False
+        self.in_place = self.is_record = False
         self.lent: np.ndarray | None = None
         self.forerunner: tuple[Buffer, int] | None = None  # where that array lay before an edit, and its generation
         self.records: list[tuple[Buffer, int, int]] = []  # of its edits, each with its generation and size
@@ -194,6 +195,7 @@ class Pool:
         except (OSError, IndexError):
             return False
         record.first, record.last = buffer.first, min(buffer.last, max(kept.unproved, default=0))
+        record.is_record = True
         buffer.records.append((record, record.generation, size))
         self.editions[slot] = edits.edition_of(record.slot, record.generation)
         full_fence()
@@ -284,7 +286,8 @@ class Pool:
         if len(pinned) < len(unneeded):
             buffer = max([it for it in unneeded if it not in pinned], key=lambda it: it.committed)
         else:
-            buffer = min(pinned, key=lambda it: pins[it.slot]) if len(pinned) > PINNED_MAX else self._carve(span)
+            most = PINNED_MAX + min(sum([it.is_record for it in pinned]), _PINNED_RECORDS_MAX)
+            buffer = min(pinned, key=lambda it: pins[it.slot]) if len(pinned) > most else self._carve(span)
         try:
             if span in RESERVED_SPANS and buffer.committed < size:
                 buffer = self._reclaim(buffer, needed) or self._call_up(buffer, needed)
@@ -348,7 +351,7 @@ class Pool:
     def _renew(self, buffer: Buffer) -> None:
         self._generations[buffer.slot] = buffer.generation = buffer.generation + 1
         self._pins[buffer.slot] = 0.0
-        buffer.first = buffer.last = 0
+        buffer.first, buffer.last, buffer.is_record = 0, 0, False
         fence()
 
 

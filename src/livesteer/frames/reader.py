@@ -12,9 +12,11 @@ import mmap
 import os
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from functools import lru_cache
 from itertools import starmap
 from pathlib import Path
+from time import monotonic
 from typing import Any
 
 import numpy as np
@@ -24,7 +26,7 @@ from livesteer._native import checksum
 from livesteer.frames import edits, head
 from livesteer.frames.arena import Arena, attach_file, private_memory
 from livesteer.frames.control import FRAME_RING, FRAME_ROW, REVISED, Control, span_of
-from livesteer.frames.fence import fence
+from livesteer.frames.fence import fence, full_fence
 from livesteer.frames.head import INLINE, Block, Form, Head, Ref
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Packed, Rows, Storage
@@ -94,6 +96,7 @@ class RankReader:
         self.generations, self._ring, self._serials = self.control.generations, self.control.ring, self.control.serials
         self.editions = self.control.editions
         self._patches: dict[bytes, list[np.ndarray]] = {}  # by form
+        self._leases: dict[int, dict[tuple[int, int], float]] = {}  # by slot, then by generation and holder
         self._memories: dict[int, memoryview] = {}  # by slot
         self._arrays: dict[bytes, np.ndarray] = {}  # by form
         self._contents, self._revision = Contents(rank, (), {}), 0
@@ -165,6 +168,16 @@ class RankReader:
             raise FrameLost
         return np.ndarray(form.shape, form.dtype, copy, form.offset, form.strides)
 
+    def pin(self, ref: Ref, holder: int, until: float) -> None:
+        """Of an array, and of the rows that it had before any later edits. With 0, that holder's pin ends."""
+        if self._pin_buffer(ref.slot, ref.generation, holder, until) and ref.lent:
+            full_fence()  # An edit that this misses sees the pin.
+            edition = self.editions[ref.slot]
+            with suppress(FrameLost):
+                while edition != ref.edition:
+                    self._pin_buffer(*(record := edits.place_of(edition)), holder, until)
+                    edition = edits.HEAD.unpack(self.copy(*record, edits.HEAD.size))[0]
+
     def intact(self, refs: Iterable[Ref]) -> bool:
         """Call `fence` between reading the arrays and this."""
         return all([self.holds(ref) for ref in refs])
@@ -185,6 +198,18 @@ class RankReader:
             if self.generations[slot] == generation:
                 return data
         raise FrameLost
+
+    def _pin_buffer(self, slot: int, generation: int, holder: int, until: float) -> bool:
+        if self.generations[slot] != generation:
+            return False
+        if leases := self._leases.get(slot, {}):
+            now = monotonic()
+            leases = {key: end for key, end in leases.items() if key[0] == generation and end > now}
+        before = leases.pop((generation, holder), 0.0)
+        if until:
+            leases[generation, holder] = max(before, until)
+        self._leases[slot], self.control.pins[slot] = leases, max(leases.values(), default=0.0)
+        return True
 
     def _memory(self, slot: int, size: int) -> memoryview:
         memory = self._memories.get(slot)

@@ -209,10 +209,7 @@ class Holds:
         if hold := self.by_gather.pop(gather, None):
             hold.ended = True
             hold.writer = None  # The two refer to each other, and would keep the buffers mapped.
-            wanted = {(reader, ref.slot) for other in self.by_gather.values() for reader, ref in other.refs}
-            for reader, ref in hold.refs:
-                if (reader, ref.slot) not in wanted and reader.intact([ref]):
-                    reader.control.pins[ref.slot] = 0.0
+            hold.frame.unpin(hold.key, hold.fields)
 
     def _keep_ticking(self) -> None:
         if self.by_gather and not self._timer:
