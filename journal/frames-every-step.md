@@ -31,6 +31,18 @@ Later frames name the solver's own array, so a write outside the promised rows c
 **We expected to save 80 µs a step, and saved nothing that we could measure.** The rows are cold when they are saved, whereas the mirror read half of its rows just
 after the solver had written them. The gain is memory: records take 1 to 2 copies of a field, where mirrors took 4.6.
 
+### Pins
+
+A fresh tester ran a solver that is nearly always regridding (`tests/bulk/dredged.py`). No reply was wrong, but a view of 1.5 s took 7 s or was refused. There were three causes.
+
+| Cause | Cure |
+|---|---|
+| A pin kept the array, but not the rows that had been saved from it | It follows the records back to its frame |
+| The pin came after half a step, and an edit could come first. Curing only this did not help | A view pins before it reads, and lifts its pin when it ends. So a quick view still makes no rank allocate |
+| A gather's end lifted a view's pin of the same array | Each reader has its own lease |
+
+The view then took 1.5 s, in three runs of three. We did not measure what pinning every slow view costs an agent.
+
 ## Smaller changes
 
 | Change | Its own gain |
@@ -38,7 +50,7 @@ after the solver had written them. The gain is memory: records take 1 to 2 copie
 | Each row of the ring owns its header's buffer | Writing a header fell from 28 µs to 14 |
 | Idle buffers lose their pages after 1 s, not 10. That doubles whenever a large one is needed again | Not measured by itself |
 | Nothing is decided anew while each step has a frame | Not measured by itself |
-| A slow view pins the newest frame after half a step, not 5 ms | A query of under 10 ms had made a rank allocate five buffers, which took 52 ms and 5.6 copies of a field |
+| A slow view pinned the newest frame after half a step, not 5 ms, until [pins changed again](#pins) | A query of under 10 ms had made a rank allocate five buffers, which took 52 ms and 5.6 copies of a field |
 | An agent tries a batch again at once if a field has only been edited | Without it, each regrid would cost a round trip |
 
 Headers then lasted for eight frames, not four, and a fault test failed. Slow views that could no longer finish had been held back only by losing their frame. Agents now refuse them.
