@@ -127,9 +127,10 @@ def _signals(pid: int, mask: str) -> set[int]:
 
 
 def send(processes: Iterable[psutil.Process], number: int) -> None:
-    for process in processes:
-        with suppress(psutil.Error):
-            process.send_signal(number)
+    """All at once. One rank can end the others, and a signal that came while they exit would kill them."""
+    for pid in [it.pid for it in processes if it.is_running()]:
+        with suppress(ProcessLookupError, PermissionError):
+            os.kill(pid, number)
 
 
 def end(mark: str, grace_s: float, tell: bool) -> None:

@@ -255,12 +255,14 @@ class Simulation:
     def _tell_ranks(self, found: list[psutil.Process]) -> None:
         """A program that is no rank, and was told before its own ranks attached, passes the signal on itself."""
         family.send(filter(family.is_keeper, found), signal.SIGTERM)
+        untold = []
         for rank in set(self._ranks(found)) - self._awaited:
             outer = [it for it in family.ancestors(rank) if it not in self._attached and not family.is_launcher(it)]
             if self._told.isdisjoint([rank, *outer]):
-                family.send([rank], signal.SIGTERM)
+                untold.append(rank)
                 self._told.add(rank)
             self._awaited.add(rank)
+        family.send(untold, signal.SIGTERM)
 
     def _end_stragglers(self, found: list[psutil.Process]) -> None:
         """Each is told once. One that handles SIGTERM is waited for, and one that ignores it is killed."""
