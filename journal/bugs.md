@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 531: 504 fixed, 22 partly fixed, 4 shown to be impossible, 1 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 534: 506 fixed, 22 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -35,6 +35,7 @@ some of them. Of 531: 504 fixed, 22 partly fixed, 4 shown to be impossible, 1 tr
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
+| [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
 
 ## Fixed
 
@@ -543,3 +544,5 @@ some of them. Of 531: 504 fixed, 22 partly fixed, 4 shown to be impossible, 1 tr
 | [528](bug-528-query-leaves-out-unknown-ids.md) | fixed | A query by ids leaves out those that name no point |
 | [529](bug-529-last-on-some-ranks-hangs.md) | fixed | Passing `last` on only some ranks hung the job |
 | [531](bug-531-skip-outlasts-a-stopped-resume.md) | fixed | A resume with `skip` that then stops has saved the skip for good |
+| [580](bug-580-update-lacks-confirmed-command.md) | fixed | A pushed update could lack its client's confirmed command |
+| [581](bug-581-clean-end-gives-status-9.md) | fixed | A run that was asked to end could be killed as it exited |

@@ -65,6 +65,17 @@ def test_ranks_that_take_turns_to_lag_wait_little_and_status_counts_that(boot, o
     assert lost < 0.05 or not overlaps
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 582: they keep a frame only at each ballot")
+def test_replies_are_fresh_while_ranks_drift(boot):
+    world = boot(toy=Swaying, step_s=0.02, unevenness=0, **APART)
+    user, ages = world.user("ann").ready(), []
+    for _ in range(100):
+        world.run(0.23)
+        step = min([it.step for it in world.job.ranks])
+        ages.append(step - user.call(lambda run: run["row"].sum("level")).step)
+    assert max(ages) <= 3
+
+
 class TimedSwaying(Swaying, Timed):
     pass
 
