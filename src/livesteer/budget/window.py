@@ -11,10 +11,13 @@ a smaller window.
 from __future__ import annotations
 
 import math
+from collections import deque
 from collections.abc import Hashable
+from statistics import median
 
 from livesteer.budget.fading import Fading
 from livesteer.budget.ledger import Ledger
+from livesteer.budget.lines import BACKLOG, PATIENCE_S_MAX
 
 # One user may have this much work in flight, and these bytes, or what the links have lately carried in so long.
 _WORK_S = 0.03
@@ -26,6 +29,9 @@ _COMPANY_S = 2.0  # Another user counts as asking for this long after a query.
 _SHARE_MAX = 0.5  # One slow query leaves room for its user's others.
 _STEP_S_MIN = 0.1  # No reply is stale sooner.
 _FALL = 0.7
+_FRESH_STEPS = 1.5  # Answers that take longer than so many ordinary steps risk being stale.
+_LONG_STEPS = 3  # A step that takes longer than so many is a hold-up.
+_TRIAL_STEPS = 12  # A backlog is watched for so long before it counts as an overload.
 
 
 class Window:
@@ -74,9 +80,14 @@ class BoundaryWindow(Window):
     def __init__(self) -> None:
         super().__init__()
         self._bytes_per_s = 0.0
+        self._limit = math.inf
         self._step_s = _STEP_S_MIN
         self._burst_at = 0.0
         self._burst_bytes = 0
+        self._steps_s: deque[float] = deque(maxlen=_TRIAL_STEPS)
+        self._share = 0.0  # of a query, on average
+        self._full_at = self.shed_at = -math.inf
+        self._backlogs: deque[tuple[float, int]] = deque()  # of the trial so far, with their times
 
     def follow(self, now: float, step_s: float) -> None:
         """Call it when a boundary's answers begin to come."""
@@ -84,18 +95,44 @@ class BoundaryWindow(Window):
         if self._burst_bytes >= _BYTES_MIN:
             bytes_per_s = self._burst_bytes / max(self._landed_at - self._burst_at, 1e-3)
             self._bytes_per_s = max(bytes_per_s, _FALL * self._bytes_per_s)
+        self._steps_s.append(now - self._burst_at)
         self._burst_at = now
         self._burst_bytes = 0
         self._step_s = max(step_s, _STEP_S_MIN)
+        if self._bytes_per_s:  # A pause raises the mean step, and yet the steps after it are as short as ever.
+            fresh_s = max(min(step_s, _FRESH_STEPS * median(self._steps_s)), _STEP_S_MIN)
+            self._limit = max(self._bytes_per_s * fresh_s, 2 * _BYTES_MIN)
 
     def take(self, user: Hashable, person: Hashable, work_s: float, size: float, now: float) -> float:
-        limit = max(self._bytes_per_s * self._step_s, 2 * _BYTES_MIN) if self._bytes_per_s else math.inf
-        share = min(size / limit, _SHARE_MAX)
+        share = min(size / self._limit, _SHARE_MAX)
+        self._share += (share - self._share) / 64
         self.shares.add(user, None, share)
         return share
 
     def is_blocked(self, now: float) -> bool:
         return super().is_blocked(now - self._step_s)
+
+    def may_catch_up(self, now: float, backlog: int) -> bool:
+        """Whether those that wait for this window may be only what a long step or a fault has left. Call it often.
+
+        They are an overload once they have grown by more than a long step could leave, or in both halves of a trial.
+        An overload that has lately cost requests gets no new trial.
+        """
+        backlogs, long_s = self._backlogs, _LONG_STEPS * self._step_s
+        if self.shares.total >= 1:
+            self._full_at = now
+        if backlog <= BACKLOG or super().is_blocked(now - long_s):
+            backlogs.clear()
+        backlogs.append((now, backlog))
+        trial_s = min(_TRIAL_STEPS * self._step_s, max(PATIENCE_S_MAX, long_s))
+        while len(backlogs) > 1 and backlogs[1][0] <= now - trial_s:
+            backlogs.popleft()
+        (began_at, first), (_, middle) = backlogs[0], backlogs[len(backlogs) // 2]
+        if now > self._full_at + long_s or now < self.shed_at + trial_s:
+            return False
+        if (backlog - first) * self._share > _LONG_STEPS + 1:
+            return False
+        return now < began_at + trial_s or not first < middle < backlog
 
     def note_landed(self, size: int, now: float) -> None:
         self._burst_bytes += size

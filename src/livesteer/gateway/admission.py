@@ -194,7 +194,10 @@ class Admission:
         if any([it.is_blocked(now) for it in self._windows]):
             self._blocked_at = now
         slack_s = 0.0 if run_state.regular else run_state.vitals.step_s  # Memory is freed only at a boundary.
-        return self.lines.shed(now, self._blocked_at, slack_s) + self.lines.withdraw(is_late)
+        since = now if self.boundary_window.may_catch_up(now, self.lines.size) else self._blocked_at
+        if shed := self.lines.shed(now, since, slack_s):
+            self.boundary_window.shed_at = now
+        return shed + self.lines.withdraw(is_late)
 
     def refusal(self, flight: Flight) -> Overloaded:
         job, allowance = flight.bill.job, self._run_state.allowance
