@@ -104,3 +104,9 @@ def test_nearly_all_of_the_librarys_calls_are_charged(marsh, watched_until):
 def test_every_step_is_kept_while_steering_is_under_its_target(marsh):
     taken, _, kept = marsh.measure()
     assert taken < 0.04 and kept == 1
+
+
+def test_the_charge_stays_within_the_budget_once_steering_is_at_its_target(marsh):
+    marsh.agent_s = 0.019 * STEP_S
+    _, charged, kept = marsh.measure()
+    assert charged < 0.05 and kept < 0.1  # The ranks answer instead.

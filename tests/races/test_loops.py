@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import time
 from contextlib import suppress
 from unittest.mock import patch
 
@@ -29,12 +28,12 @@ async def test_a_subscription_pauses_if_every_query_for_it_is_settled_at_once(tm
         return waits
 
     async with serving(tmp_path) as served, livesteer.aio.connect(served.urls, served.token) as run:
-        served.gateway.intercept, began = refuse, time.monotonic()
+        served.gateway.intercept = refuse
         updates = run["water"].subscribe("echo")
         await anext(updates)
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(anext(updates), 0.3)
-        assert served.gateway.counters["Query"] < 10 * (time.monotonic() - began) / 0.3
+        assert served.gateway.counters["Query"] < 10
 
 
 class SlowToStart(Toy):

@@ -121,7 +121,7 @@ def test_a_gaps_region_holds_its_nodes_patches_though_they_have_moved(boot, lane
         world.run(0.1)
 
 
-@pytest.mark.parametrize("frozen", [["agent1"], ["agent1", "station1"]])
+@pytest.mark.parametrize("frozen", [["agent1"], ["agent1", "station0"], ["agent1", "station1"]])
 def test_a_gaps_region_stays_small_while_no_patch_moves(boot, frozen):
     class Strips(Toy):
         def _mine(self, step):

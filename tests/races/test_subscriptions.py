@@ -1,12 +1,11 @@
 """Subscriptions through the real roles: sharing, exact steps, and what becomes of them when a role dies."""
 
 import asyncio
-from contextlib import suppress
 from itertools import pairwise
 
 import pytest
 
-from livesteer import BadRequest, Unavailable
+from livesteer import BadRequest
 from livesteer.wire import api, tree
 from tests.races.support import outcome
 
@@ -18,10 +17,9 @@ def watching(user, view="sum", pause_s=0.0, **options):
     replies = []
 
     async def follow():
-        with suppress(Unavailable):
-            async for reply in user.run["row"].subscribe(view, field="level", **options):
-                replies.append(reply)
-                await asyncio.sleep(pause_s)
+        async for reply in user.run["row"].subscribe(view, field="level", **options):
+            replies.append(reply)
+            await asyncio.sleep(pause_s)
 
     user.process.create_task(follow())
     return replies

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from unittest.mock import patch
@@ -155,8 +154,7 @@ BROKEN = {
 
 
 @pytest.mark.parametrize("name", BROKEN)
-def test_those_trials_notice_a_broken_budget(name, monkeypatch):
-    monkeypatch.setattr("livesteer.budget.rhythm._OVERDRAWN_S", math.inf)  # or the ranks may make up for a gateway
+def test_those_trials_notice_a_broken_budget(name):
     *planted, overload, kind = BROKEN[name]
     with patch.object(*planted), pytest.raises(Violation) as violation:
         try_overload("ordinary", overload)

@@ -124,7 +124,7 @@ def test_a_slow_part_is_named_left_and_returned_to(part, load, fault, lane):
         site.world.run(25)
         assert load(site) == before and not any(site.named())
         assert max(site.moves.values(), default=0) <= 2
-        assert site.client_moves() <= 10 * (part == "gateway1")
+        assert site.client_moves() <= (10 if fault is pauses else 2 if lane else 3) * (part == "gateway1")
         for path in site.paths.values() if fault is distance else ():
             assert path == sorted(set(path), reverse=True)  # It leaves once, and then only goes up its own order.
 
@@ -153,7 +153,7 @@ def test_nobody_leaves_for_slowness_when_all_ways_are_equally_slow(role):
         for number in range(12):
             distance(site.world, f"{role}{number}")
         site.p99_s(30)
-        assert not site.moves
+        assert not site.moves and not (role == "client" and site.client_moves())
         assert bool(site.status().slow) == (role != "client")
 
 
