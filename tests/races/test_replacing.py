@@ -115,7 +115,6 @@ def test_a_role_that_starts_from_an_old_copy_of_the_folder_is_told_of_the_move(n
         user, old = world.user("ann").ready(), world.cluster
         world.kill(name)
         replace(world, "gateway0" if name == "station0" else "station0")
-        world.run(0.1)
         world.cluster, new = old, world.cluster
         world.start(name)
         world.run(BACK_S)

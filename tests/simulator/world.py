@@ -157,7 +157,8 @@ class World(contextlib.ExitStack):
             return
         self.say(f"start {name}")
         process = self.new_process(name, host or name.replace("agent", "node"))
-        process.create_task(self._start_role(name, process))
+        cluster = msgspec.structs.replace(self.cluster)  # Each process has its own.
+        process.create_task(self._start_role(name, process, cluster))
 
     def launch(
         self, resume: Checkpoint | None = None, ranks: int = 0, skip: tuple[int, ...] = (), revise: Iterable[int] = ()
@@ -245,9 +246,8 @@ class World(contextlib.ExitStack):
         self.say(what)
         return lambda: (self.say(f"undo: {what}"), undo())[1]
 
-    async def _start_role(self, name: str, process: Process) -> None:
+    async def _start_role(self, name: str, process: Process, cluster: Cluster) -> None:
         number = int(name.lstrip("abcdefghijklmnopqrstuvwxyz"))
-        cluster = msgspec.structs.replace(self.cluster)  # Each process has its own.
         if name.startswith("agent"):
             role = Agent(cluster, process.host)
         elif name.startswith("station"):
