@@ -134,6 +134,7 @@ async def with_a_late_third(members):
     return founder, second, third
 
 
+@BOTH_FOLDERS
 @pytest.mark.parametrize("old", [None, 0, 1])
 async def test_two_that_went_on_without_the_third_reopen_the_log(start, old):
     members = start()
@@ -150,6 +151,7 @@ async def test_two_that_went_on_without_the_third_reopen_the_log(start, old):
     assert await count_commands(members) == 4
 
 
+@BOTH_FOLDERS
 async def test_a_pair_reopens_the_log_after_its_journals_have_moved_on(start):
     members = start()
     await pair_up(members)
@@ -167,6 +169,7 @@ async def test_a_pair_reopens_the_log_after_its_journals_have_moved_on(start):
     await log_up_to(members, 3)
 
 
+@BOTH_FOLDERS
 @pytest.mark.parametrize("founders_disk", ["kept", "wiped"])
 async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_opening_it(
     start, monkeypatch, founders_disk
@@ -191,7 +194,9 @@ async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_open
     assert await count_commands(members) == 2
 
 
-@pytest.mark.parametrize(("how", "folder"), [("ended", "copied"), ("killed", "shared")], indirect=["folder"])
+@pytest.mark.parametrize(
+    ("how", "folder"), [("ended", "copied"), ("ended", "shared"), ("killed", "shared")], indirect=["folder"]
+)
 async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeypatch, how):
     """The partner is also slow to notice that it has become a voter."""
     members = start()
@@ -213,6 +218,7 @@ async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeyp
     await log_up_to(members, 2)
 
 
+@BOTH_FOLDERS
 @pytest.mark.parametrize("program", [SLOW_TO_MAKE_ROOM, SLOW_TO_START], ids=["to make room", "to start"])
 async def test_a_learner_that_is_slow_still_joins(start, monkeypatch, program):
     members = start()
@@ -249,6 +255,7 @@ async def test_a_pair_does_not_reopen_the_log_once_the_third_has_been_back(start
     assert await count_commands(members) == 2
 
 
+@BOTH_FOLDERS
 @pytest.mark.parametrize("lost", [0, 1])
 async def test_a_voter_goes_on_with_the_third_while_that_is_a_learner(start, monkeypatch, lost):
     members = start()

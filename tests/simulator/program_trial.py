@@ -332,9 +332,10 @@ def _level(job: Job, step: int) -> float:
     return sum(state["level", patch] for patch in range(PATCHES))
 
 
-def run_program_trial(seed: int) -> Result:
+def run_program_trial(seed: int, may_vouch: bool = True) -> Result:
     random = Random(f"program {seed}")
-    launch = Launch(replace(Program.draw(random), vouches=seed % 4 > 0))  # not drawn, so that a seed keeps its story
+    vouches = may_vouch and seed % 4 > 0  # not drawn, so that a seed keeps its story
+    launch = Launch(replace(Program.draw(random), vouches=vouches))
     shape = replace(
         random_shape(random),
         toy=type("Generated", (Generated,), {"launch": launch}),

@@ -29,8 +29,8 @@ RARE |= {
 }
 
 
-def trial(seed: int) -> Result:
-    result = run_program_trial(seed)
+def trial(seed: int, may_vouch: bool = True) -> Result:
+    result = run_program_trial(seed, may_vouch)
     gc.collect(1)
     return result
 
@@ -66,6 +66,12 @@ def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_bran
         if result.seed >= SEEDS_MIN and not missing:
             break
     assert not missing
+
+
+@pytest.mark.parametrize("seed", [3, 5, 7, 10, 13, 14, 15])  # those up to SEEDS_MIN that vouch for their writes
+def test_they_agree_too_if_the_program_does_not_vouch(seed):
+    result = trial(seed, may_vouch=False)
+    assert not result.kind, result.detail
 
 
 BUGS = {
