@@ -10,6 +10,7 @@ import livesteer
 from livesteer.model.cluster import load_cluster
 from tests.found.deployment_support import deployment
 from tests.found.test_closings_resumes_and_replays import Job, connect, patiently, replayed
+from tests.support import wait_until
 
 
 @pytest.fixture
@@ -101,3 +102,19 @@ def test_a_run_goes_on_from_a_checkpoint_that_is_newer_than_its_backup(site, gat
     assert "lacked commands 2 to 3" in Job(site, "older", last=20, resume="step5").result()
     assert "lacked commands 2 to 3" in replayed(site, last=250)
     assert replayed(site, last=250, resume="step100")["level"] == 15250 / 2
+
+
+def test_a_restored_log_that_is_out_of_reach_is_not_backed_up_as_it_began(site):
+    """The gateway has a copy of the folder, so nothing in this one shows that the log has grown."""
+    site.init()
+    gateway = site.role("gateway")
+    wait_until(lambda: "serving clients" in site.output("gateway"), 120.0)
+    site.end(gateway)
+    site.must("livesteer", "backup", "backup", "--dir", site.folder)
+    site.init("--resume", "--from", "backup")
+    site.start("copied", "livesteer", "gateway", "--dir", shutil.copytree(site.folder, site.home / "copy"))
+    wait_until(lambda: "serving clients" in site.output("copied"), 120.0)
+    code, said = site.call("livesteer", "backup", "backup", "--dir", site.folder)
+    assert code == 2 and "on its machine" in said
+    (seed,) = site.folder.glob("restored-*")
+    assert str(seed) in said

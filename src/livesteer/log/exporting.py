@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import glob
 import hashlib
-import logging
 import os
 import sqlite3
 import tempfile
@@ -29,7 +28,6 @@ from livesteer.model.errors import Unavailable, UsageError
 from livesteer.wire import blobs, packed
 
 _GATEWAYS_S = 3.0
-logger = logging.getLogger(__name__)
 
 
 async def export(log: CommandLog, path: str | Path) -> None:
@@ -55,10 +53,11 @@ async def export_run(folder: str | Path, path: str | Path, data: str | Path | No
                 store = _open_file(stack, _find_log(cluster, folder, data), cluster, heeded)
             if cluster.restore and not await store.record_at(cluster.restore.position):
                 raise Unavailable("the log has yet to be started from its backup")
-        except (Unavailable, UsageError):
-            if not _is_only_a_seed(cluster, Path(folder), heeded):
+        except (Unavailable, UsageError) as error:
+            if not (seed := seed_path(Path(folder), cluster)).exists() or marks.read_marks(heeded):
                 raise
-            store = _open_file(stack, seed_path(Path(folder), cluster), cluster, [])
+            # Gateways that have copies of the folder leave no mark in this one.
+            raise UsageError(f"{error}. If no gateway has run since the restore, {seed} is a backup") from None
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
         await _copy(store, cluster.run_id, Path(path), folders, cluster, arrays)
@@ -90,13 +89,6 @@ async def _open_etcd(
         if not (disks := stopped.find_disks(cluster, [Path(it) for it in (data, folder / "runs", folder) if it])):
             raise Unavailable(f"{error}, and none has its disk here; give a member's --data, on its machine") from None
     return await stack.enter_async_context(stopped.furthest(cluster, folder, disks, room))
-
-
-def _is_only_a_seed(cluster: Cluster, folder: Path, heeded: list[Path]) -> bool:
-    """Whether no gateway that uses this folder has written to the log since it was restored."""
-    if is_so := seed_path(folder, cluster).exists() and not marks.read_marks(heeded):
-        logger.warning("the log has not been used from %s since it was restored, so its backup is copied", folder)
-    return is_so
 
 
 def _find_log(cluster: Cluster, folder: str | Path, data: str | Path | None) -> Path:
