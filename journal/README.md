@@ -80,6 +80,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Restoring and moving a run, and what that could not replace](log-restoring.md)
 - [The topology is data: replacing a host while the run goes on](topology.md)
 - [Resuming with nobody awake](restarts.md)
+- [A model's testing of recovery, as an operator](recovery-testing.md)
 - [Slow log disks, and a week of commands](log-staying-quick.md)
 - [Starting processes from a warm parent](launch-supervisor.md)
 - [Each rank is signalled once, and no script is read](launch-signals.md)

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 534: 506 fixed, 22 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 535: 506 fixed, 23 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -36,6 +36,7 @@ some of them. Of 534: 506 fixed, 22 partly fixed, 4 shown to be impossible, 2 tr
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
 | [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
+| [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
 
 ## Fixed
 

@@ -3,11 +3,20 @@
 from __future__ import annotations
 
 import asyncio
+import signal
+import subprocess
+import sys
 from types import SimpleNamespace
 
-from livesteer.launch import tending
+import psutil
+import pytest
+
+from livesteer.launch import family, tending
 from livesteer.launch.folder import write_cluster
 from livesteer.launch.losses import ROUND_S, Answer
+from livesteer.launch.mpi import find_mpiexec
+from tests.found.deployment_support import deployment
+from tests.launch.support import PROGRAMS
 from tests.launch.test_losses import laid_out
 
 
@@ -30,3 +39,18 @@ async def test_a_host_that_returns_while_another_waits_for_a_quorum_keeps_its_pl
     silent.update(["g1", "g2"])
     await tender._mend(is_idle=False)
     assert replaced == ["g1"]
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="bug 560: no agent knows of that rank yet")
+def test_a_death_before_attach_is_noticed_while_the_launcher_waits(tmp_path):
+    with deployment(tmp_path) as site:
+        site.init()
+        site.roles()
+        command = [find_mpiexec(), "-n", 2, sys.executable, PROGRAMS / "stillborn.py", "start"]
+        tender = site.start("tend", "livesteer", "tend", "--restarts", 1, "--", *command)
+        process = psutil.Process(tender.pid)
+        try:
+            assert tender.wait(15) == 0
+        except subprocess.TimeoutExpired:
+            family.send([process, *process.children(recursive=True)], signal.SIGKILL)
+            raise
