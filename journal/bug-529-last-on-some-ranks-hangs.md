@@ -10,7 +10,7 @@ Found by a model, testing as a user. The simulator showed the ranks in different
 that doesn't block. So `last` and `close()` now begin with that very one, and two words in it say how each rank ends (`rank/parting.py`). All ranks get one `UsageError`.
 
 The others may instead wait for the ending rank in the solver's own halo exchange, where nothing can raise. A timeout would also end a correct job whose rank 0 spends minutes
-on its output, so the rank ends the job only on proof: after 10 s, its node's board shows that another rank went past that step. If every rank of its node passed `last`,
+on its output, so the rank ends the job only on proof: after 20 s, its node's board shows that another rank went past that step. If every rank of its node passed `last`,
 it has no proof. It then logs the likely cause and the cure, and waits. Such a solver stops on some nodes only, and would hang with no steering too.
 
 **Tests.** `tests/races/test_endings.py`, and `tests/examples/test_parting.py` for the halo.

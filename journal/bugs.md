@@ -34,7 +34,7 @@ some of them. Of 535: 506 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
-| [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
+| [532](bug-532-lone-checkpoint-after-vouching.md) | partly fixed | After `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message |
 | [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
 | [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
 
@@ -544,6 +544,7 @@ some of them. Of 535: 506 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [527](bug-527-coarse-scatter-changes-its-integral.md) | fixed | A scatter no finer than the mesh could change its integral and be `applied` |
 | [528](bug-528-query-leaves-out-unknown-ids.md) | fixed | A query by ids leaves out those that name no point |
 | [529](bug-529-last-on-some-ranks-hangs.md) | fixed | Passing `last` on only some ranks hung the job |
+| [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
 | [531](bug-531-skip-outlasts-a-stopped-resume.md) | fixed | A resume with `skip` that then stops has saved the skip for good |
 | [580](bug-580-update-lacks-confirmed-command.md) | fixed | A pushed update could lack its client's confirmed command |
 | [581](bug-581-clean-end-gives-status-9.md) | fixed | A run that was asked to end could be killed as it exited |

@@ -5,7 +5,9 @@ import sys
 
 import pytest
 
+from livesteer.launch import LaunchError
 from tests.examples.support import simulation
+from tests.support import wait_until
 
 
 def run(tmp_path, *program):
@@ -31,3 +33,15 @@ def test_a_lone_checkpoint_after_vouching_ends_the_job_with_the_cure(tmp_path, s
 def test_one_rank_may_take_the_checkpoint_of_the_last_step(tmp_path):
     ended = run(tmp_path, "vouched_checkpoint", "agrees", 40)
     assert ended.returncode == 0 and "saved" in ended.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=LaunchError, reason="bug 532: the others never come to a call of the library's")
+def test_a_lone_checkpoint_ends_a_job_whose_other_ranks_wait_in_an_exchange(start_cluster):
+    cluster = start_cluster(nodes=1, ranks=2, saltmarsh=None)
+    cluster.start_command(simulation("vouched_checkpoint", "exchanges", 20), ranks=2)
+    wait_until(lambda: "call checkpoint() on all ranks" in cluster.output("simulation"))
+    try:
+        cluster.wait_simulation(3)
+    except LaunchError:
+        if cluster.simulation_running():
+            raise

@@ -14,6 +14,8 @@ with livesteer.attach(world) as steering:
     steering.vouch_for_writes()
     for step in range(1, 41):
         time.sleep(0.01)
+        if sys.argv[1] == "exchanges":
+            world.Barrier()
         if sys.argv[1] == "agrees":
             steering.agree(1.0)
         steering.apply(step, last=step == 40)
