@@ -41,7 +41,8 @@ Each passed once, the last five after their fixes. Also tried, with no clients:
 | 5 | With its own host cut off for 12 s, `tend` ended the simulation and exited | Every node seemed silent. While no spare answers, haste gains nothing, so silence now takes 60 s |
 | 6 | With two members cut off, the one whose return restored the quorum was replaced too | The list of lost hosts was from before the wait. `tend` now looks again |
 | 7 | A spare whose process had died, on a live host, was chosen and kept. The run had no gateway for the 100 s that it was watched | A waiting spare now holds its first port, and is preferred. One whose gateway or station never answers is lost after 60 s |
-| 8 | A death before the first step went unnoticed | [Bug 560](bug-560-tend-misses-a-death-before-attach.md) |
+| 8 | Under Slurm, a killed rank ended the job with restarts left. Another model saw this in `faults.slurm` | `srun` ends the survivors with SIGTERM, and exits with their 143. In a job, that now counts as a death unless `tend` is signalled too. The price is that SIGTERM to the ranks alone, if they don't handle it, is restarted. Without `--kill-on-bad-exit`, bug 560 would waste whole jobs |
+| 9 | A death before the first step went unnoticed | [Bug 560](bug-560-tend-misses-a-death-before-attach.md) |
 
 ## Can `unlogged` apply a command twice?
 
@@ -52,4 +53,4 @@ No way to reorder commands was found, since a client renames only for its oldest
 
 - Two restores that give out the same epoch, as after moving an earlier `cluster.json` back once the restored run has taken commands. By the source, fault 2 remains there.
 - A spare that is to be only a node, whose process dies just as it is chosen. By the source, the next attempt runs there with no agent.
-- Slurm, five members, an existing etcd, HTTP clients and the console, clients with many commands in flight, and SIGTERM to `tend` between attempts.
+- These drills under Slurm, five members, an existing etcd, HTTP clients and the console, clients with many commands in flight, and SIGTERM to `tend` between attempts.

@@ -54,3 +54,12 @@ def test_a_death_before_attach_is_noticed_while_the_launcher_waits(tmp_path):
         except subprocess.TimeoutExpired:
             family.send([process, *process.children(recursive=True)], signal.SIGKILL)
             raise
+
+
+@pytest.mark.parametrize(("job", "first", "status"), [("7", "", 0), ("7", "kill $PPID;", 143), ("", "", 143)])
+def test_sruns_sigterm_to_the_survivors_of_a_death_is_no_users_signal(tmp_path, job, first, status):
+    with deployment(tmp_path) as site:
+        site.init()
+        srun = f'trap "" TERM; [ "$LIVESTEER_RESTART" = 1 ] || {{ {first} exit 143; }}'
+        argv = ["livesteer", "tend", "--restarts", 1, "--", "sh", "-c", srun]
+        assert site.call(*argv, env={"SLURM_JOB_ID": job})[0] == status

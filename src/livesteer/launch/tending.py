@@ -76,7 +76,10 @@ class Tender:
             code = solver.returncode
             if code == signal.SIGTERM and Path(command[0]).name.startswith(("mpiexec", "mpirun")):
                 code = -code  # MPICH's gives the bare number of the signal that ended a rank.
-            if code is not None and (self._ending or not is_a_death(code)):
+            # srun sends SIGTERM to a dead rank's survivors, and gives the highest status. A job's end signals us too.
+            if is_sruns := code == 128 + signal.SIGTERM and bool(os.environ.get("SLURM_JOB_ID")) and not self._ending:
+                await asyncio.sleep(_NEWS_S)
+            if code is not None and (self._ending or not (is_sruns or is_a_death(code))):
                 break
             cause = "a rank has died" if code is None else f"the simulation {describe_exit(code)}"
             await _end(solver)
