@@ -48,6 +48,8 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Where a rank's extra memory is](memory-spares.md)
 - [Spreading an agent over its ranks' cores](budget-roving.md)
 - [Sending answers when a core falls idle](sending-in-the-slack.md)
+- [One message each way for a node and step](one-message-a-step.md)
+- [A step's bytes, and the stations that they pass](bursts-and-stations.md)
 
 ## Views and regions
 

@@ -38,3 +38,5 @@ It was lower in all three pairs, by 2.0 ± 2.1 points together, so the gain is l
 - **One to three replies in a hundred are then not served,** although the raised budget had room. I take them to be stale, since they leave just before the next step ends; the causes were not recorded.
 - **It also starts on Desk at 25 ms,** where the ordinary median went from about 27 ms to 39-53. In lockstep there is no slack, so it costs that step and gains nothing, and the sensor reads about a point low. It should stop where it doesn't help.
 - **On [real machines](budget-on-real-links.md) no gain showed:** 9.1 ± 1.9% with it, and 10.2 ± 3.0 without.
+
+So it was removed, once the ranks' own work had become cheaper. `experiments/agent/sending_in_the_slack.patch` has it.

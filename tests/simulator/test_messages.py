@@ -17,10 +17,6 @@ from tests.simulator.world import Shape, World
 STEP_S = 0.1
 
 
-def nudge(run, _):
-    return run["row"].add("level", 0.0, region=(0, 0, 1, 1))
-
-
 def messages_a_step(world: World, steps: int) -> tuple[float, float]:
     """The most that any agent gets, and the most that any sends."""
     down, up = Counter(), Counter()
@@ -48,6 +44,18 @@ def test_a_node_has_one_message_each_way_in_a_step(nodes, stations, gateways, st
         world.run(10 * STEP_S)
         queries.forget()
         down, up = messages_a_step(world, steps)
-    print(down, up, queries.percentile(0.99))
     assert 0.9 < down < 1.2 and 0.9 < up < 1.2
     assert queries.percentile(0.99) < 1.4 * STEP_S
+
+
+def test_most_entries_and_all_receipts_ride_along():
+    with World(Shape(3, 1, 3, 3, STEP_S, 0.05, lane="boundary", splitting=0.0, checkpoint_every=10**6)) as world:
+        world.boot()
+        Stream(Team(world, "team", 9), probe, 400, burst=2)
+        user = world.user("ann").ready()
+        world.run(10 * STEP_S)
+        for number in range(70):
+            world.scheduler.later(1.37 * STEP_S * number, user.send)
+        down, up = messages_a_step(world, 100)
+        assert world.roles["gateway0"].run_state.applied == 70
+    assert down < 1.3 and up < 1.1
