@@ -100,4 +100,5 @@ Each batch now says what its gateway has admitted, and the ranks divide their ai
 raised the share served from 88 to 96% with four ranks a core, and from 85-91 to 95% in lockstep.
 
 The standard load's mean over four seconds swells by a sixth now and then, so a run whose status read 3.3 to 3.9% still refused 2 to 8%. Queries now save up what they leave
-of their aim, to at most eight seconds of the margin. A swell spends that, and a lasting overload still settles at the target. Its own gain was not measured apart from the change above.
+of their aim, to at most eight seconds of the budget's last tenth. A swell spends that, and a lasting overload still settles at the target. Its own gain was not measured apart from the change above.
+At first they could use the whole margin. That was a mistake, since in lockstep the part for each ballot is really spent: short runs at 25 ms added 5.3 to 6.5%.

@@ -32,7 +32,7 @@ RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
 _MILD = 1.25  # times their aim: gateways can bring so much down by spacing their batches, and refuse nobody
-_SAVING_S = 8.0  # queries that have been under their aim may use the margin too, for about this long
+_SAVING_S = 8.0  # queries that have been under their aim may use the last tenth too, for about this long
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
 
@@ -93,7 +93,7 @@ class Controller:
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
         saved_s = self._saved_s + quick_aim * own_s - reading.spent.quick
-        self._saved_s = min(max(saved_s, 0.0), (budget - target) * _SAVING_S)
+        self._saved_s = min(max(saved_s, 0.0), (1 - TARGET) * budget * _SAVING_S)
         quick_aim += self._saved_s / _SAVING_S
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
