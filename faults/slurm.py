@@ -24,7 +24,7 @@ from faults.site import APART, NETWORK, Site
 from faults.stage import ROOT
 from livesteer.launch.process_list import live_processes
 
-WAIT_S = 180.0
+WAIT_S = 120.0
 _CONFIGURATION = """
 ClusterName=trial
 SlurmctldHost={controller}({network}.1)
