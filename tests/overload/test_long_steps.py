@@ -76,3 +76,18 @@ def test_an_overload_is_soon_refused_and_its_waits_are_then_short(boot, long_s, 
     site.world.run(2)
     served = [it for it in site.stream.waits if it < 10]
     assert len(served) > 2 * FITTING_RATE and max(served) < 1 and max(site.stream.refusals)[0] < 1
+
+
+def test_answers_that_a_slow_spell_has_made_stale_are_asked_for_again(boot):  # noqa: F811
+    site = Site(boot, 0.14, FITTING_RATE)
+    world, (busy, other) = site.world, site.world.cluster.nodes
+    world.network.rates[other, "station0"] = 300e6
+    world.run(3)
+    site.stream.forget()
+    site.stale = 0
+    for _ in range(6):
+        site.pause_s = 0.25
+        for part, seconds in ((0.6, 0.6), (1.0, 1.4)):
+            world.network.rates[busy, "station0"] = part * LINK_BYTES_PER_S
+            world.run(seconds)
+    assert site.stream.served == 1 and site.stale < 0.025 * len(site.stream.waits)  # 5% with no second try

@@ -30,6 +30,7 @@ _SHARE_MAX = 0.5  # One slow query leaves room for its user's others.
 _STEP_S_MIN = 0.1  # No reply is stale sooner.
 _FALL = 0.7
 _FRESH_STEPS = 1.5  # Answers that take longer than so many ordinary steps risk being stale.
+_WAY_S = 0.02  # News of a boundary takes about so long to reach a client by way of the gateway.
 _LONG_STEPS = 3  # A step that takes longer than so many is a hold-up.
 _TRIAL_STEPS = 12  # A backlog is watched for so long before it counts as an overload.
 
@@ -85,12 +86,16 @@ class BoundaryWindow(Window):
         self._burst_at = 0.0
         self._burst_bytes = 0
         self._steps_s: deque[float] = deque(maxlen=_TRIAL_STEPS)
+        self._boundaries: deque[tuple[float, tuple[int, int]]] = deque(maxlen=256)
+        self._grace_s = math.inf
+        self._old = (0, 0)  # Boundaries before this one have been superseded for too long.
         self._share = 0.0  # of a query, on average
         self._full_at = self.shed_at = -math.inf
         self._backlogs: deque[tuple[float, int]] = deque()  # of the trial so far, with their times
 
-    def follow(self, now: float, step_s: float) -> None:
-        """Call it when a boundary's answers begin to come."""
+    def follow(self, now: float, step_s: float, boundary: tuple[int, int]) -> None:
+        """Call it when a boundary's answers begin to come, with its attempt and ordinal."""
+        self._boundaries.append((now, boundary))
         # A small burst shows only the way's length, and one slow burst may have met a fault.
         if self._burst_bytes >= _BYTES_MIN:
             bytes_per_s = self._burst_bytes / max(self._landed_at - self._burst_at, 1e-3)
@@ -99,6 +104,7 @@ class BoundaryWindow(Window):
         self._burst_at = now
         self._burst_bytes = 0
         self._step_s = max(step_s, _STEP_S_MIN)
+        self._grace_s = max(median(self._steps_s), _STEP_S_MIN) - _WAY_S
         if self._bytes_per_s:  # A pause raises the mean step, and yet the steps after it are as short as ever.
             fresh_s = max(min(step_s, _FRESH_STEPS * median(self._steps_s)), _STEP_S_MIN)
             self._limit = max(self._bytes_per_s * fresh_s, 2 * _BYTES_MIN)
@@ -111,6 +117,12 @@ class BoundaryWindow(Window):
 
     def is_blocked(self, now: float) -> bool:
         return super().is_blocked(now - self._step_s)
+
+    def is_worth_asking_again(self, boundary: tuple[int, int], now: float) -> bool:
+        """Whether its answers would reach a client over a step and 100 ms behind, and there is no overload."""
+        while self._boundaries and now > self._boundaries[0][0] + self._grace_s:
+            self._old = self._boundaries.popleft()[1]
+        return boundary < self._old and now > self.shed_at + PATIENCE_S_MAX
 
     def may_catch_up(self, now: float, backlog: int) -> bool:
         """Whether those that wait for this window may be only what a long step or a fault has left. Call it often.

@@ -66,7 +66,7 @@ class Boarding:
         times = [now + it for it in departures.waits_s]
         if boundary > self._boundary or (boundary == self._boundary and times < self._departures):
             if boundary > self._boundary:
-                self._window.follow(now, self._run_state.vitals.step_s)
+                self._window.follow(now, self._run_state.vitals.step_s, (departures.attempt, departures.ordinal - 1))
             self._boundary = boundary
             self._departures = times
             if timer := self._timers[RANKS]:

@@ -32,7 +32,7 @@ CUT_OFF = "this gateway can reach none of the run's nodes"
 FOLLOWERS_MAX = 1024
 _TRIES_MAX, _SEARCHES_MAX, _ROUNDS_MAX, _BOUNDARY_ROUNDS_MAX = 4, 3, 4, 2
 _QUIET_S, _SLOW_S = 0.05, 0.6
-_STALE_S = 0.1  # an answer from a frame that took longer, and longer than a step, is asked for again, once
+_STALE_S = 0.1  # an answer that took longer, and longer than a step, may be asked for again, once
 _UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is taken to have been dropped on its way
 _UNANSWERED_STEPS = 4
 _FRESH_S = 0.05  # the time between two frames, if steps are shorter
@@ -257,9 +257,14 @@ class Flights:
         work_s = sum([it.cost_s for item in flight.items if (it := tally.answers[item.number])])
         if flight.tries or took_s < max(_STALE_S, run_state.vitals.step_s) + 3 * max(work_s, flight.work_s):
             return False
-        moving = tally.serial > 0 and not (run_state.vitals.ended or run_state.stuck or flight.path)
-        can_spare = not (self._admission.is_short or self._admission.lines.size)
-        return moving and now + took_s < flight.deadline and flight.bill.job.timed and can_spare
+        admission, mark = self._admission, tally.mark
+        if not mark or run_state.vitals.ended or run_state.stuck or flight.path or admission.is_short:
+            return False
+        if now + took_s >= flight.deadline or not flight.bill.job.timed:
+            return False
+        if tally.serial > 0:
+            return not admission.lines.size
+        return admission.boundary_window.is_worth_asking_again((tally.attempt, mark.ordinal), now)
 
     def _settle(self, flight: Flight, tally: Tally, now: float) -> None:
         try:
