@@ -52,7 +52,7 @@ Not tried: several machines, Slurm, a browser, and logs of formats 1 and 2.
 ## A second hour
 
 Another model that wrote none of the code tested it after bugs 527 to 531 had been fixed, which closed the last four items above. It used real processes and MPI, on three cores of a busy machine.
-These verdicts are model-labelled too. It found no lost command and no leaked token.
+These verdicts are model-labelled too. Beyond the stated limits, it found no lost command and no leaked token.
 
 | Fault | Cause | What was done |
 |---|---|---|
@@ -62,17 +62,19 @@ These verdicts are model-labelled too. It found no lost command and no leaked to
 
 | What held | Checked against |
 |---|---|
-| 57 runs of a migrating solver on two or three ranks, mostly vouching, with checkpoints straight after writes. Most had killed ranks and killed or frozen roles, and 17 had three gateways and etcd | NumPy, for about 36,000 commands, 81,000 replies, updates and gathers, and the state of run and replay at every step. See below for two runs |
+| 95 runs of a migrating solver on two or three ranks, mostly vouching, with checkpoints straight after writes. Most had killed ranks and killed or frozen roles, and 26 had three gateways and etcd | NumPy, for about 56,000 commands, 123,000 replies, updates and gathers, and the state of run and replay at every step. See below for three runs |
 | 15 ways for a vouched binding to break, at the last step and in `close()` too | No reply showed half a write, and the resume applied all of it. Without `-m mpi4py` the job hung, as after any exception |
 | 4,320 writes with extreme values, boxes and arrays, to seven fields of vouching solvers | About half were refused. None ended a job, and the cells agreed with each outcome |
-| Maxima, sums, probes and rounded windows on 80 random meshes: 2-D and 3-D, nested, strided, and with NaNs and bounds | NumPy |
+| Maxima, sums, probes and rounded windows on 160 random meshes: 2-D and 3-D, nested, strided, and with NaNs and bounds | NumPy |
 | Tolerances through both Python clients, the shell, HTTP, WebSockets and three kinds of file | All within the bound, but for the fault above. Noise over 4,000 tolerances took 1.45 bytes a sample |
 | Edits of rows through nine views of lent, shared and plain arrays, also while shared memory was full | Every reply was right. Some gathers were `Incomplete` while it was full |
 | Gathers by the nodes, with a full disk, a frozen or killed agent or gateway, and a killed client | Each store was right, or neither `open_gather` nor Zarr would open it |
 | 32 ends, closings and crashes under three steering clients | 8,488 acked commands each applied once at the step told, and no refused one did |
 | Subscriptions across new declarations, unknown ids and a revoked token; parameter sets; the cases of bugs 527 to 531 | The solver's formulas. All of 180 scatters that were `applied` kept their integral to 1% |
+| Three restores from a backup, under four steering clients | No command applied twice. The final backup kept all 753. The two older ones lost 36 and 28 acked commands, as the manual warns |
 | The earlier field reports' cases, `make demo`, the tutorial, and the C and Fortran examples with and without vouching | They ran, or were refused with the cure. Resumed states were equal |
 
 The checker twice disagreed with a right run. Once it ordered a step's actions wrongly, just as the first had. And once a new command applied at a step that the dead attempt had passed, so 11 of that attempt's replies were not repeated.
+A third run had two such replies of a dead attempt. Its files were deleted before their cause was checked.
 
-An empty gather of a vector field has the shape (0,), not (0, 3). That was left. Not tried: several machines, a browser, restoring from a backup, and older logs.
+An empty gather of a vector field has the shape (0,), not (0, 3). That was left. Not tried: several machines, a browser, and older logs.
