@@ -23,15 +23,16 @@ A folder that was copied to each host, or restored from a backup, has none.
 ## What it risks
 
 Marks are not on the path of an ack: one that hangs is given up after 0.25 s, and a power cut may take the last second off. An ack is therefore lost if all of these come together:
-it was on only two disks, one of those goes back, the other stays away, and no gateway's mark has it.
+it was on only two disks, one of those goes back, the other stays away, and no gateway's mark has it. That is [bug 620](bug-620-marks-that-lack-an-ack.md).
 Two changes narrow that. A mark is now synced at once if it hasn't been for a second. And disks that differ by more than one record wait 20 s for the third, not 2.
-A member that returns with more than the log has keeps that disk, and says so.
+A member that returns with more than the log has keeps that disk. It says so only if the log lacks two records or more.
 
 ## What went wrong
 
 A member that had waited 2 s restarted the log by the marks just as its partner was about to, as a witness. Nothing was lost, but two founders can wait for each other. A witness that has its backer now goes first.
 
 The 2 s were first counted from the start of the wait. With a long log that was over before the disks had been read, so a founder that shut its port to start etcd was taken for lost, and a second member founded too. They now count from when the absent member was last heard.
+A founder whose etcd takes over 2 s to start still gets a rival. In one trial with a delay of 3 s, the rival gave up within a second, and nothing was lost.
 
 ## Replacing a member
 

@@ -1,14 +1,20 @@
 """A member's machine is lost for good: the others go on by the marks, or another takes its place."""
 
 import asyncio
+import errno
 import shutil
 import signal
+from contextlib import suppress
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from livesteer.log import open_log
+from livesteer.log.founding import ABSENT_S, MemberReport
+from livesteer.log.marks import MarkFile
+from livesteer.log.member import Member
 from livesteer.model.cluster import FILE_NAME
 from tests.log.members import Members, free_ports, until
 from tests.log.test_member_disks import acked, count_commands, happens, start, steer
@@ -51,6 +57,48 @@ async def test_marks_that_went_back_with_a_disk_do_not_speak_for_the_third(start
     assert await stays_closed(members, 0, 1)
     members.start(2)
     assert await count_commands(members) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 620: marks that lack an ack speak for the third")
+async def test_an_ack_that_no_mark_has_survives_a_rollback_while_its_other_holder_is_away(start, monkeypatch):
+    def no_room(*_):
+        raise OSError(errno.EDQUOT, "the run's folder is over its quota")
+
+    members = start()
+    await steer(members, 1)
+    members.back_up(1)
+    members.kill(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(MarkFile, "write", no_room)
+        await log_up_to(members, 2)
+    members.close()
+    members.roll_back(1)
+    members.start(0, 1)
+    with suppress(TimeoutError):  # They should wait for the third.
+        await happens(lambda: any("restarts the log" in members.said(it) for it in (0, 1)))
+    members.start(2)
+    assert await count_commands(members) == 2
+
+
+async def test_a_founder_whose_port_has_just_shut_is_waited_for_however_long_the_disks_took(tmp_path, monkeypatch):
+    """Member 0 reads its disk for a minute, and falls silent to start etcd. Member 1 is next in line."""
+    member = Member(Members(tmp_path).cluster, 1, tmp_path)
+    waiting, now, shut_at = MemberReport("waiting", "sound", (0, 1, 1)), 0.0, 60.0
+
+    async def reports():
+        nonlocal now
+        now = max(now + 0.5, shut_at)
+        return {0: MemberReport("unreachable" if now > shut_at else "reading"), 2: waiting}
+
+    member._others = SimpleNamespace(indices=[0, 2])
+    monkeypatch.setattr(member, "_now", lambda: now)
+    monkeypatch.setattr(member, "_report", waiting)
+    monkeypatch.setattr(member, "_reports", reports)
+    for idle in ("_read_disk", "_join_as_learner"):
+        monkeypatch.setattr(member, idle, lambda _: asyncio.sleep(0))
+    await member._marks.leave_card(0)
+    await asyncio.wait_for(member._wait_for_turn(None), 60)
+    assert now >= shut_at + ABSENT_S
 
 
 @pytest.fixture
