@@ -18,12 +18,18 @@ PATCHES = np.arange(16).reshape(4, 4).repeat(16, 0).repeat(16, 1)
 
 def check(record: Record, history: list[Any], folder: Path, last_step: int) -> Broken:
     applied: dict[tuple[int, int], int] = {}
+    known: dict[int, int] = {}  # by attempt: the last command that all ranks applied, or that any client was shown
     for path in folder.glob("trace-*"):
+        attempt, index = int(path.name.split("-")[1]), 0
         for line in path.read_text().splitlines():
             step, index = map(int, line.split())
-            if applied.setdefault((int(path.name.split("-")[1]), step), index) != index:
+            if applied.setdefault((attempt, step), index) != index:
                 yield "ranks differ about a step's commands", (path.name, step)
-    yield from _commands(record, history, applied)
+        known[attempt] = min(known.get(attempt, index), index)
+    for stream in record.streams:
+        for _, _, reply in stream.replies:
+            known[reply["attempt"]] = max(known[reply["attempt"]], reply["index"])
+    yield from _commands(record, history, applied, known)
     states = [{"load": np.zeros((64, 64)), "bank": np.zeros((64, 64)), "dial": 0.0}]
     for entry in history:
         name, command, args = record.commands[entry.command.args["value"]]["call"]
@@ -53,7 +59,7 @@ def check(record: Record, history: list[Any], folder: Path, last_step: int) -> B
             yield "a subscription outlives its object", shown[-3:]
 
 
-def _commands(record: Record, history: list[Any], applied: dict[tuple[int, int], int]) -> Broken:
+def _commands(record: Record, history: list[Any], applied: dict[tuple[int, int], int], known: dict[int, int]) -> Broken:
     logged, newest = {entry.command.args["value"]: entry for entry in history}, {}
     if len(logged) < len(history):
         yield "a command is logged twice", len(history) - len(logged)
@@ -70,7 +76,7 @@ def _commands(record: Record, history: list[Any], applied: dict[tuple[int, int],
             yield "a sound command did not apply", sent
         if sent.get("status") == "applied":
             wrong = [at for at, index in applied.items() if (index >= entry.index) != (at[1] >= sent["step"])]
-            reached = {attempt for (attempt, _), index in applied.items() if index >= entry.index}
+            reached = {attempt for attempt, index in known.items() if index >= entry.index}
             if sent["step"] <= sent["seen"][1]:
                 yield "a command applied at a step that its sender had seen", sent
             if not reached or any(attempt in reached for attempt, _ in wrong):
