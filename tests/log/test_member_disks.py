@@ -383,3 +383,24 @@ async def test_after_a_restart_one_member_may_stop(start, is_late):
         assert await until(lambda: acked(log, 3), 20 if is_late else 120) == 3
     finally:
         await log.close()
+
+
+async def test_a_record_that_comes_just_before_the_log_opens_is_written(start, monkeypatch):
+    members = start()
+    await steer(members, 1)
+    log = await open_log(members.cluster, members.folder)
+    etcd, transact = log.store.etcd, log.store.etcd.transact
+
+    async def transact_and_open(*arguments):
+        answer = await transact(*arguments)
+        await etcd.call("kv/deleterange", {"key": closed_key("run")})
+        return answer
+
+    for supervisor in members.supervisors.values():  # or they would open it
+        supervisor.send_signal(signal.SIGSTOP)
+    await etcd.call("kv/put", {"key": closed_key("run"), "value": b"1"})
+    monkeypatch.setattr(etcd, "transact", transact_and_open)
+    try:
+        assert await log.store.append(log.position + 1, b"record" * 8, log._state.link) == [b"record" * 8]
+    finally:
+        await log.close()

@@ -31,6 +31,7 @@ PACK_RECORDS_MAX = 1024
 PACK_BYTES_MAX = 512 << 10
 PACKS_MAX = 64  # in one transaction, which may have 128 operations
 PART_BYTES_MAX = 256 << 10
+OPENING_TRIES, OPENING_PAUSE_S = 10, 0.1  # A log opens a moment after enough members vote.
 
 
 def key_prefix(run_id: str) -> bytes:
@@ -170,7 +171,12 @@ class EtcdStore(Store):
         """Reads unless it writes. One record and one pack always fit in an answer."""
         reads = self._reads(position, min(count, self._loose_max))
         try:
-            return await (self.etcd.transact(writes, when, reads) if writes else self.etcd.read(reads))
+            for _ in range(OPENING_TRIES):
+                answer = await (self.etcd.transact(writes, when, reads) if writes else self.etcd.read(reads))
+                if (writes and answer.succeeded) or self._reads_if_closed or not answer.responses[0].response_range.kvs:
+                    break
+                await asyncio.sleep(OPENING_PAUSE_S)
+            return answer
         except TooLarge:
             if count == 1:
                 raise
