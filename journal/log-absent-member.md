@@ -34,6 +34,8 @@ A member that had waited 2 s restarted the log by the marks just as its partner 
 The 2 s were first counted from the start of the wait. With a long log that was over before the disks had been read, so a founder that shut its port to start etcd was taken for lost, and a second member founded too. They now count from when the absent member was last heard.
 A founder whose etcd takes over 2 s to start still gets a rival. In one trial with a delay of 3 s, the rival gave up within a second, and nothing was lost.
 
+A member first left its card as it started. In a restored folder that made the old marks speak for it just as it came back, and a fault test saw another member restart the log without its last command. It now leaves the card once it joins or has founded.
+
 ## Replacing a member
 
 The new member starts with the new list of addresses and a higher version. It writes that list to etcd, and only then removes whoever it leaves out. So the old host, should it return with the old list, can remove nobody.

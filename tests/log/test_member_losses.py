@@ -59,6 +59,17 @@ async def test_marks_that_went_back_with_a_disk_do_not_speak_for_the_third(start
     assert await count_commands(members) == 2
 
 
+async def test_a_member_that_still_waits_does_not_let_restored_marks_speak_for_it(start):
+    members = start()
+    await steer(members, 1)
+    members.close()
+    (card := members.folder / "log-marks" / "run-gateway2.card").unlink()
+    (members.folder / "member2.txt").unlink()
+    members.start(2)
+    await happens(lambda: "waits for a quorum" in members.said(2))
+    assert not card.exists()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 620: marks that lack an ack speak for the third")
 async def test_an_ack_that_no_mark_has_survives_a_rollback_while_its_other_holder_is_away(start, monkeypatch):
     def no_room(*_):

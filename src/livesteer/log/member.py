@@ -173,13 +173,13 @@ class Member:
         witnessed, self._witnessed, self._noted = self._witnessed, None, None
         self._report, self._learner = MemberReport("reading", names=(secrets.token_hex(8), *self._learner)), ()
         async with self._waiting():
-            await self._marks.leave_card(self._index)
             members, reports = await self._wait_for_turn(witnessed)
             if members:  # making room may be slow, and a learner whose port refuses is taken to be gone
                 self._report = MemberReport("running")
                 await to_the_end(self._disk.forget_pair)
                 await self._trials.clear()
                 data = await to_the_end(self._disk.fresh)
+                await self._marks.leave_card(self._index)
         if members:
             await self._join(members, data)
         else:
@@ -423,6 +423,7 @@ class Member:
         await self._trials.clear()
         async with self._etcd.running(data, {}):
             await self._until(self._voice.serves, None)
+            await self._marks.leave_card(self._index)
             await self._vote(data, names, by_marks=founding.founder(reports) != self._index)
 
     async def _check_for_rivals(self, roll: Roll, alone_s: float) -> None:

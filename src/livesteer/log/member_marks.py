@@ -27,6 +27,7 @@ class SharedMarks:
         return await self._try(lambda: list(marks.read_marks(self._paths).values()))
 
     async def leave_card(self, index: int) -> None:
+        """Only once its wait is over. Until then, a new card would let restored marks overrule its own disk."""
         await self._try(lambda: marks.leave_card(self._card(index)))
 
     async def speak_for(self, members: Iterable[int]) -> bool:
