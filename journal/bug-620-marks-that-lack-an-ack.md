@@ -1,6 +1,6 @@
 # Bug 620: two members reopened the log without an acked command that no mark had
 
-State: open
+State: fixed
 
 It came with [letting the marks speak for an absent member](log-absent-member.md), and no release has it. A model that reviewed that design showed it on real members.
 
@@ -10,9 +10,12 @@ Member 2 then joins the shorter log. It takes its one extra record for one that 
 
 **Cause.** A mark may lag, so marks prove only that a log is short. The rule reads them as proof that it is whole.
 
-**Test.** `test_an_ack_that_no_mark_has_survives_a_rollback_while_its_other_holder_is_away`, in `tests/log/test_member_losses.py`, is expected to fail.
+**Test.** `test_an_ack_that_no_mark_has_survives_a_rollback_while_its_other_holder_is_away`, in `tests/log/test_member_losses.py`, failed and now passes.
 
-## A rule that should close it
+**Fix.** The rule is sound only if no disk has gone back, and nothing showed that. So it now needs the operator to say so, with `LIVESTEER_NO_DISK_RESTORED=1`.
+Without that, bugs 38 and 466 are waits again, which a backup of the two disks or a replacement ends. The tests of reopening now give that word, and bug 38's also runs without it, as an expected failure.
+
+## A rule that would need nobody's word
 
 This is on paper only.
 

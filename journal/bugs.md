@@ -37,7 +37,7 @@ some of them. Of 536: 506 fixed, 1 open, 23 partly fixed, 4 shown to be impossib
 | [532](bug-532-lone-checkpoint-after-vouching.md) | partly fixed | After `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message |
 | [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
 | [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
-| [620](bug-620-marks-that-lack-an-ack.md) | open | Two members reopened the log without an acked command that no mark had |
+| [620](bug-620-marks-that-lack-an-ack.md) | fixed | Two members reopened the log without an acked command that no mark had |
 
 ## Fixed
 

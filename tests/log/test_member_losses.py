@@ -25,6 +25,7 @@ __all__ = ["start"]
 
 
 @pytest.mark.parametrize("restarted", [(0,), (0, 1)])
+@pytest.mark.usefixtures("no_disk_restored")
 async def test_two_go_on_after_a_restart_though_the_third_has_only_just_fallen_silent(start, restarted):
     members = start()
     await steer(members, 1)
@@ -38,6 +39,7 @@ async def test_two_go_on_after_a_restart_though_the_third_has_only_just_fallen_s
 
 
 @pytest.mark.parametrize("marks", ["restored", "deleted"])
+@pytest.mark.usefixtures("no_disk_restored")
 async def test_marks_that_went_back_with_a_disk_do_not_speak_for_the_third(start, marks):
     members = start()
     await steer(members, 1)
@@ -59,6 +61,7 @@ async def test_marks_that_went_back_with_a_disk_do_not_speak_for_the_third(start
     assert await count_commands(members) == 2
 
 
+@pytest.mark.usefixtures("no_disk_restored")
 async def test_a_member_that_still_waits_does_not_let_restored_marks_speak_for_it(start):
     members = start()
     await steer(members, 1)
@@ -70,7 +73,6 @@ async def test_a_member_that_still_waits_does_not_let_restored_marks_speak_for_i
     assert not card.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 620: marks that lack an ack speak for the third")
 async def test_an_ack_that_no_mark_has_survives_a_rollback_while_its_other_holder_is_away(start, monkeypatch):
     def no_room(*_):
         raise OSError(errno.EDQUOT, "the run's folder is over its quota")
@@ -91,6 +93,7 @@ async def test_an_ack_that_no_mark_has_survives_a_rollback_while_its_other_holde
     assert await count_commands(members) == 2
 
 
+@pytest.mark.usefixtures("no_disk_restored")
 async def test_a_founder_whose_port_has_just_shut_is_waited_for_however_long_the_disks_took(tmp_path, monkeypatch):
     """Member 0 reads its disk for a minute, and falls silent to start etcd. Member 1 is next in line."""
     member = Member(Members(tmp_path).cluster, 1, tmp_path)

@@ -84,6 +84,8 @@ BOTH_FOLDERS = pytest.mark.parametrize("folder", ["copied", "shared"], indirect=
 @pytest.fixture(autouse=True)
 def folder(request, tmp_path):
     """Unless it is shared, members can leave no cards, so these rules get no help from the marks."""
+    if getattr(request, "param", "") == "shared":
+        request.getfixturevalue("no_disk_restored")
     for index in range(3) if getattr(request, "param", "copied") == "copied" else ():
         (tmp_path / "log-marks" / f"run-gateway{index}.card").mkdir(parents=True)
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import os
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import TypeVar
@@ -15,6 +16,9 @@ from livesteer.model.cluster import Cluster
 
 T = TypeVar("T")
 FOLDER_S = 1.0
+# Set to 1, this lets two members of three restart the log without the third. It is off because marks can lack an ack,
+# which an old copy of a disk would then lose. Set it where no disk is ever restored. See journal/bug-620.
+NO_DISK_RESTORED = "LIVESTEER_NO_DISK_RESTORED"
 logger = logging.getLogger(__name__)
 
 
@@ -31,6 +35,8 @@ class SharedMarks:
         await self._try(lambda: marks.leave_card(self._card(index)))
 
     async def speak_for(self, members: Iterable[int]) -> bool:
+        if os.environ.get(NO_DISK_RESTORED) != "1":
+            return False
         return bool(await self._try(lambda: all(marks.has_card(self._card(index)) for index in members)))
 
     def _card(self, index: int) -> Path:
