@@ -50,3 +50,22 @@ Commit e3409c0, with the budget at 15% and steps of 81 to 89 ms. The busiest nod
 So the guess was a quarter right. The network's work on the agent's bytes is as large as the agent's own, about one point, at 0.2 CPU s/GB. We had been assuming 3.
 An idle run added 0.5 ± 1.8% against a status of 1.4, so nothing fixed is hidden. With commands the status was 6.1, of which they took 3.1. The cores were idle for 30% of the time,
 since Saltmarsh's reductions and halos block on these links. Each extra reduction is therefore dear, and removing those comes first.
+
+## Following the work on Small
+
+Each run asked whether a change that loopback or the simulator had shown also held on real links. All are ordinary, at the default budget, and each had different machines.
+
+| Commit | New since the row before | Step, ms | Served, % | Median; p99, ms | Added, % | Status, % | Commands' part |
+|---|---|---|---|---|---|---|---|
+| b74f1cb | Writes with no reduction, a native ballot, one message a step | 102 | 99.97 | 167; 495 | 5.7 ± 1.9 | 3.7 | 0.6 |
+| e8dec7f | The slowest node closes a boundary; the byte window; the rate that fits | 92 | 99.84 | 126; 270 | 4.6 ± 2.3 | 3.6 | 0.8 |
+| 63eebec | Backlogs drain; stale answers are asked again | 90 | 99.95 | 113; 210 | 4.6 ± 1.0 | 3.0 | 0.4 |
+
+What was not served was stale. At e8dec7f the byte window refused queries after every long step: 98.1% were served in upheavals, 98.6% beside a gather of 0.09 GB/s, and 86.9% among faults.
+[With that mended](bursts-after-long-steps.md), upheavals had 100% and faults 94.6%. A frozen station had stopped service for 5 s, because no standby had been planned; its slowest query is now 0.65 s.
+A run at 3bb842a had the same phase of turns, but its output was lost.
+
+**Status is still 1 to 2 points low,** here and in lockstep on one machine. In both, the gap is about as large as the agents' own share. Counting that share twice would mend both,
+but where ranks have slack on one machine the status is already right, and Apart would refuse a load that fits. It was not tried.
+
+Wide was not borrowed, since Small served 99.9% with its p99 in bounds only in the last of these runs.

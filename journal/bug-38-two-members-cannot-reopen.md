@@ -41,3 +41,5 @@ Where each host has its own copy of the folder, the way out is still the operato
 
 Commands that were on only those two disks are gone, and nothing can bring them back. But the loss is no longer silent: gateways and exports
 refuse a log that ends before their [marks](log-marks.md), and say how many commands it held. The tester's script now sees that refusal.
+
+This now needs `LIVESTEER_NO_DISK_RESTORED=1` wherever the marks speak for an absent member; see [bug 620](bug-620-marks-that-lack-an-ack.md).

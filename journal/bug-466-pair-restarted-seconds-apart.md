@@ -1,6 +1,6 @@
 # Bug 466: with the third log member gone, restarting the other two seconds apart stops commands
 
-State: fixed
+State: partly fixed
 
 Found by a model, trying to break the log's new rules for two voters.
 
@@ -16,3 +16,5 @@ Keeping the third out until the partner has joined would make that safe. It need
 
 **Tests.** `test_the_founder_may_stop_before_its_partner_has_joined`, in `tests/log/test_member_pairs.py`. Its `ended` case failed without either half of the fix, and `killed` passes since [the marks speak for the absent member](log-absent-member.md). That needs a shared folder; what is left without one belongs to [bug 38](bug-38-two-members-cannot-reopen.md).
 The finder's case, in `tests/found/test_two_members_without_the_third.py`, passed 30 of 30 under load. It keeps its mark, since it depends on those 8 s.
+
+This now needs `LIVESTEER_NO_DISK_RESTORED=1` wherever the marks speak for an absent member; see [bug 620](bug-620-marks-that-lack-an-ack.md).

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 536: 506 fixed, 1 open, 23 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 536: 506 fixed, 24 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -37,7 +37,7 @@ some of them. Of 536: 506 fixed, 1 open, 23 partly fixed, 4 shown to be impossib
 | [532](bug-532-lone-checkpoint-after-vouching.md) | partly fixed | After `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message |
 | [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
 | [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
-| [620](bug-620-marks-that-lack-an-ack.md) | fixed | Two members reopened the log without an acked command that no mark had |
+| [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 
 ## Fixed
 
@@ -482,7 +482,6 @@ some of them. Of 536: 506 fixed, 1 open, 23 partly fixed, 4 shown to be impossib
 | [463](bug-463-sighup-in-a-turn.md) | fixed | A saving solver behind `timeout` dies of SIGHUP when its Python driver ends |
 | [464](bug-464-stored-array-never-arrives.md) | fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
 | [465](bug-465-dead-learner-blocks-a-restart.md) | fixed | If the third log member dies while it copies, a restart of another stops commands |
-| [466](bug-466-pair-restarted-seconds-apart.md) | fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [467](bug-467-looking-asked-twice.md) | fixed | If `looking` is asked after each of two `agree` calls, confirmed writes are lost |
 | [468](bug-468-variable-scattered-untransposed.md) | fixed | An xarray Variable with dimensions (x, y) was scattered untransposed |
 | [469](bug-469-empty-client-named-true.md) | fixed | An empty client= in a query string became the name 'true' |
@@ -549,3 +548,4 @@ some of them. Of 536: 506 fixed, 1 open, 23 partly fixed, 4 shown to be impossib
 | [531](bug-531-skip-outlasts-a-stopped-resume.md) | fixed | A resume with `skip` that then stops has saved the skip for good |
 | [580](bug-580-update-lacks-confirmed-command.md) | fixed | A pushed update could lack its client's confirmed command |
 | [581](bug-581-clean-end-gives-status-9.md) | fixed | A run that was asked to end could be killed as it exited |
+| [620](bug-620-marks-that-lack-an-ack.md) | fixed | Two members reopened the log without an acked command that no mark had |

@@ -40,3 +40,5 @@ A member first left its card as it started. In a restored folder that made the o
 
 The new member starts with the new list of addresses and a higher version. It writes that list to etcd, and only then removes whoever it leaves out. So the old host, should it return with the old list, can remove nobody.
 Waiting members pass the list on in their reports, so a replacement also reopens a log that had no quorum. Pushing the list from the gateways was the other option, and fails in just that case.
+
+This now needs `LIVESTEER_NO_DISK_RESTORED=1` wherever the marks speak for an absent member; see [bug 620](bug-620-marks-that-lack-an-ack.md).
