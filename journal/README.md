@@ -27,7 +27,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | In which order does a run end? | [launch-ending](launch-ending.md) |
 | Why is there any C? | [views-native](views-native.md), [compiled-solvers](compiled-solvers.md) |
 | How do we know that the promises hold? | [simulator](simulator.md), [generated-programs](generated-programs.md), [faults-check](faults-check.md), [faults-abacus](faults-abacus.md), [promises-and-the-manual](promises-and-the-manual.md) |
-| What happens at full size? | [scale](scale.md), [boundary-burst](boundary-burst.md), [bursts-after-long-steps](bursts-after-long-steps.md), [full-size](full-size.md) |
+| What happens at full size? | [scale](scale.md), [boundary-burst](boundary-burst.md), [bursts-after-long-steps](bursts-after-long-steps.md), [full-size](full-size.md), [wide-and-full](wide-and-full.md) |
 | What does steering cost on one machine? | [desk-results](desk-results.md) |
 
 ## Frames and the boundary
