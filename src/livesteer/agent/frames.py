@@ -33,7 +33,7 @@ def _decode_spec(data: bytes) -> tuple[ObjectSpec, str]:
 
 def _area(pieces: Any) -> int:
     """In finest cells, of a mesh whose replies can be proved whole by their areas."""
-    if pieces.spec.kind != "mesh" or is_nested(pieces.spec) or not pieces.grid.areas_fit:
+    if not pieces.spec.traits.boxes or is_nested(pieces.spec) or not pieces.grid.areas_fit:
         return 0
     scales = pieces.grid.scales
     area = sum([int(((it.hi - it.lo) * scales[it.level][:, None]).prod(1).sum()) for it in pieces.layouts])

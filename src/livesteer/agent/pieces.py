@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from livesteer.frames import reader
 from livesteer.frames.reader import Contents, FrameLost, LazyFields, RankFrame, RankReader, Reads
+from livesteer.model.kinds import code_at
 from livesteer.model.parts import MeshPart, ParametersPart, PointsPart
 from livesteer.model.pieces import MeshPieces, Pieces, make_pieces
 from livesteer.model.spec import ObjectSpec
@@ -48,7 +49,7 @@ class Holders(NamedTuple):
     def of(cls, spec: ObjectSpec, contents: list[Contents]) -> Holders:
         key = spec.key
         having = [it for it in contents if key in it.tables]
-        if spec.kind == "mesh":
+        if spec.traits.boxes:
             having = [it for it in having if it.tables[key] and len(it.tables[key].level)]
         return cls([it.rank for it in having], [it.tables[key] for it in having])
 
@@ -92,16 +93,23 @@ class PublishedMesh(MeshPieces):
         return self._found[field, side]
 
 
+def published_points(
+    spec: ObjectSpec, holders: Holders, frames: RankFrames, reads: Reads, mark: tree.Mark, previous: Any
+) -> Pieces:
+    fields: list[Any] = [LazyFields(frames[rank], spec.key, reads) for rank in holders.ranks]
+    return make_pieces(
+        spec, list(map(PointsPart, holders.ranks, holders.tables, fields)), mark.step, mark.time, previous
+    )
+
+
+def published_parameters(
+    spec: ObjectSpec, holders: Holders, frames: RankFrames, reads: Reads, mark: tree.Mark, previous: Any
+) -> Pieces:
+    parts = [ParametersPart(rank, frames[rank].values(spec.key)) for rank in holders.ranks]
+    return make_pieces(spec, parts, mark.step, mark.time, previous)
+
+
 def read_pieces(
     spec: ObjectSpec, holders: Holders, frames: RankFrames, reads: Reads, mark: tree.Mark, previous: Any
 ) -> Pieces:
-    if spec.kind == "mesh":
-        return PublishedMesh(spec, holders, frames, reads, mark, previous)
-    parts: list[Any] = []
-    for rank, table in zip(*holders, strict=True):
-        if spec.kind == "points":
-            fields: Any = LazyFields(frames[rank], spec.key, reads)
-            parts.append(PointsPart(rank, table, fields))
-        else:
-            parts.append(ParametersPart(rank, frames[rank].values(spec.key)))
-    return make_pieces(spec, parts, mark.step, mark.time, previous)
+    return code_at(spec.traits.published)(spec, holders, frames, reads, mark, previous)

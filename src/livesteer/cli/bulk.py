@@ -58,7 +58,7 @@ def gather(
         facts = {"out": str(out), "step": got.step, "time": got.time, "patches": len(got), "bytes": got.nbytes}
         click.echo(json.dumps(facts | {"seconds": round(seconds, 3)}))
     else:
-        items = f"{len(got):,} {'points' if got.spec.kind == 'points' else 'patches'}"
+        items = f"{len(got):,} {got.spec.traits.items}"
         click.echo(f"{out}: {name}.{field} at step {got.step}, {items}, {got.nbytes / 1e6:,.1f} MB in {seconds:.1f} s")
 
 

@@ -236,7 +236,7 @@ def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> tuple[
 
 def _command_arguments(target: Object, command: str, words: tuple[str, ...]) -> tuple[list[Any], dict[str, Any]]:
     args = command_arguments(target, command, words)
-    if (target.kind, command) != ("parameters", "set"):
+    if target.spec.traits.spatial or command != "set":
         return as_call(args, target.command_params(command))
     return ["timeout", args.pop("timeout")] if "timeout" in args else [], args  # `as_call` would set the others too
 

@@ -27,7 +27,9 @@ wait_option = click.option(
 
 
 def command_arguments(target: Object, command: str, words: tuple[str, ...]) -> dict[str, Any]:
-    return parse_arguments(words, target.command_params(command), pairs=(target.kind, command) == ("parameters", "set"))
+    return parse_arguments(
+        words, target.command_params(command), pairs=command == "set" and not target.spec.traits.spatial
+    )
 
 
 def follow(run: Run, send: Callable[[], Ticket], wait: bool, as_json: bool) -> None:

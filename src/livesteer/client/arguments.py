@@ -61,7 +61,7 @@ def for_command(
     args = _by_name(spec.name, name, params, positional, given, timeout)
     if not spec.commands[name].stock:
         return _sendable(spec, params, args)
-    if spec.kind == "parameters":
+    if not spec.traits.spatial:
         if args.keys() == {"field", "value"} and "field" not in params and str(args["field"]) in params:
             args = {str(args["field"]): args["value"]}
         return _sendable(spec, params, args)
@@ -73,7 +73,7 @@ def for_command(
     meanings.check(key, args.get(key), field.unit if field else "")
     if "values" in args:
         args["values"] = scatters.as_labelled(args["values"])
-    if spec.kind == "points":
+    if spec.traits.roams:
         return scatters.in_order(_sendable(spec, params, scatters.by_id(args)))
     scatters.check_unplaced(args.get("values"))
     if meanings.has_coords(args.get("values")):
@@ -103,7 +103,7 @@ def _sendable(spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any
         kind = params[name].type if name in params else None
         if type(value) in _SCALARS:
             continue
-        if kind in ("region", "point") and spec.kind == "parameters":
+        if kind in ("region", "point") and not spec.traits.spatial:
             axes.check_placeless(name, value, params[name].unit)
         if kind == "region":
             args[name] = region(spec, value)

@@ -62,7 +62,7 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
         meanings.check_unit("values", SimpleNamespace(units=gather.units[name]), spec.fields[field].unit)
     if not len(gather.patches):
         raise BadRequest("values is a gather that holds nothing")
-    if spec.kind == "points":
+    if spec.traits.roams:
         return {"values": np.asarray(gather.values[name][...]), "ids": gather.patches["id"]}
     meanings.check_unit("the mesh of values", SimpleNamespace(units=source.unit), spec.unit)
     if source.crs and spec.crs:

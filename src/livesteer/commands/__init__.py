@@ -19,6 +19,7 @@ from livesteer.model.coordinates import box, brief, coordinates
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import grid_of
+from livesteer.model.kinds import code_at
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 
@@ -42,32 +43,31 @@ _EXTENT = Param(type="array", nullable=True, doc="The box that values covers. By
 _BY_CELL = {"field": _FIELD, "value": _VALUE, "region": _REGION}
 _BY_POINT = {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS}
 
-_STOCK: dict[str, dict[str, tuple[dict[str, Param], Stager]]] = {
-    "mesh": {
-        "set": (_BY_CELL, handlers.set_cells),
-        "add": (_BY_CELL, handlers.add_to_cells),
-        "scatter": (
-            {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE, "extent": _EXTENT},
-            handlers.scatter_cells,
-        ),
-    },
-    "points": {
-        "set": (_BY_POINT, handlers.set_points),
-        "add": (_BY_POINT, handlers.add_to_points),
-        "scatter": (
-            {"field": _FIELD, "values": _VALUES, "ids": replace(_IDS, required=True, nullable=False)},
-            handlers.scatter_points,
-        ),
-    },
+Stock = dict[str, tuple[dict[str, Param], Stager]]
+FOR_MESH: Stock = {
+    "set": (_BY_CELL, handlers.set_cells),
+    "add": (_BY_CELL, handlers.add_to_cells),
+    "scatter": (
+        {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE, "extent": _EXTENT},
+        handlers.scatter_cells,
+    ),
+}
+FOR_POINTS: Stock = {
+    "set": (_BY_POINT, handlers.set_points),
+    "add": (_BY_POINT, handlers.add_to_points),
+    "scatter": (
+        {"field": _FIELD, "values": _VALUES, "ids": replace(_IDS, required=True, nullable=False)},
+        handlers.scatter_points,
+    ),
 }
 
 
 def stock_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
-    if spec.kind == "parameters":
+    if not spec.traits.spatial:
         optional = {name: replace(params.typed(param), required=False) for name, param in spec.params.items()}
-        stock: dict[str, tuple[dict[str, Param], Stager]] = {"set": (optional, handlers.set_parameters)}
+        stock: Stock = {"set": (optional, handlers.set_parameters)}
     else:
-        stock = _STOCK[spec.kind] if any(map(_is_writable, spec.fields.values())) else {}
+        stock = code_at(spec.traits.commands) if any(map(_is_writable, spec.fields.values())) else {}
     return {
         name: (CommandSpec(declared, spec.effects, stock=True, doc=stager.__doc__ or ""), partial(_write, stager))
         for name, (declared, stager) in stock.items()
@@ -76,7 +76,7 @@ def stock_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
 
 def stage(target: Any, name: str, /, **arguments: Any) -> Staged:
     """What a stock command of a mesh or point set would do on this rank. Nothing changes until its `commit`."""
-    return _STOCK[target.spec.kind][name][1](target, **arguments)
+    return code_at(target.spec.traits.commands)[name][1](target, **arguments)
 
 
 def _write(stager: Stager, target: Any, /, **arguments: Any) -> int:
@@ -97,7 +97,7 @@ def prepare(
     for blob in uploads:
         _check_blob_header(name, declared, args, blob)
         declared = {key: param for key, param in declared.items() if key != blob.param}
-    if command.stock and spec.kind == "parameters":
+    if command.stock and not spec.traits.spatial:
         return {} if uploads and not args else _new_values(spec, declared, args), command.effects
     checked = params.check(spec, declared, args)
     for key, param in declared.items():
@@ -151,7 +151,7 @@ def _check_overlap(spec: ObjectSpec, name: str, bounds: tuple[float, ...]) -> No
     """A region holds its low edges, where points on the domain's high edges lie, though no cell's centre does."""
     for axis, (low, high) in enumerate(zip(bounds, bounds[len(bounds) // 2 :], strict=False)):
         start, end = spec.domain[axis], spec.domain[axis + spec.dim]
-        if high <= start or low > end or (low == end and spec.kind == "mesh"):
+        if high <= start or low > end or (low == end and not spec.traits.on_walls):
             raise BadRequest(
                 f"{name} is wholly outside {spec.name}: its {'xyz'[axis]} runs from {low:.15g} to {high:.15g}, and the "
                 f"domain's from {start:.15g} to {end:.15g}; check its units and its coordinate system"
@@ -184,7 +184,7 @@ def _new_values(spec: ObjectSpec, declared: dict[str, Param], args: dict[str, An
 
 def _check_scatter(spec: ObjectSpec, args: dict[str, Any], uploaded: dict[str, tuple[int, ...]]) -> None:
     shape = uploaded.get("values") or args["values"].shape
-    if spec.kind == "points":
+    if spec.traits.roams:
         if shape[:1] != (ids := uploaded.get("ids") or args["ids"].shape):
             raise BadRequest(f"values must have a number or a row for each of the {ids[0]} ids, not shape {shape}")
         if "ids" in args and len(np.unique(args["ids"])) < shape[0]:

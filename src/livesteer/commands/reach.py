@@ -22,9 +22,9 @@ from livesteer.model.spec import ObjectSpec, name_in
 
 def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Sequence[Blob] = ()) -> bool:
     """For a gateway, which records the answer in the entry. `args` have passed `prepare`."""
-    if not spec.commands[name].stock or spec.kind == "parameters":
+    if not spec.commands[name].stock or not spec.traits.spatial:
         return False
-    if spec.kind == "points":
+    if spec.traits.roams:
         return args.get("ids") is not None or any(blob.param == "ids" for blob in uploads)
     if not spec.nested or spec.levels == 1:
         return False

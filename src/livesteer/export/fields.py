@@ -56,7 +56,7 @@ class Fields:
     def cells(self, field: str, number: int) -> np.ndarray:
         """Of one patch, as ([z,] y, x)."""
         value = self.values[field]
-        if self.spec.kind == "points" or value.ndim > 1:
+        if not self.spec.traits.boxes or value.ndim > 1:
             return value[number]
         shape = (self.patches["hi"][number] - self.patches["lo"][number])[::-1]
         return value[self.starts[number] : self.starts[number + 1]].reshape(shape)
@@ -92,5 +92,5 @@ def check_whole(fields: Fields, what: str) -> None:
 
 
 def check_mesh(spec: ObjectSpec, what: str) -> None:
-    if spec.kind != "mesh":
-        raise BadRequest(f"{what} takes a mesh, and {spec.name} is a set of points; use .nc or .zarr")
+    if not spec.traits.boxes:
+        raise BadRequest(f"{what} takes a mesh, and {spec.name} is a {spec.traits.noun}; use .nc or .zarr")

@@ -37,7 +37,7 @@ def to_dataset(fields: Fields) -> Any:
     labels, axes = array_labels(fields.values, _COORDINATES), "xyz"[: spec.dim]
     coords: dict[str, Any] = {"step": fields.step, "time": ((), fields.time, time_unit_of(spec, "units"))}
     spacing: list[float] = []
-    if spec.kind == "points":
+    if spec.traits.roams:
         order = np.argsort(fields.patches["id"])
         values = {name: value[order] for name, value in in_memory(fields).values.items()}
         dims = {name: ["id", f"{labels[name]}_column"][: value.ndim] for name, value in values.items()}

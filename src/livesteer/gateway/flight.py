@@ -113,9 +113,9 @@ class Flight(Struct, eq=False, gc=False):
             options = bool(args.get("where")), region if type(region) is str else type(region)
             kind: Any = key, path, read if type(read) is str else None, wordiness, options, derived
             items.append(Item(spec, key, path, kind, plan, bool(derived)))
-            opaque = opaque or bool(derived) or spec.kind == "points"
+            opaque = opaque or bool(derived) or spec.traits.roams
             # Only a mesh's reductions call that function on a few values at a time.
-            if derived and (spec.kind != "mesh" or plan.reply_bytes > _LARGE_BYTES):
+            if derived and (not spec.traits.boxes or plan.reply_bytes > _LARGE_BYTES):
                 self.slow = True
         self.items, self.stock, self.rounds, self.absent, self.name = items, stock, 0, 0, name
         self.opaque = opaque or not stock

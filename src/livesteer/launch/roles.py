@@ -30,6 +30,7 @@ from livesteer.launch.folder import private_folder, run_folder
 from livesteer.log.disk import try_lock
 from livesteer.model.cluster import Cluster, load_cluster, split_address
 from livesteer.model.errors import UsageError
+from livesteer.model.kinds import TRAITS
 
 END_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 CLOSE_S_MAX, TRIM_S = 10.0, 20.0
@@ -94,7 +95,7 @@ def preload(kind: str) -> None:
     for module in _MODULES[kind]:
         import_module(f"livesteer.{module}")
     if kind != "log":  # or the first queries would pay for these imports, out of the budget
-        for objects in ("mesh", "points", "parameters"):
+        for objects in TRAITS:
             import_module("livesteer.views").stock_views(objects)
     if kind == "agent":
         import_module("numpy.ma")  # which NumPy would import during the first query

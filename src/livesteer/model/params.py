@@ -129,7 +129,7 @@ def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]
             if param.required:
                 raise BadRequest(f"{name} is required: give a value of type {param.type}")
             value = param.default
-            if value is None and param.type == "region" and not param.nullable and spec.kind != "points":
+            if value is None and param.type == "region" and not param.nullable and not spec.traits.roams:
                 value = spec.domain
         checked[name] = None if value is None else _CHECKS[param.type](spec, name, param, value)
     return checked
@@ -163,7 +163,7 @@ def bind(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any])
             convert = _BINDS.get(params[name].type or typed(params[name]).type)
             if convert is not None:
                 bound[name] = convert(value)
-        elif spec.kind == "points" and name in params and params[name].type == "region" and not params[name].nullable:
+        elif spec.traits.roams and name in params and params[name].type == "region" and not params[name].nullable:
             bound[name] = Everywhere(spec.domain)
     return bound
 
@@ -259,7 +259,7 @@ def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
     if isinstance(wire, list) and len(wire) > len(spec.domain) > 0:
         raise BadRequest(f"{spec.name} is 2-D, so {name} must be [x0, y0, x1, y1], not 6 numbers")
     check_size(name, param, len(wire) if isinstance(wire, list) else 4)  # A polygon's bounds are four numbers.
-    return holding_walls(spec, wire) if spec.kind == "points" else wire
+    return holding_walls(spec, wire) if spec.traits.on_walls else wire
 
 
 def _point(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[float]:

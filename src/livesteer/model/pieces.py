@@ -18,6 +18,7 @@ from livesteer import _native
 from livesteer.model import cover
 from livesteer.model.errors import UsageError
 from livesteer.model.grid import Grid, grid_of
+from livesteer.model.kinds import code_at
 from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows, Storage
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
@@ -205,9 +206,8 @@ class ParametersPieces:
 
 
 Pieces = MeshPieces | PointsPieces | ParametersPieces
-_KINDS: dict[str, Any] = {"mesh": MeshPieces, "points": PointsPieces, "parameters": ParametersPieces}
 
 
 def make_pieces(spec: ObjectSpec, parts: Sequence[Part], step: int, time: float, previous: Any = None) -> Pieces:
     """`previous` is the same object's pieces at another step. No reference to it is kept."""
-    return _KINDS[spec.kind](spec, parts, step, time, previous)
+    return code_at(spec.traits.pieces)(spec, parts, step, time, previous)

@@ -48,7 +48,7 @@ def converted(polygons: list[Polygon], source: str, spec: ObjectSpec) -> Convert
     import shapely
 
     shapes = shapely.MultiPolygon([shapely.Polygon(rings[0], rings[1:]) for rings in polygons])
-    margins = (math.inf, *_MARGINS) if spec.kind == "points" else _MARGINS  # points may leave their domain
+    margins = (math.inf, *_MARGINS) if spec.traits.roams else _MARGINS  # points may leave their domain
     found = _converted(shapes.wkb, source, spec.crs, crs.outline_of(spec), crs.grain_of(spec), margins)
     if isinstance(found, str):
         raise BadRequest(

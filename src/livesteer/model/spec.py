@@ -7,8 +7,8 @@ from typing import Any, Literal
 from msgspec import Struct, msgpack
 
 from livesteer.model.errors import BadRequest, UsageError
+from livesteer.model.kinds import TRAITS, Kind, Traits
 
-Kind = Literal["mesh", "points", "parameters"]
 ParamType = Literal["float", "int", "bool", "str", "region", "point", "array", "shape", "field"]
 
 
@@ -89,6 +89,10 @@ class ObjectSpec(Struct, frozen=True):
     def key(self) -> str:
         """Names this incarnation, so that a request never reaches a later object of the same name."""
         return f"{self.name}#{self.incarnation}"
+
+    @property
+    def traits(self) -> Traits:
+        return TRAITS[self.kind]
 
     @property
     def dim(self) -> int:

@@ -557,7 +557,7 @@ def _passes_by(target: Steerable | None, command: Command) -> bool:
 def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:
     """A refusal, unless the object is declared as it was when the command was logged."""
     declared = spec.commands.get(command.name)
-    is_write = command.stock and spec.kind != "parameters"
+    is_write = command.stock and spec.traits.spatial
     if declared is None or declared.stock != command.stock:
         problem = f"has no {'stock' if command.stock else 'own'} command {command.name!r}"
     elif is_write and command.args.get("field") not in spec.fields:

@@ -14,9 +14,10 @@ import numpy as np
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import UsageError
 from livesteer.model.grid import grid_of
+from livesteer.model.kinds import TRAITS, Kind
 from livesteer.model.parts import Layout
 from livesteer.model.region import Region
-from livesteer.model.spec import Field, Kind, ObjectSpec
+from livesteer.model.spec import Field, ObjectSpec
 from livesteer.rank.comm import Communicator, from_first
 
 _ABSENT = object()
@@ -51,7 +52,7 @@ def spatial_spec(
     dim = len(box) // 2
     if len(box) not in (4, 6) or not all(math.isfinite(b - a) and a < b for a, b in zip(box, box[dim:], strict=False)):
         raise UsageError(f"the domain of {name} must be a low corner then a high one, in 2-D or 3-D, not {box}")
-    if kind == "mesh" and (np.shape(cells) != (dim,) or any(count < 1 or count % 1 for count in cells)):
+    if TRAITS[kind].boxes and (np.shape(cells) != (dim,) or any(count < 1 or count % 1 for count in cells)):
         raise UsageError(f"{name} needs a positive whole number of cells along each of its {dim} axes, not {cells}")
     for key, least in (("levels", 1), ("ghosts", 0)):
         if key in mesh:

@@ -6,37 +6,14 @@ import inspect
 from functools import cache
 
 from livesteer.model.errors import UsageError
+from livesteer.model.kinds import TRAITS, Kind
 from livesteer.model.params import typed
-from livesteer.model.spec import Kind, ViewSpec
+from livesteer.model.spec import ViewSpec
 from livesteer.model.view import load_view
-
-_STOCK = {
-    "mesh": {
-        "probe": "sampling:Probe",
-        "line": "sampling:Line",
-        "window": "window:Window",
-        "max": "reductions:Max",
-        "min": "reductions:Min",
-        "sum": "reductions:Sum",
-        "mean": "reductions:Mean",
-        "layout": "layouts:Layout",
-        "area": "reductions:Area",
-    },
-    "points": {
-        "rows": "listing:Rows",
-        "values": "listing:Values",
-        "max": "points:Max",
-        "min": "points:Min",
-        "sum": "points:Sum",
-        "mean": "points:Mean",
-        "layout": "listing:Layout",
-    },
-    "parameters": {"values": "parameters:Values"},
-}
 
 
 def stock_views(kind: Kind) -> dict[str, ViewSpec]:
-    return {name: describe(f"{__name__}.{path}") for name, path in _STOCK[kind].items()}
+    return {name: describe(f"{__name__}.{path}") for name, path in TRAITS[kind].views.items()}
 
 
 @cache

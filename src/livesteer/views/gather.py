@@ -44,7 +44,7 @@ class PinView(KeepView):
     params: ClassVar = {"region": REGION}
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        if spec.kind == "parameters":
+        if not spec.traits.spatial:
             raise BadRequest(f"{spec.name} has no fields to gather; ask for its values")
         fields = args["fields"]
         if not fields or len(set(fields)) < len(fields):
@@ -54,7 +54,7 @@ class PinView(KeepView):
         if (stored := len(stored_inputs(spec, fields))) > FIELDS_MAX:
             raise BadRequest(f"this gather reads {stored} stored fields, and the limit is {FIELDS_MAX}")
         checked = args | check(spec, self.params, {"region": args["region"]})
-        if spec.kind == "points":
+        if spec.traits.roams:
             return Plan(checked, cost_s=_PIN_S)
         # Covers describe the newest step, so they say nothing about who holds an earlier one.
         return Plan(checked, None if args["join"] else cover_of(spec, checked["region"]), None, _PIN_S)

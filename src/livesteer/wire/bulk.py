@@ -224,9 +224,7 @@ def cell_dtypes(
 
 
 def table_dtype(spec: ObjectSpec) -> np.dtype:
-    if spec.kind == "points":
-        return np.dtype([("id", "<i8"), ("position", "<f8", (spec.dim,)), ("rank", "<i8")])
-    return np.dtype([("level", "<i8"), ("lo", "<i8", (spec.dim,)), ("hi", "<i8", (spec.dim,)), ("rank", "<i8")])
+    return np.dtype([(name, dtype, (spec.dim,) if by_axis else ()) for name, dtype, by_axis in spec.traits.columns])
 
 
 def names_within(allowed: str, path: Path) -> tuple[str, ...]:

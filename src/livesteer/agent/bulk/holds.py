@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.agent.answers import Later
-from livesteer.agent.bulk.chunks import MeshChunks, NodeChunks, PointsChunks, items_in
+from livesteer.agent.bulk.chunks import NodeChunks, items_in
 from livesteer.agent.bulk.reserves import Reserves, lacking_bytes
 from livesteer.agent.bulk.single_frame import SingleFrame
 from livesteer.agent.frames import NodeFrame, NodeFrames
@@ -28,6 +28,7 @@ from livesteer.agent.slow_views import Worker
 from livesteer.frames import control
 from livesteer.frames.head import Ref
 from livesteer.frames.reader import FrameLost, RankReader, Reads
+from livesteer.model.kinds import code_at
 from livesteer.views.gather import LATE_STEPS, Offer, stored_inputs
 from livesteer.wire import bulk, tree
 
@@ -139,7 +140,7 @@ class Holds:
         frame, hold.matching = hold.frame, False
         with self._reading(hold, args["gather"]):
             pieces = frame.pieces(hold.key)
-            kind = MeshChunks if pieces.spec.kind == "mesh" else PointsChunks
+            kind = code_at(pieces.spec.traits.chunks)
             hold.chunks = kind(pieces, args["fields"], items(), args["chunk_bytes"])
         if in_use and (lacking := self._replace_buffers(hold)):
             self._end(args["gather"])

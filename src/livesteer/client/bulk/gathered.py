@@ -80,7 +80,7 @@ class Gathered(Fields):
         return one
 
     def __repr__(self) -> str:
-        items = f"{len(self)} {'points' if self.spec.kind == 'points' else 'patches'}"
+        items = f"{len(self)} {self.spec.traits.items}"
         name, gaps = f"{self.spec.name}.{','.join(self.values)}", "" if self.complete else ", INCOMPLETE"
         return f"<{name} at step {self.step}: {items}, {self.nbytes / 1e6:.1f} MB{gaps}>"
 

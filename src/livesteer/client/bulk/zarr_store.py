@@ -28,6 +28,7 @@ from livesteer.export.files import check_free
 from livesteer.log.disk import sync_folder as sync  # it syncs a file too
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.extras import library
+from livesteer.model.kinds import TRAITS
 from livesteer.wire import bulk
 
 FILE_BYTES = 16 << 20
@@ -55,7 +56,7 @@ def open_gather(path: str | os.PathLike[str]) -> Gathered:
     facts, arrays = dict(group.attrs[ATTRIBUTE]), dict(group.arrays())
     if facts["format"] not in FORMATS:
         raise BadRequest(f"{path} has format {facts['format']}, from a later release; upgrade livesteer")
-    names = ("id", "position", "rank") if facts["object"]["kind"] == "points" else ("level", "lo", "hi", "rank")
+    names = [name for name, *_ in TRAITS[facts["object"]["kind"]].columns]
     values = array_names(list(units_in(facts)))
     for name in (*values.values(), *names):
         if name not in arrays or not _has_all_files(path / name, arrays[name]):
@@ -194,10 +195,12 @@ class ZarrSink(Sink):
 
     def _describe(self, store: Path) -> None:
         spec, group = self.manifest.spec, _zarr().create_group(store, zarr_format=3)
-        item = "point" if spec.kind == "points" else "patch"
+        item = spec.traits.item
         for field, files in self._files.items():
-            within = [files.folder.name.replace("value", "column", 1)] if item == "point" else [*"zyx"[-spec.dim :]]
-            stacked = len(files.shape) > 1 or item == "point"
+            within = (
+                [files.folder.name.replace("value", "column", 1)] if not spec.traits.boxes else [*"zyx"[-spec.dim :]]
+            )
+            stacked = len(files.shape) > 1 or not spec.traits.boxes
             group.create_array(
                 files.folder.name,
                 shape=files.shape,
