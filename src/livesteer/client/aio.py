@@ -22,8 +22,9 @@ from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
 from livesteer.client.topology import FileWatch
-from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, GROUP, SCHEDULE, Outcome
+from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, FORGET, GROUP, SCHEDULE, Outcome
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
+from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
 from livesteer.wire import api, blobs, codec
@@ -185,6 +186,14 @@ class Run:
         while page := (await self._ask(api.History(0, after, scheduled=True), timeout)).records:
             records, after = records + page, page[-1].index
         return records
+
+    async def orders(self, timeout: float | None = None) -> list[Order]:
+        """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""
+        return (await self._ask(api.ListOrders(0, seen=self.session.seen), timeout)).orders
+
+    def forget(self, name: str, timeout: float | None = None) -> asyncio.Future[Ticket]:
+        """End a definition, track, record or alarm. What was kept can still be read."""
+        return self._send(api.Call("", FORGET, {"name": name}), {}, timeout)
 
     async def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
         """The run's health. With `nodes`, each agent adds its own figures."""

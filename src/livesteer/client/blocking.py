@@ -26,6 +26,7 @@ from livesteer.client.reply import Reply, whole
 from livesteer.client.session import seconds
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable, UsageError
+from livesteer.model.orders import Order
 from livesteer.wire import api
 
 CATALOGUE_AGE_S_MAX = 0.5
@@ -273,6 +274,14 @@ class Run:
     def schedules(self, timeout: float | None = None) -> list[api.Record]:
         """The schedules whose actions are still to run, in the order of the log."""
         return self._worker.call(self._inner.schedules, timeout)
+
+    def orders(self, timeout: float | None = None) -> list[Order]:
+        """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""
+        return self._worker.call(self._inner.orders, timeout)
+
+    def forget(self, name: str, timeout: float | None = None) -> Ticket:
+        """End a definition, track, record or alarm. What was kept can still be read."""
+        return Ticket(self._worker, self._worker.call(self._inner.forget, name, timeout))
 
     def status(self, nodes: bool = False, timeout: float | None = None) -> api.Status:
         """The run's health. With `nodes`, each agent adds its own figures."""

@@ -12,13 +12,25 @@ from msgspec.structs import replace
 
 from livesteer import commands
 from livesteer.commands import reach
+from livesteer.gateway import orders
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.command_kinds import guess
 from livesteer.gateway.placing import with_regions_placed
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
-from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, FORMAT, GROUP, SCHEDULE, Blob, Command
+from livesteer.model.entries import (
+    CANCEL,
+    ENTRY_BYTES_MAX,
+    FORGET,
+    FORMAT,
+    GROUP,
+    KINDS,
+    ORDER_KINDS,
+    SCHEDULE,
+    Blob,
+    Command,
+)
 from livesteer.model.errors import BadRequest
 from livesteer.model.units import units_of
 from livesteer.wire import api, blobs, codec
@@ -39,6 +51,8 @@ class BodyEncoder:
         call = api.Call(request.object, request.command, request.args, request.incarnation)
         blobs.check_together(list(map(blobs.size_of, request.uploads)))
         command = self._command(call, request.uploads)
+        if not command.key and command.name in ORDER_KINDS:
+            orders.admit(self._run_state, command)
         command = replace(command, format=FORMAT)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
         body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen)))
@@ -58,7 +72,9 @@ class BodyEncoder:
             return self._schedule(replace(schedule, action=_within(call, schedule.action)))
         if call.command == CANCEL:
             return Command("", CANCEL, {"index": _read(call, api.Cancel).index})
-        raise BadRequest(f"the run has no command {brief(call.command)}; its own are {GROUP}, {SCHEDULE} and {CANCEL}")
+        if call.command == FORGET:
+            return Command("", FORGET, {"name": _read(call, api.Forget).name})
+        raise BadRequest(f"the run has no command {brief(call.command)}; its own are {', '.join(sorted(KINDS))}")
 
     def _for_object(self, call: api.Call, uploads: list[Blob]) -> Command:
         spec = self._run_state.spec(call.object)

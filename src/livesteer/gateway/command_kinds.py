@@ -6,7 +6,7 @@ import math
 from collections.abc import Hashable, Mapping
 from typing import Any, NamedTuple
 
-from livesteer.model.entries import SCHEDULE, Command
+from livesteer.model.entries import GROUP, Command
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.views.basis import basis_of
@@ -26,7 +26,7 @@ class Guess(NamedTuple):
 def guess(command: Command, specs: Mapping[str, ObjectSpec]) -> Guess:
     if command.key:
         return _for_object(specs[name_in(command.key)], command)
-    if command.name == SCHEDULE or not command.parts:
+    if command.name != GROUP:
         return Guess(command.name, _LEAST_S)
     kinds, costs_s, opaque, _ = zip(*[guess(it, specs) for it in command.parts], strict=True)
     return Guess(frozenset(kinds), sum(costs_s), any(opaque))

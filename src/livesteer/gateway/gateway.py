@@ -264,6 +264,9 @@ class Gateway:
             case api.Describe():
                 await self.recorder.until(lambda: run_state.published)
                 return api.Catalogue(request.id, list(run_state.specs.values()))
+            case api.ListOrders():
+                await self.recorder.until(lambda: run_state.published and run_state.applied >= request.seen.index)
+                return api.OrderList(request.id, list(run_state.orders.live.values()))
             case api.History():
                 await self.recorder.hear_the_nodes()
                 if self.recorder.broken:  # a command that it lacks would seem safe to send again

@@ -6,12 +6,16 @@ import asyncio
 import math
 from functools import lru_cache
 
+from msgspec import Struct
+
 from livesteer.budget.allowance import Allowance
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import query_key
 from livesteer.model.cluster import Cluster
+from livesteer.model.entries import Command
 from livesteer.model.errors import BadRequest, Resumed
 from livesteer.model.grid import grid_of
+from livesteer.model.orders import Orders
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import View, load_view
 from livesteer.tree.children import Children, Holding, total_areas
@@ -27,6 +31,11 @@ _REASONS = {
 }
 
 
+class SentOrder(Struct, eq=False):
+    command: Command
+    index: int = 0  # once it is logged
+
+
 class RunState:
     def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt, self.has_stations = 0, bool(cluster.stations)
@@ -36,6 +45,9 @@ class RunState:
         self.specs: dict[str, ObjectSpec] = {}  # by name
         self.keys: dict[str, str] = {}  # their query keys
         self.disputed: set[str] = set()
+        self.orders = Orders()  # in force. It is replaced at each change.
+        self.orders_sent: list[SentOrder] = []  # through this gateway, and perhaps not applied yet
+        self._orders_listed = b""
         self.find_view = lru_cache(_VIEWS_KEPT)(self._find_view)
         self._children, self._cluster = children, cluster
         self._clock = asyncio.get_running_loop().time
@@ -169,6 +181,14 @@ class RunState:
             raise BadRequest(f"there is no object {name[:100]!r}; the run has {', '.join(self.specs) or 'none'}")
         return self.specs[name]
 
+    def expected_orders(self) -> Orders:
+        """As a command that is logged now will find them, unless another gateway's comes first."""
+        self.orders_sent = [it for it in self.orders_sent if not 0 < it.index <= self.applied]
+        orders = self.orders.copy() if self.orders_sent else self.orders
+        for it in self.orders_sent:
+            orders.apply(it.index, it.command, self.step)
+        return orders
+
     def _find_view(self, name: str, view: str, path: str | None) -> tuple[ObjectSpec, str, str, View]:
         """An object's declaration and query key, and a view's path and instance. Give `path` if it isn't declared."""
         in_doubt = name in self._deleted and name not in self.specs  # only the ranks can say that none has it
@@ -222,6 +242,9 @@ class RunState:
         self._stalls, self.dead = stalls, "dead" in stalls
         catalogue = children.catalogue  # a rank out of reach may have declared a deleted object again
         self._take_objects(catalogue.objects + (catalogue.deleted if heard != self.everyone else ()), catalogue.deleted)
+        if (listed := catalogue.orders[1]) != self._orders_listed:
+            self._orders_listed = listed
+            self.orders = codec.decoder(Orders).decode(listed) if listed else Orders()
         self.take_reports()
         return renewed
 

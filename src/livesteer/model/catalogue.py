@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from hashlib import blake2b
+from operator import itemgetter
 from typing import Any
 
 from msgspec import Struct, msgpack
@@ -25,6 +26,7 @@ class Catalogue(Struct, frozen=True, array_like=True):
     objects: tuple[bytes, ...] = ()  # encoded ObjectSpecs
     deleted: tuple[bytes, ...] = ()
     step: int = -1  # the run had reached it, so a command for one of these must not apply earlier
+    orders: tuple[int, bytes] = (0, b"")  # a revision of the `Orders`, and those encoded
 
 
 def newest(catalogues: list[Catalogue]) -> Catalogue:
@@ -32,7 +34,8 @@ def newest(catalogues: list[Catalogue]) -> Catalogue:
     objects = [spec for it in catalogues if it.revision == revision for spec in it.objects]
     deleted = [spec for it in catalogues if it.revision == revision for spec in it.deleted]
     step = max([it.step for it in catalogues], default=-1)
-    return Catalogue(revision, tuple(dict.fromkeys(objects)), tuple(dict.fromkeys(deleted)), step)
+    orders = max([it.orders for it in catalogues], key=itemgetter(0), default=(0, b""))
+    return Catalogue(revision, tuple(dict.fromkeys(objects)), tuple(dict.fromkeys(deleted)), step, orders)
 
 
 def query_key(spec: ObjectSpec) -> str:

@@ -26,7 +26,9 @@ ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
 SCHEDULES_MAX = 1000  # whose actions have yet to run
 GROUP, SCHEDULE, CANCEL = "all", "schedule", "cancel"  # the commands of the run itself, whose key is empty
-KINDS = frozenset({GROUP, SCHEDULE, CANCEL})  # what this release can read, besides the commands of objects
+DEFINE, TRACK, RECORD, ALARM, FORGET = "define", "track", "record", "alarm", "forget"  # and those of `model.orders`
+ORDER_KINDS = frozenset({DEFINE, TRACK, RECORD, ALARM, FORGET})
+KINDS = frozenset({GROUP, SCHEDULE, CANCEL, *ORDER_KINDS})  # what this release can read, besides objects' commands
 LOST = "lost"  # stands in the history for a command that a restored log lacks, and its checkpoint holds
 STOP = "stop"  # the effect that ends a job, and so is not given again to a later attempt
 WAIT_FOR_TURN_S = 0.25  # the longest that a gateway keeps a command out of the log before it refuses it
@@ -115,6 +117,7 @@ class Cause(StrEnum):
     DECLARATION = "declaration"  # the object, command, field, parameter or unit is not declared as it was
     INPUT = "input"  # its values, ids or region don't fit what the ranks hold
     SCHEDULE = "schedule"  # the schedule can't be kept, or there is none to cancel
+    ORDER = "order"  # its name is taken, there is no room for it, or there is none to forget
 
 
 class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -204,6 +207,8 @@ class Progress(Struct, frozen=True):
     effects: list[str] = []  # of commands that it holds, which the solver has yet to hear of
     units: dict[str, dict[str, str]] = {}  # of `values`
     kinds: list[str] = []  # that a reader must know
+    orders: bytes = b""  # an encoded `Orders`, if there has been any
+    duties: dict[str, bytes] = {}  # what the ranks have worked out for them
 
     def known_outcomes(self) -> list[Outcome]:
         """`outcomes`, from a checkpoint of any format."""

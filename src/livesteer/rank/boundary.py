@@ -39,6 +39,7 @@ from livesteer.rank.effects import Effects
 from livesteer.rank.lane import Lane
 from livesteer.rank.node import Node
 from livesteer.rank.opening import AttemptStart
+from livesteer.rank.orders import Duties
 from livesteer.rank.publisher import Publisher
 from livesteer.rank.schedules import Pace
 from livesteer.rank.voter import Voter
@@ -59,6 +60,7 @@ class Boundary:
         *("_ordinal", "_passed", "_passed_before", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
         *("_sensor", "_settled", "_shown", "_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter"),
         *("_framing", "_stood_at", "_waiting", "_words", "_writer", "accounts", "excused", "lazy", "looking"),
+        *("_duties", "_waits"),
     )
 
     def __init__(
@@ -92,6 +94,7 @@ class Boundary:
         self._binding_s = 0.0
         self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
         self._lane = Lane(objects)
+        self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties)
 
         # What the solver has been told since the last `apply`.
         self.looking = True
@@ -115,6 +118,7 @@ class Boundary:
         # This boundary's work, from `apply` to `publish`.
         self._keeping = _NONE
         self._answering = False
+        self._waits = False  # some rank was told that nothing is looking, so the objects may be stale
         self._bound_s = 0.0  # that the solver has spent on binding for its sake
 
         # The last two quiet boundaries, each as a step and a time, until the rest of the rank is told of them.
@@ -157,7 +161,7 @@ class Boundary:
         if not last and self._gone_on[0] <= step:
             self._gone_on[0] = int(step) + 1
         self._reduces = self._agreed
-        waits = self._reopened and self._keeps_its_word()
+        self._waits = waits = self._reopened and self._keeps_its_word()
         alone = not (self._agreed or self._skips) and self._vote_alone(step)
         began = clock.now_s()
         if self._skips:
@@ -211,6 +215,10 @@ class Boundary:
             short, alone = self._reduces and self._skips > 0, not (self._reduces or voter.under_way)
             voter.part(parting.SAVING, 0.0, short, alone)
 
+    def save_duties(self) -> dict[str, bytes]:
+        self._duties.follow()
+        return self._duties.save()
+
     def publish(self, step: int, time: float) -> None:
         began = clock.now_s()
         self._ordinal += self._voter.note_publish(step)
@@ -220,7 +228,7 @@ class Boundary:
         else:
             self._passed = step, time
             self._sensor.add_quick(began)
-            if self._answering or self._keeping is not _NONE:
+            if self._answering or self._keeping is not _NONE or self._duties.busy:
                 self._sensor.begin()
                 self._show(step, time, False)
         if self._voter.standing_least < inf:
@@ -264,6 +272,7 @@ class Boundary:
         if not self._voter.parted:
             self._part(parting.CLOSING)
         self._commands.close()
+        self._duties.follow()
         self._objects.check()
         # The run ends with the newest frame for which any rank had room. One that is read in place may yet be lost.
         last = -np.array([self._kept, self._publisher.fleeting], float)
@@ -341,7 +350,7 @@ class Boundary:
             self._frame = due.frame or self._frame
 
     def _look(self) -> None:
-        due = self._asked or self._frame is not _NONE
+        due = self._asked or self._frame is not _NONE or self._duties.looking
         if self._commanding and not due:
             due = self._last > self._ledger.applied or self._commands.may_use_objects
         if due and not self.looking:
@@ -406,6 +415,7 @@ class Boundary:
                 effects = commands.apply(last, _BATCH_S * budget)
         finally:
             self._voter.follow_ledger()
+        self._duties.follow()
         self._words[ANSWERING] = _AT_COMMANDS * bool(effects)
         if due:
             self._commanded_at = self._steps
@@ -433,6 +443,7 @@ class Boundary:
         if self._publisher.redeclared:
             self._publisher.redeclared = False
             self._objects.check()
+        self._duties.follow()
         self._show(step, time, news)
 
     def _show(self, step: int, time: float, commanded: bool) -> None:
@@ -443,6 +454,7 @@ class Boundary:
             self._take_outside_time(self._cause(UPKEEP))
         cause = COMMANDS if commanded else UPKEEP
         with self._bindings:
+            served = bool(self._duties.busy) and self._serve(step, time)
             if answering:
                 self._answer(step, time)
                 cause = ANSWERS
@@ -453,7 +465,7 @@ class Boundary:
                     sensor.end(ANSWERS)
                 cause = COPIES if self._keeping is _LASTING else FRAMES
                 aside_s = self._keep_frame(step, time)
-        self._announce(step, time, commanded or keeping or answering, listed)
+        self._announce(step, time, commanded or keeping or answering or served, listed)
         if publisher.binding_s or publisher.lending_s:
             self._forget_outside_time()
         spent_s = sensor.end(cause)
@@ -464,6 +476,13 @@ class Boundary:
         self._settled = self._answering = False
         self._keeping = _NONE
         self._bound_s = 0.0
+
+    def _serve(self, step: int, time: float) -> bool:
+        """True if the orders have left something for the agent."""
+        mark = int(step), time, self._ledger.applied, self._ordinal
+        news = self._lane.serve(self._duties, self._node, mark, not self._waits)
+        self._sensor.end(UPKEEP)
+        return news
 
     def _answer(self, step: int, time: float) -> None:
         batches = self._voter.take_batches()
@@ -568,4 +587,4 @@ class Boundary:
                 self._voter.follow_node(None)  # the mailbox may be new
                 return
             self._follow_agent(self._node, moved=True)
-            self._objects.unshown = bool(self._objects.own)
+            self._objects.unshown = bool(self._objects.own or self._commands.orders.revision)

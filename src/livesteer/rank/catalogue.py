@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.errors import UsageError
+from livesteer.model.orders import Orders
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.comm import Communicator
 from livesteer.rank.declare import compare
@@ -28,6 +29,7 @@ class Objects:
         self._compared: dict[str, tuple[str, bytes]] = {}  # each one's kind and declaration, by name
         self._deleted: dict[str, bytes] = {}  # of those, since they were compared
         self._shown: dict[str, ObjectSpec] = {}  # declarations that were listed before they had been compared
+        self._orders = 0, b""
 
     def add(self, made: Steerable) -> None:
         key = self._query_keys[made.spec.name] = query_key(made.spec)
@@ -45,6 +47,14 @@ class Objects:
             self.live_meshes.pop(key, None)
         self.changed = self.unshown = True
         return self.own.pop(name, None)
+
+    def query_key(self, name: str) -> str:
+        """Empty if this rank lacks the object."""
+        return self._query_keys.get(name, "")
+
+    def list_orders(self, orders: Orders) -> None:
+        self._orders = orders.revision, codec.encode(orders)
+        self.unshown = True
 
     def check(self) -> None:
         """Notice new declarations. An object can be given views and commands at any time."""
@@ -71,5 +81,5 @@ class Objects:
         self._shown = {name: it.spec for name, it in self.own.items() if not it.compared}
         listed = {name: spec for name, (_, spec) in self._compared.items()}
         listed |= {name: codec.encode(spec) for name, spec in self._shown.items()}
-        catalogue = Catalogue(self._revision, tuple(listed.values()), tuple(self._deleted.values()), step)
+        catalogue = Catalogue(self._revision, tuple(listed.values()), tuple(self._deleted.values()), step, self._orders)
         self.unshown = node is not None and not node.show(catalogue)

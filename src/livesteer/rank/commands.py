@@ -22,11 +22,13 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from livesteer import _native
+from livesteer.budget.orders import room_us
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
     CANCEL,
     GROUP,
     KINDS,
+    ORDER_KINDS,
     RAN,
     SCHEDULE,
     STOP,
@@ -40,6 +42,7 @@ from livesteer.model.entries import (
     unknown_kind,
 )
 from livesteer.model.errors import UsageError
+from livesteer.model.orders import Orders
 from livesteer.model.spec import name_in
 from livesteer.rank.applier import VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.binding import Bindings
@@ -60,6 +63,7 @@ from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt, may_have_raised
 
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
+_PACE_SLACK = 1.25  # Steps may have become so much quicker since a gateway found room for an order.
 
 
 class Commands:
@@ -93,6 +97,7 @@ class Commands:
         self._uncounted, self._of_format_1 = comm, script.of_format_1
         dropped = resumed.schedules.keys() & script.skipped
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
+        self.orders: Orders = codec.decoder(Orders).decode(resumed.orders) if resumed.orders else Orders()
         self._times = ModelTimes(comm)
         self._repeats = Repeats(script, resumed.index, opening.revise)
         self._repeated: list[tuple[Receipt, Outcome]] = []  # in this batch, with what the log has saved
@@ -247,7 +252,12 @@ class Commands:
         is_over = self._closing or self.is_last or self._astray or self.failures.spoiled
         return self._vouched and self._comm.size > 1 and not (is_over or self.applying)
 
-    def checkpoint(self, values: dict[str, dict[str, Any]], units: dict[str, dict[str, str]]) -> bytes:
+    def checkpoint(
+        self,
+        values: dict[str, dict[str, Any]],
+        units: dict[str, dict[str, str]],
+        duties: Callable[[], dict[str, bytes]],
+    ) -> bytes:
         if self.applying:
             raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
         if why := self._astray or self.failures.spoiled:
@@ -275,6 +285,8 @@ class Commands:
                 effects=sorted(self._effects),
                 units=units,
                 kinds=sorted(self._kinds),
+                orders=codec.encode(self.orders) if self.orders.revision else b"",
+                duties=duties(),
             )
         )
 
@@ -457,6 +469,8 @@ class Commands:
             result = self._schedule(index, command, saved)
         elif not command.key and command.name == CANCEL:
             result = self._cancel(command.args["index"])
+        elif not command.key and command.name in ORDER_KINDS:
+            result = self._order(index, command, saved)
         else:
             arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
@@ -621,6 +635,17 @@ class Commands:
         if self._schedules.remove(index) is None and not (saved and saved.status == "cancelled"):
             return refusal(Cause.SCHEDULE, f"command {index} has no action that is still to run")
         self._note_action(index, Result("cancelled", True))
+        return Result("applied", True)
+
+    def _order(self, index: int, command: Command, saved: Outcome | None) -> Result:
+        orders, (budget, step_s) = self.orders, self.pace
+        if not self._repeats.binds(saved):
+            if reason := orders.objection(command):
+                return refusal(Cause.ORDER, reason)
+            taken_us = orders.cost_us if command.cost_us and budget and step_s else 0
+            if taken_us and command.cost_us > room_us(budget, _PACE_SLACK * step_s, taken_us):
+                return refusal(Cause.ORDER, "other tracks, records and alarms have left the budget no room for it")
+        orders.apply(index, command, self.step)
         return Result("applied", True)
 
     def _due_actions(self) -> Sequence[int]:

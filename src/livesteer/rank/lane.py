@@ -17,6 +17,7 @@ from typing import Any
 from livesteer.model.pieces import make_pieces
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.node import Node
+from livesteer.rank.orders import Duties
 from livesteer.views.batch import answer_staged
 
 
@@ -36,6 +37,13 @@ class Lane:
         answer_staged(node.board, node.outbox, asked, mark, self._pieces_of)
         if self._holding:
             self._let_go()
+
+    def serve(self, duties: Duties, node: Node | None, mark: tuple[int, float, int, int], may_look: bool) -> bool:
+        self._mark = mark
+        news = duties.serve(mark, self._pieces_of if may_look else None, node)
+        if self._holding:
+            self._let_go()
+        return news
 
     def _pieces_of(self, key: str) -> Any:
         """The pieces of the object with this query key, or None if it isn't here."""

@@ -304,7 +304,7 @@ class Steering:
         units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
         if self._commands.saves_together:
             self._boundary.meet_to_save(self.step)
-        return self._commands.checkpoint(values, units)
+        return self._commands.checkpoint(values, units, self._boundary.save_duties)
 
     def close(self) -> frozenset[str]:
         """End the run, and wait until the log has every outcome. Collective.

@@ -265,7 +265,8 @@ class Children:
         if listed:
             rosters = [it.roster for it in self.by_name.values() if it.roster.attempt == self.attempt]
             catalogue = newest([it.catalogue for it in rosters if it.catalogue])
-            self.catalogue = catalogue if catalogue.revision >= self.catalogue.revision else self.catalogue
+            if catalogue.revision >= self.catalogue.revision and catalogue.orders[0] >= self.catalogue.orders[0]:
+                self.catalogue = catalogue
         self._sort(child)
 
     def _take_report(self, child: Child, report: tree.Report) -> None:

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from livesteer.model import errors
 from livesteer.model.entries import Blob, Command, Outcome
+from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
 
 TIMEOUT_S_MAX = 300.0
@@ -209,6 +210,12 @@ class Cancel(Struct, forbid_unknown_fields=True):
     index: Annotated[int, Meta(ge=1, le=2**62)]  # of the schedule
 
 
+class Forget(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's command `forget`."""
+
+    name: str  # of a definition, track, record or alarm
+
+
 class Submit(Message):
     """Answered by Ack once durably logged, or by Failure. The run's own commands have an empty `object`.
 
@@ -265,6 +272,17 @@ class Describe(Message):
 
 class Catalogue(Message):
     objects: list[ObjectSpec]
+
+
+class ListOrders(Message):
+    """Answered by OrderList, once it shows the commands that the client has seen applied."""
+
+    timeout_s: float = 10.0
+    seen: Seen = Seen()
+
+
+class OrderList(Message):
+    orders: list[Order]  # in force, oldest first
 
 
 class History(Message):
@@ -380,7 +398,33 @@ class Failure(Message):
 
 
 Subscribing = Subscribe | SubscribeAll | Unsubscribe | Echo
-Request = Subscribing | Login | Ping | Query | QueryAll | Submit | Await | Describe | History | Inspect | SetBudget
+Request = (
+    Subscribing
+    | Login
+    | Ping
+    | Query
+    | QueryAll
+    | Submit
+    | Await
+    | Describe
+    | ListOrders
+    | History
+    | Inspect
+    | SetBudget
+)
 Response = (
-    Echo | Session | Moves | Ping | Reply | Replies | Ack | Outdated | Done | Catalogue | Records | Status | Failure
+    Echo
+    | Session
+    | Moves
+    | Ping
+    | Reply
+    | Replies
+    | Ack
+    | Outdated
+    | Done
+    | Catalogue
+    | OrderList
+    | Records
+    | Status
+    | Failure
 )

@@ -1,0 +1,50 @@
+"""Refuses an order before it is logged, if its name is taken or the budget can't carry it. The ranks settle races."""
+
+from __future__ import annotations
+
+import math
+
+from livesteer.budget import orders as budget
+from livesteer.gateway.run_state import RunState
+from livesteer.model.coordinates import brief
+from livesteer.model.entries import FORGET, Command
+from livesteer.model.errors import BadRequest, Overloaded, Unavailable
+from livesteer.model.orders import NAME_CHARS_MAX, NOUNS
+
+RETRY_AFTER_S = 30.0  # Only a change of the budget, or of the other orders, makes room.
+
+
+def admit(run_state: RunState, command: Command) -> None:
+    check_name(run_state, command)
+    if command.cost_us and command.cost_us > room_us(run_state):
+        raise overload(run_state, command, "ask for less, or less often")
+
+
+def check_name(run_state: RunState, command: Command) -> None:
+    name = command.args["name"]
+    if not (type(name) is str and 0 < len(name) <= NAME_CHARS_MAX and name.isprintable() and name == name.strip()):
+        raise BadRequest(
+            f"a name is 1 to {NAME_CHARS_MAX} printable characters with no space at either end, not {brief(name)}"
+        )
+    if objection := run_state.expected_orders().objection(command):
+        raise BadRequest(objection)
+    for spec in run_state.specs.values() if command.name != FORGET else ():
+        if name in spec.fields:
+            raise BadRequest(f"the name {name!r} is taken by a field of {spec.name}")
+
+
+def room_us(run_state: RunState) -> float:
+    """What one more order may cost the busiest core at each step."""
+    allowance, step_s = run_state.allowance, run_state.vitals.step_s
+    if not (allowance.period and 0 < step_s < math.inf):
+        raise Unavailable("the run has not timed its steps yet, so it can't tell what the budget would carry")
+    return budget.room_us(allowance.budget, step_s, run_state.expected_orders().cost_us)
+
+
+def overload(run_state: RunState, command: Command, cure: str) -> Overloaded:
+    return Overloaded(
+        f"this {NOUNS[command.name]} would take about {command.cost_us / 1e3:.2g} ms of each step, and the budget has "
+        f"{room_us(run_state) / 1e3:.2g} ms left for tracks, records and alarms; {cure}, forget another, or raise the "
+        "budget",
+        RETRY_AFTER_S,
+    )

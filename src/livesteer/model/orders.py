@@ -1,0 +1,101 @@
+"""Orders: logged commands that stay in force under a name. They are definitions, tracks, records and alarms.
+
+Every rank holds an equal registry, and changes it only by applying the log, or from what all ranks know alike. So an
+order begins and ends at one step everywhere, with no vote, and needs no steering process to go on. Checkpoints keep the
+registry, and gateways learn it with the list of objects. An order goes by its object's name, so it outlives a deletion.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from livesteer.model.entries import ALARM, DEFINE, FORGET, RECORD, TRACK, Command
+
+NAME_CHARS_MAX = 100
+LIVE_MAX = {DEFINE: 256, TRACK: 32, RECORD: 2048, ALARM: 256}
+LIVE_BYTES_MAX = 4 << 20  # of all their commands
+ENDED_MAX = 64
+NOUNS = {DEFINE: "definition", TRACK: "track", RECORD: "record", ALARM: "alarm"}
+
+
+class Order(Struct, frozen=True, omit_defaults=True):
+    """The command's `args` give the order's `name` and its `object`. Its `cost_us` is for each step, in the mean."""
+
+    index: int  # of its entry, which tells it from others that have had its name
+    command: Command
+    step: int = -1  # the first that counts
+    born: int = 0  # what `Orders.published` is while that step is published
+    size: int = 0  # of its command, in bytes
+    ended_step: int | None = None  # the first that no longer counts
+    state: dict[str, Any] = {}  # see `Orders.amend`
+
+    @property
+    def name(self) -> str:
+        return str(self.command.args["name"])
+
+    @property
+    def kind(self) -> str:
+        return self.command.name
+
+    @property
+    def object(self) -> str:
+        return str(self.command.args["object"])
+
+    @property
+    def args(self) -> dict[str, Any]:
+        return self.command.args
+
+
+class Orders(Struct, omit_defaults=True):
+    live: dict[str, Order] = {}  # by name, in the order of the log
+    ended: dict[str, Order] = {}  # the last that were forgotten, unless their names have been taken again
+    published: int = 0  # counts the steps that were published while ranks had any to serve, over all attempts
+    revision: int = 0  # counts the changes
+
+    def of(self, kind: str) -> list[Order]:
+        return [it for it in self.live.values() if it.command.name == kind]
+
+    @property
+    def cost_us(self) -> int:
+        return sum([it.command.cost_us for it in self.live.values()])
+
+    def copy(self) -> Orders:
+        return replace(self, live=dict(self.live), ended=dict(self.ended))
+
+    def objection(self, command: Command) -> str:
+        """Why an order can't be added or forgotten, or nothing."""
+        kind, name = command.name, command.args["name"]
+        if kind == FORGET:
+            return "" if name in self.live else f"there is no definition, track, record or alarm named {name!r}"
+        if other := self.live.get(name):
+            return f"the name {name!r} is taken by the {NOUNS[other.kind]} of {other.command.user}; forget that first"
+        if len(self.of(kind)) >= LIVE_MAX[kind]:
+            return f"a run may have {LIVE_MAX[kind]} {NOUNS[kind]}s at a time; forget one first"
+        if _size(command) + sum([it.size for it in self.live.values()]) > LIVE_BYTES_MAX:
+            return f"definitions, tracks, records and alarms may take {LIVE_BYTES_MAX >> 20} MiB in all to describe"
+        return ""
+
+    def apply(self, index: int, command: Command, step: int) -> None:
+        """It never fails, so that an entry can be repeated after another has been skipped."""
+        self.revision += 1
+        name = command.args["name"]
+        old = self.live.pop(name, None)
+        if command.name != FORGET:
+            self.ended.pop(name, None)
+            self.live[name] = Order(index, command, step, self.published, _size(command))
+        elif old:
+            self.ended[name] = replace(old, ended_step=step)
+            if len(self.ended) > ENDED_MAX:
+                del self.ended[next(iter(self.ended))]
+
+    def amend(self, name: str, state: dict[str, Any]) -> None:
+        """Note what has become of an order, for checkpoints and gateways. Call it alike on all ranks, and seldom."""
+        self.revision += 1
+        self.live[name] = replace(self.live[name], state=state)
+
+
+def _size(command: Command) -> int:
+    return len(msgpack.encode(command, enc_hook=lambda array: array.tobytes()))

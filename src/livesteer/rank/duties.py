@@ -1,0 +1,44 @@
+"""What one kind of order asks of a rank."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, ClassVar
+
+from livesteer.model.orders import Orders
+from livesteer.rank.catalogue import Objects
+from livesteer.rank.comm import Communicator
+from livesteer.rank.node import Node
+
+Mark = tuple[int, float, int, int]  # a step, its time, the last command applied, and its ordinal in the attempt
+PiecesOf = Callable[[str], Any]  # by query key; it gives None for an object that isn't here
+
+
+class Duty:
+    """All ranks call each method at the same moments. `saved` is what `save` gave the checkpoint."""
+
+    name: ClassVar[str]  # under which checkpoints keep what it saves
+
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
+        self.orders = orders
+        self.objects = objects
+        self.comm = comm
+
+    def follow(self) -> bool:
+        """The orders have changed, or the run has been resumed. Returns whether it has any to serve."""
+        raise NotImplementedError
+
+    def looks(self) -> bool:
+        """Whether the next `serve` may need the objects. It must be the same on all ranks."""
+        return True
+
+    def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
+        """In every `publish`. `pieces_of` is None on all ranks if no duty `looks`, or the budget leaves the step out.
+
+        `node` is None in a replay, and while shared memory is full. Return True to wake the agent, on all ranks alike.
+        """
+        raise NotImplementedError
+
+    def save(self) -> bytes:
+        """For a checkpoint. Only rank 0's is kept."""
+        return b""
