@@ -29,7 +29,7 @@ from bench.waits import Steps, Waits, percentile
 from bench.workload import STORM_RATE, Load
 
 BACKLOG_S = 300.0
-GATHER_TURN_S = 1.0  # a gather's buffers take a while to fill once its reader has stopped
+LONG_TURN_S = 1.0  # A gather's buffers take a while to fill, and a delay to travel along a chain of halo exchanges.
 PLANTED_SHARE = 0.02
 CONTROLS = ("control", "planted")
 GATHERING = ("gather", "gathers", "whole-gather")
@@ -104,7 +104,7 @@ class Driver:
         kind, step_s = name.partition(":")[0], self.step_s()
         # Turns time the solver, and on a virtual machine a core that spins can slow another.
         load = msgspec.structs.replace(self._load(name), duration_s=seconds / 2, exact=False)
-        turn_s = GATHER_TURN_S if kind in GATHERING else TURN_S
+        turn_s = LONG_TURN_S if kind in GATHERING or load.solver == "stencil" else TURN_S
         plan = Plan.fitted(load.seed, load.warm_up_s + load.duration_s, step_s, turn_s)
         planted_s = (kind == "planted") * PLANTED_SHARE * step_s / self.ranks_per_core
         plan = plan._replace(control=kind in CONTROLS, planted_s=planted_s)

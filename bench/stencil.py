@@ -59,18 +59,38 @@ def _run(told: dict[str, Any], steps: int, first: int, visit: Callable[[Names], 
     return names
 
 
+class Leads:
+    """Rank 0 keeps the step log, but with no reduction it can run many steps ahead of the slowest rank.
+
+    It does so in a bare turn, and a ballot then holds it back at no cost to the run. So a step is timed by its last rank.
+    """
+
+    def __init__(self) -> None:
+        self.ended_at: list[float] = []
+
+    def begin(self) -> None:
+        del self.ended_at[:-1]
+
+    def end(self, comm: Any) -> list[float]:
+        """On rank 0, how much of its lead it has lost in each step since `begin`, in seconds. Collective."""
+        by_rank = comm.gather(self.ended_at)
+        return np.diff(by_rank[0] - np.max(by_rank, axis=0)).tolist() if by_rank else []
+
+
 def _take_turns(told: dict[str, Any]) -> None:
     from mpi4py import MPI
 
     rank = MPI.COMM_WORLD.rank
-    taker = TurnTaker(told["follower"], MPI.COMM_WORLD)
+    leads = Leads()
+    taker = TurnTaker(told["follower"], MPI.COMM_WORLD, leads)
     with open(told["step_log"], "a", buffering=1) as log:
 
         def visit(names: Names) -> tuple[bool, int]:
             step = names["step"]
+            leads.ended_at.append(time.time())
             taker.passed(step, names["turns"], names["steering"])
             if rank == 0:
-                log.write(f"{step} {time.time():.6f} 0 1 0\n")
+                log.write(f"{step} {leads.ended_at[-1]:.6f} 0 1 0\n")
             return taker.steers, step + 1
 
         _run(told, 10**12, 1, visit)

@@ -20,9 +20,9 @@ from bisect import bisect_right
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from itertools import cycle
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
-from bench.sweeps import Sweeps, spin
+from bench.sweeps import spin
 from livesteer import Param
 
 TICK_S = 0.001
@@ -64,10 +64,18 @@ class Switch(NamedTuple):
     bare_s: float  # the time in all bare turns so far
 
 
+class Noise(Protocol):
+    """Finds the part of each of rank 0's steps that says nothing about steering."""
+
+    def begin(self) -> None: ...
+
+    def end(self, comm: Any) -> list[float]: ...
+
+
 class TurnTaker:
     """A rank's side. The solver calls the library at a boundary only if `steers` is true, and then calls `passed`."""
 
-    def __init__(self, follower: str, comm: Any, sweeps: Sweeps | None = None) -> None:
+    def __init__(self, follower: str, comm: Any, sweeps: Noise | None = None) -> None:
         self.steers = True
         self._follower = follower if comm.rank == 0 else ""
         self._comm = comm
