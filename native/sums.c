@@ -5,7 +5,7 @@
 #define ROW_WORDS 8
 #define CORES 512
 enum { RANKS, AGENT, ELSEWHERE = 0 };
-enum { COMMANDS = 1, OWN_KINDS = 5 };
+enum { COMMANDS = 1, OWN_KINDS = 6 };
 
 static int read_clock(Sums *it, PyObject *name, double *reading) {
     PyObject *clock = name && it->clocks ? PyObject_GetItem(it->clocks, name) : (malformed(), NULL);

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from msgspec import Struct
 
-KINDS = ("upkeep", "commands", "frames", "answers", "agents")
+KINDS = ("upkeep", "commands", "frames", "answers", "agents", "orders")
 
 
 class Allowance(Struct, frozen=True, array_like=True, gc=False):
@@ -30,6 +30,8 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     pace: float = 0.0
     # `commands_s` includes the commands of this step and of all before it.
     commands_step: int = -1
+    # The most ranks that take turns on any core.
+    crowding: float = 1.0
 
     @property
     def share(self) -> float:

@@ -13,6 +13,7 @@ class Spent(NamedTuple):
     frames: float = 0.0  # the fresh ones
     copies: float = 0.0  # lasting frames
     answers: float = 0.0  # the ranks' own
+    orders: float = 0.0  # tracks, records and alarms
     agents: float = 0.0  # their quick answers, and sending those of the ranks
     background: float = 0.0  # their threads: slow views, gathers and uploads
     reports: float = 0.0  # their reports, beats and staging of commands
@@ -20,7 +21,7 @@ class Spent(NamedTuple):
     @property
     def fixed(self) -> float:
         """The part that no refusal of a query would save."""
-        return self.upkeep + self.frames + self.reports
+        return self.upkeep + self.frames + self.orders + self.reports
 
     @property
     def quick(self) -> float:
@@ -31,7 +32,7 @@ class Spent(NamedTuple):
     def shown(self) -> tuple[float, ...]:
         """By the Allowance's KINDS."""
         agents = self.agents + self.background + self.reports
-        return self.upkeep, self.commands, self.frames + self.copies, self.answers, agents
+        return self.upkeep, self.commands, self.frames + self.copies, self.answers, agents, self.orders
 
 
 class Signals(NamedTuple):

@@ -9,7 +9,7 @@ load is counted, and nor is an agent that works while the solver sleeps.
 A step ends when its slowest rank does. So at each ballot the ranks vote how long they were busy, and how long they
 would have been without steering. The difference of the two maxima is what steering added, if ranks wait for each other
 only in that reduction. But a late rank also holds up its neighbours, so a part of the greatest time that was taken from
-any rank counts whatever its slack. With no reduction, a rank's slack is how far it is ahead of the last to vote.
+any rank counts whatever its slack. With no reduction, all of that time counts.
 
 Once a period they also vote what the time went on, which only divides that total.
 """
@@ -28,7 +28,7 @@ from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
 from livesteer.budget.reading import Reading, Signals, Spent
 
 # The kinds of a rank's own work, as they are placed in `Spent`.
-UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS = _OWN_KINDS = range(5)
+UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, ORDERS = _OWN_KINDS = range(6)
 NEIGHBOURS = 8  # that a late rank holds up; the slowest rank is among them by chance
 # Short calls are timed by the wall clock alone. One that seems to take longer than this has lost its core.
 QUICK_S_MAX = 3e-4
@@ -165,7 +165,7 @@ class Sensor(Sums):
         return least + [-float(it) for it in most]
 
     def count_period(self, votes: Sequence[float], in_step: bool) -> Reading:
-        """`in_step` says that no ballots were skipped, so that they show the ranks' slack."""
+        """`in_step` says that the ballots were in the solver's own reductions, so that they show its ranks' slack."""
         commanded_s, drift, ballot_s = votes[:3]
         frame_s, copy_s, fetch_s, drift_s_max, *most = [-it for it in votes[3:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))

@@ -26,6 +26,7 @@ _WORK = {
     "frames": "keeping frames",
     "answers": "answers in the ranks",
     "agents": "the agents' work",
+    "orders": "tracks, records and alarms",
 }
 _ADVICE = {
     "upkeep": "call the library at fewer steps",
@@ -33,6 +34,7 @@ _ADVICE = {
     "frames": "use stock views in place of gathers and the simulation's own, put the arrays in steering.share",
     "answers": "ask less often or about smaller regions, give the mesh set_bounds, put the arrays in steering.share",
     "agents": "ask less often or about smaller regions, or leave each node a core for its agent",
+    "orders": "forget some tracks or records, or take them at fewer steps",
     "spare": "ask less often or about smaller regions",
 }
 

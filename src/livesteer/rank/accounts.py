@@ -23,7 +23,7 @@ _LANE_TURN_S = 3.0
 class Accounts:
     """They are settled once a period, by votes that ride in a ballot."""
 
-    WIDTH = 2 + Sensor.WIDTH
+    WIDTH = 3 + Sensor.WIDTH
 
     def __init__(self, budget: float, sensor: Sensor) -> None:
         self.sensor = sensor
@@ -51,7 +51,8 @@ class Accounts:
         self._voted_step = self.commands_step
         self._node = node
         if not node:
-            return [0.0, 0.0, *self.sensor.cast_period(Signals(frameless=cramped or self._keeps_no_frames(now)), 1.0)]
+            signals = Signals(frameless=cramped or self._keeps_no_frames(now))
+            return [0.0, 0.0, -1.0, *self.sensor.cast_period(signals, 1.0)]
         floats, words = node.board.floats, node.outbox.ints
         self.calls = node.board.ints[board.CALLS]
         signals = Signals(
@@ -69,16 +70,17 @@ class Accounts:
         before_s, self._admitted_s = self._admitted_s, node.board.admitted_s()
         admitted_s = max(map(sub, self._admitted_s, before_s), default=0.0)
         # The newest budget counts, since a node whose agent is lost hears of no change.
-        return [-floats[board.BUDGET], -max(admitted_s, 0.0), *self.sensor.cast_period(signals, self.sharers)]
+        most = [floats[board.BUDGET], max(admitted_s, 0.0), self.sharers]
+        return [-it for it in most] + self.sensor.cast_period(signals, self.sharers)
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
-        reading = self.sensor.count_period(votes[2:], not rhythm.skipped_steps)
+        reading = self.sensor.count_period(votes[3:], in_step and not rhythm.skipped_steps)
         reading = reading._replace(admitted_s=-votes[1])
         if starting := controller.allowance.period < STARTING_PERIODS:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands))
         controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget)
-        controller.allowance = replace(controller.allowance, commands_step=self._voted_step)
+        controller.allowance = replace(controller.allowance, commands_step=self._voted_step, crowding=-votes[2])
         rhythm.settle(reading, controller)
         ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1))
         # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
