@@ -62,7 +62,7 @@ def _run(told: dict[str, Any], steps: int, first: int, visit: Callable[[Names], 
 class Leads:
     """Rank 0 keeps the step log, but with no reduction it can run many steps ahead of the slowest rank.
 
-    It does so in a bare turn, and a ballot then holds it back at no cost to the run. So a step is timed by its last rank.
+    It does so in a bare turn, and a ballot then holds it back at no cost. So a step is timed by its last rank.
     """
 
     def __init__(self) -> None:
