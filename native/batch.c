@@ -6,8 +6,7 @@
 
 static bool is_sound(const Question *question, size_t names) {
     const QuestionBody *body = &question->body;
-    size_t named = body->name_size;
-    for (uint32_t at = 0; at < body->conditions; at++) named += question->conditions[at].name_size;
+    size_t named = (size_t)body->name_size + body->where_size;
     for (const Segment *it = question->segments; it < question->segments + body->segments; it++)
         if (it->first < 0 || it->end > body->samples[0]) return false;
     for (int side = 0; side < 2; side++)
@@ -31,14 +30,14 @@ int question_open(Question *question, const char *data, size_t size) {
         question->globe = LOAD(Globe, data);
         data += sizeof(Globe), size -= sizeof(Globe);
     }
-    size_t segments = body->edges * sizeof(Edge), conditions = segments + body->segments * sizeof(Segment);
-    size_t boxes = conditions + body->conditions * sizeof(Condition), names = boxes + body->boxes * sizeof(LevelBox);
+    size_t segments = body->edges * sizeof(Edge), boxes = segments + body->segments * sizeof(Segment);
+    size_t names = boxes + body->boxes * sizeof(LevelBox);
     if (names > size) return malformed();
     char *copy = scratch_take(&question->scratch, size, 1);
     if (!copy) return -1;
     memcpy(copy, data, size);
     question->edges = (Edge *)copy, question->segments = (Segment *)(copy + segments);
-    question->conditions = (Condition *)(copy + conditions), question->boxes = (LevelBox *)(copy + boxes);
+    question->boxes = (LevelBox *)(copy + boxes);
     question->names = copy + names;
     if (is_sound(question, size - names)) return 0;
     scratch_free(&question->scratch);

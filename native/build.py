@@ -13,6 +13,7 @@ HERE = Path(__file__).resolve().parent
 TARGET = HERE.parent / "src" / "livesteer" / f"_native{sysconfig.get_config_var('EXT_SUFFIX')}"
 # With no fused multiply-adds and no flags for this CPU, every node of a cluster runs it and gets the same bits.
 FLAGS = ["-std=gnu11", "-O3", "-ffp-contract=off", "-fwrapv", "-fno-strict-aliasing", "-fvisibility=hidden", "-Wall"]
+FLAGS += ["-fno-math-errno"]  # so that square roots are vectorised
 NEEDS = "Livesteer needs a C compiler and Python's headers: on Debian or Ubuntu, apt install gcc python3-dev"
 
 

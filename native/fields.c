@@ -19,43 +19,74 @@ typedef struct {
 struct Field {
     Field *next;
     Mesh *mesh;
-    PyObject *name;
+    PyObject *name;   /* text, or the bytes of a client's program */
+    PyObject *packed; /* the bytes of `program`, or NULL */
+    Program program;
     PyObject *derive, *inputs; /* a function and a tuple of names, or NULL */
     PyObject *storages, *bounds[2], *memos[3];
     Storage parts[];
 };
 
+static Field *field_called(Mesh *mesh, PyObject *name);
+
+/* Its inputs are never expressions themselves. */
+static int open_program(Mesh *mesh, Program *program, PyObject *packed) {
+    if (program_open(program, PyBytes_AS_STRING(packed), PyBytes_GET_SIZE(packed), &mesh->scratch)) return -1;
+    for (Input *input = program->inputs; input < program->inputs + program->head.inputs; input++) {
+        PyObject *name = PyUnicode_FromStringAndSize(input->name, input->name_size);
+        input->field = name ? field_called(mesh, name) : NULL;
+        Py_XDECREF(name);
+        if (!input->field) return -1;
+        if (input->field->packed || (input->field->derive && input->kind != F8)) return malformed();
+    }
+    return 0;
+}
+
+static PyObject *recipe_of(Mesh *mesh, PyObject *name) {
+    if (PyBytes_Check(name)) return Py_NewRef(name);
+    PyObject *derived = attribute(mesh->pieces, NAME("derived"));
+    PyObject *recipe = derived ? PyObject_GetItem(derived, name) : NULL;
+    Py_XDECREF(derived);
+    return recipe;
+}
+
 static Field *new_field(Mesh *mesh, PyObject *name) {
     size_t size = sizeof(Field) + mesh->table->parts * sizeof(Storage);
     Field *field = scratch_take(&mesh->scratch, 1, size);
-    PyObject *derived = field ? attribute(mesh->pieces, NAME("derived")) : NULL;
-    PyObject *recipe = derived ? PyObject_GetItem(derived, name) : NULL, *derive = NULL, *inputs = NULL;
-    bool known = recipe && (recipe == Py_None || PyArg_ParseTuple(recipe, "OO!", &derive, &PyTuple_Type, &inputs));
+    PyObject *recipe = field ? recipe_of(mesh, name) : NULL, *derive = NULL, *inputs = NULL;
+    if (!recipe) return NULL;
+    memset(field, 0, size);
+    PyObject *packed = PyBytes_Check(recipe) ? recipe : NULL;
+    bool known = packed ? !open_program(mesh, &field->program, packed)
+                        : recipe == Py_None || PyArg_ParseTuple(recipe, "OO!", &derive, &PyTuple_Type, &inputs);
     if (known) {
-        memset(field, 0, size);
         field->next = mesh->fields, field->mesh = mesh, field->name = Py_NewRef(name);
-        field->derive = Py_XNewRef(derive), field->inputs = Py_XNewRef(inputs);
+        field->packed = Py_XNewRef(packed), field->derive = Py_XNewRef(derive), field->inputs = Py_XNewRef(inputs);
         mesh->fields = field;
     }
-    Py_XDECREF(recipe);
-    Py_XDECREF(derived);
+    Py_DECREF(recipe);
     return known ? field : NULL;
 }
 
 static Field *field_called(Mesh *mesh, PyObject *name) {
     for (Field *field = mesh->fields; field; field = field->next)
-        if (!PyUnicode_Compare(field->name, name)) return field;
+        if (Py_TYPE(field->name) == Py_TYPE(name) && PyObject_RichCompareBool(field->name, name, Py_EQ) > 0)
+            return field;
     return PyErr_Occurred() ? NULL : new_field(mesh, name);
 }
 
+/* The text is a name, or a program. */
 Field *field_named(Mesh *mesh, const char *text, size_t size) {
-    PyObject *name = PyUnicode_FromStringAndSize(text, size);
+    bool is_program = size && (uint8_t)*text == PROGRAM_MARK;
+    PyObject *name = is_program ? PyBytes_FromStringAndSize(text, size) : PyUnicode_FromStringAndSize(text, size);
     Field *field = name ? field_called(mesh, name) : NULL;
     Py_XDECREF(name);
     return field;
 }
 
-bool field_is_derived(const Field *field) { return field->derive; }
+bool field_has_function(const Field *field) { return field->derive; }
+
+Program *field_program(Field *field) { return field->packed ? &field->program : NULL; }
 
 void mesh_close(Mesh *mesh) {
     for (Field *field = mesh->fields; field; field = field->next) {
@@ -64,6 +95,7 @@ void mesh_close(Mesh *mesh) {
             PyBuffer_Release(&part->array.view), PyBuffer_Release(&part->starts.view);
             PyBuffer_Release(&part->bounds[0].view), PyBuffer_Release(&part->bounds[1].view);
         }
+        Py_XDECREF(field->packed);
         PyObject *held[] = {field->name,      field->derive,   field->inputs,   field->storages, field->bounds[0],
                             field->bounds[1], field->memos[0], field->memos[1], field->memos[2]};
         for (size_t at = 0; at < sizeof held / sizeof *held; at++) Py_XDECREF(held[at]);

@@ -30,8 +30,8 @@ typedef struct PACKED {
 
 enum { IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT };
 
-/* The body of a question for a kernel. After it come its edges, segments, conditions and covering boxes, and last
- * the names of its field and of each condition's. */
+/* The body of a question for a kernel. After it come its edges, segments and covering boxes, and last its field and
+ * its condition. Each of those is a name, or a program. */
 typedef struct {
     Box reach;     /* no cell outside it matters */
     double box[6]; /* the region's bounds */
@@ -41,7 +41,7 @@ typedef struct {
     int32_t samples[2]; /* columns and rows */
     int32_t axes[2];    /* along a row, and along a column */
     int32_t limit;
-    uint32_t edges, segments, conditions, boxes, name_size;
+    uint32_t edges, segments, where_size, boxes, name_size;
     int32_t exponent; /* with ROUNDING, values are rounded to multiples of this power of two */
 } QuestionBody;
 
@@ -64,14 +64,21 @@ typedef struct {
     double from[3], to[3], start, stop;
 } Segment;
 
-/* The threshold is `value + rest`. `accepts` has a bit for each way in which a cell can compare with it. */
+/* A program. After it come its numbers, its operations, and its inputs, each of which is followed by its name. */
 typedef struct {
-    double value, rest;
-    int32_t accepts;
-    uint32_t name_size;
-} Condition;
+    uint8_t mark, unused;
+    uint16_t inputs, numbers, operations;
+} ProgramHead;
 
-enum { BELOW = 1, EQUAL = 2, ABOVE = 4 };
+enum { PROGRAM_MARK = 0xff }; /* with which no text begins */
+
+typedef struct {
+    uint16_t op, a, b, c;
+} Operation;
+
+typedef struct {
+    uint32_t kind, name_size;
+} InputHead;
 
 /* Answers are a run of these, each followed by its body. */
 typedef struct PACKED {

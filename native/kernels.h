@@ -230,9 +230,33 @@ INLINE const Patch *next_patch(const Table *table, const Patch *patch, const Box
 
 #define FOR_PATCHES(patch, table, box) for (const Patch *patch = NULL; (patch = next_patch(table, patch, box));)
 
-/* ---- fields.c ---- */
+/* ---- programs.c ---- */
 
 typedef struct Field Field;
+
+/* Whoever runs the program fills in the last three. */
+typedef struct {
+    Kind kind; /* F8, or else `values` holds the bits of 64-bit integers */
+    const char *name;
+    size_t name_size;
+    Field *field;
+    const double *values;
+    int64_t ahead; /* from those to what will be read later, in bytes, or 0 */
+} Input;
+
+typedef struct {
+    ProgramHead head;
+    Input *inputs;
+    Operation *operations;
+    const double **slots;
+    double *blocks;
+} Program;
+
+int program_open(Program *program, const char *data, size_t size, Scratch **scratch);
+void program_run(const Program *program, size_t first, size_t end, double *to);
+PyObject *py_evaluate(PyObject *module, PyObject *args);
+
+/* ---- fields.c ---- */
 
 /* Long loops call `breathe`, which now and then lets other threads run and calls `pause`, unless that is None. */
 typedef struct {
@@ -262,7 +286,8 @@ typedef struct {
 typedef int Gather(void *task, Field *field, char *to);
 
 Field *field_named(Mesh *mesh, const char *name, size_t size);
-bool field_is_derived(const Field *field);
+bool field_has_function(const Field *field);
+Program *field_program(Field *field); /* NULL unless it is an expression */
 int field_cells(Field *field, const Patch *patch, Cells *cells);
 int field_derive(Field *field, Gather *gather, void *task, size_t count, Py_buffer *values);
 int field_bound(Field *field, const Patch *patch, int sign, double *bound);
@@ -278,7 +303,6 @@ typedef struct {
     Globe globe;
     const Edge *edges;
     const Segment *segments;
-    const Condition *conditions;
     LevelBox *boxes;
     const char *names;
     Scratch *scratch;
@@ -392,7 +416,7 @@ typedef struct {
     int32_t count, bad, at, bad_at;
 } Summary;
 
-enum { LEFT_OUT, KEPT, UNKNOWN }; /* what a mask says of a cell; UNKNOWN if a condition's field is NaN there */
+enum { LEFT_OUT, KEPT, UNKNOWN }; /* what a mask says of a cell; UNKNOWN if the condition is NaN there */
 
 INLINE bool pair_above(Pair a, Pair b) { return a.value > b.value || (a.value == b.value && a.rest > b.rest); }
 
@@ -410,7 +434,12 @@ typedef struct {
 
 bool quick_extreme(const Rows *rows, int sign, Summary *summary);
 void pair_add(Pair *sum, Pair term);
-Summary summarise(const double *values, const double *rests, const uint8_t *keep, int32_t count, int sign);
+Summary summarise(const double *values, const double *rests, const uint8_t *keep, int32_t count, int sign,
+                  int64_t ahead);
+
+typedef enum { NO_CELLS, SOME_CELLS, ALL_CELLS } Share;
+
+Share narrow_mask(const double *condition, int32_t count, uint8_t *keep, bool masked);
 Tally tally_blank(void);
 void tally_offer(Tally *tally, Pair value, const Place *place);
 void tally_spoil(Tally *tally, int64_t bad, const Place *place);

@@ -21,6 +21,7 @@ SHIELDED(answer_staged)
 SHIELDED(condense)
 SHIELDED(cover_points)
 SHIELDED(cut)
+SHIELDED(evaluate)
 SHIELDED(join)
 SHIELDED(match_points)
 SHIELDED(paint)
@@ -54,6 +55,7 @@ static PyMethodDef functions[] = {
     {"means", py_means, METH_VARARGS},
     {"sweep", py_sweep, METH_VARARGS},
     {"digest", py_digest, METH_VARARGS},
+    {"evaluate", shielded_evaluate, METH_VARARGS},
     {"extent", (PyCFunction)(void (*)(void))py_extent, METH_FASTCALL},
     {"fingerprint", py_fingerprint, METH_O},
     {"grid", py_grid, METH_VARARGS},

@@ -1,7 +1,8 @@
 /* Maxima, minima, sums and areas of a mesh.
  *
- * Selected cells are copied out in chunks, derived by the simulation's own function if need be, and summarised tile
- * by tile. Summaries of whole tiles are kept for the step's other questions, which therefore share one scan. If the
+ * Selected tiles are queued in chunks, since the simulation's own functions are slow to call. Then each is read, where
+ * it lies if possible, and summarised while it is in the first cache.
+ * Summaries of whole tiles are kept for the step's other questions, which therefore share one scan. If the
  * solver gave bounds, an extreme reads the likeliest patches first, and then only those that could still win.
  * If one that it reads exceeds its bound, it starts again and reads all.
  */
@@ -14,16 +15,32 @@
 #define LIKELIEST_MAX 64
 #define BOUND_ROUNDING 1e-6 /* a solver may work its bounds out in another way, or in single precision */
 
+/* Gives one field's values for each queued job in turn. */
+typedef struct Column {
+    Field *field;
+    Kind kind;             /* F8, or that of 64-bit integers whose bits are wanted */
+    bool exact;            /* whether 64-bit integers are to have `rests` */
+    struct Column *inputs; /* of an expression */
+    const double *values, *rests;
+    int64_t ahead;     /* from values that are read where they lie to the next job's, in bytes; otherwise 0 */
+    double *memory[2]; /* for a tile's values and rests, once that is needed */
+    int64_t chunk;     /* in which it was last read */
+    int32_t number;    /* of the job after that one, whose cells are `next` */
+    Cells next;
+} Column;
+
 typedef struct {
     Mesh *mesh;
-    const Question *question;
-    Field *field; /* NULL for an area */
+    Question *question;
+    Field *field;         /* NULL for an area */
+    Column column, where; /* each may have no field */
     int sign;
     bool searching, disproved; /* among patches with bounds, and one of those is not true */
     Tally tally;
     uint8_t *known; /* whether each tile has a summary; NULL if none are kept */
     Summary *summaries;
     int32_t queued, cells;
+    int64_t chunk; /* counts those that have been read */
     Selection selection;
     struct {
         Job job;
@@ -31,12 +48,6 @@ typedef struct {
     } queue[CHUNK_JOBS];
     uint8_t keep[CHUNK_CELLS];
 } Scan;
-
-/* A chunk of one field. */
-typedef struct {
-    double *values, *rests, *memory;
-    Py_buffer derived;
-} Column;
 
 /* A patch in which no sign * value exceeds `bound`. */
 typedef struct {
@@ -139,81 +150,109 @@ static int open_job(const Scan *scan, Field *field, int32_t number, Cells *cells
     return number + 1 < scan->queued ? find_corner(field, &scan->queue[number + 1].job, next) : 0;
 }
 
-/* If `rests` is given, it is pointed at room after the values as soon as an array of 64-bit integers is met. */
-static int read_chunk(const Scan *scan, Field *field, double *values, double **rests) {
+static void copy_job(const Job *job, const Cells *cells, int64_t ahead, double *values, double *rests) {
+    int64_t width = job->size[0], rows = job->size[1], at = 0;
+    const int64_t *stride = cells->stride;
+    if (stride[1] == width * stride[0]) width *= rows, rows = 1;
+    for (int64_t k = 0; k < job->size[2]; k++)
+        for (int64_t j = 0; j < rows; j++, at += width) {
+            const char *row = cells->base + k * stride[2] + j * stride[1];
+            read_run(cells->kind, row, ahead, stride[0], width, values + at, rests ? rests + at : NULL);
+        }
+}
+
+static int gather(void *task, Field *field, char *to) {
+    const Scan *scan = task;
     Cells cells, next;
-    for (int32_t number = 0, at = 0; number < scan->queued; number++) {
+    for (int32_t number = 0; number < scan->queued; number++) {
         const Job *job = &scan->queue[number].job;
         if (open_job(scan, field, number, &cells, &next)) return -1;
-        if (rests && !*rests && is_wide(cells.kind))
-            *rests = memset(values + scan->cells, 0, scan->cells * sizeof *values);
-        int64_t width = job->size[0], rows = job->size[1], *stride = cells.stride;
-        if (stride[1] == width * stride[0]) width *= rows, rows = 1;
-        for (int64_t k = 0; k < job->size[2]; k++)
-            for (int64_t j = 0; j < rows; j++, at += width) {
-                double *own = rests && *rests ? *rests + at : NULL;
-                const char *row = cells.base + k * stride[2] + j * stride[1];
-                read_run(cells.kind, row, next.base - cells.base, stride[0], width, values + at, own);
-            }
+        copy_job(job, &cells, next.base - cells.base, (double *)to, NULL);
+        to += job_cells(job) * sizeof(double);
     }
     return 0;
 }
 
-static int gather(void *scan, Field *field, char *to) { return read_chunk(scan, field, (double *)to, NULL); }
-
-static void column_close(Column *column) {
-    PyMem_Free(column->memory);
-    PyBuffer_Release(&column->derived);
+static int column_open(Column *column, Scan *scan, const char *text, size_t size) {
+    if (!(column->field = field_named(scan->mesh, text, size))) return -1;
+    const Program *program = field_program(column->field);
+    if (!program) return 0;
+    if (!(column->inputs = scratch_take(&scan->question->scratch, program->head.inputs, sizeof *column))) return -1;
+    for (int at = 0; at < program->head.inputs; at++)
+        column->inputs[at] = (Column){program->inputs[at].field, program->inputs[at].kind};
+    return 0;
 }
 
-static int column_read(Column *column, Scan *scan, Field *field) {
-    *column = (Column){0};
-    if (field_is_derived(field)) {
-        if (field_derive(field, gather, scan, scan->cells, &column->derived)) return -1;
-        column->values = column->derived.buf;
-        return 0;
-    }
-    if (!(column->values = column->memory = PyMem_Malloc(2 * scan->cells * sizeof(double))))
-        return PyErr_NoMemory(), -1;
-    if (!read_chunk(scan, field, column->values, &column->rests)) return 0;
-    column_close(column);
-    return -1;
+static double *column_memory(Column *column, Scan *scan, int which, size_t cells) {
+    double **memory = &column->memory[which];
+    return *memory ? *memory : (*memory = scratch_take(&scan->question->scratch, cells, sizeof(double)));
 }
 
-static int apply_conditions(Scan *scan) {
-    const Question *question = scan->question;
-    const char *name = question->names + question->body.name_size;
-    for (const Condition *it = question->conditions; it < question->conditions + question->body.conditions; it++) {
-        Field *field = field_named(scan->mesh, name, it->name_size);
-        Column column;
-        if (!field || column_read(&column, scan, field)) return -1;
-        Pair threshold = {it->value, it->rest};
-        for (int32_t at = 0; at < scan->cells; at++) {
-            Pair value = {column.values[at], column.rests ? column.rests[at] : 0};
-            int relation = pair_above(value, threshold) ? ABOVE : pair_above(threshold, value) ? BELOW : EQUAL;
-            if (isnan(value.value))
-                scan->keep[at] = scan->keep[at] ? UNKNOWN : LEFT_OUT;
-            else if (!(relation & it->accepts))
-                scan->keep[at] = LEFT_OUT;
-        }
-        column_close(&column);
-        name += it->name_size;
-    }
+static int read_stored(Column *column, Scan *scan, int32_t number) {
+    const Job *job = &scan->queue[number].job;
+    Cells cells;
+    bool skipped = number && (column->chunk != scan->chunk || column->number != number);
+    column->chunk = scan->chunk, column->number = number + 1;
+    if (skipped && find_corner(column->field, job, &column->next)) return -1;
+    if (open_job(scan, column->field, number, &cells, &column->next)) return -1;
+    if (column->kind != F8 && cells.kind != column->kind)
+        return usage_error("an array is not of its field's declared type");
+    if (column->kind != F8) cells.kind = F8;
+    int64_t ahead = column->next.base - cells.base;
+    column->values = (const double *)cells.base, column->rests = NULL, column->ahead = ahead;
+    bool in_one_run = cells.stride[0] == 8 && cells.stride[1] == 8 * job->size[0] && job->size[2] == 1;
+    if (cells.kind == F8 && in_one_run && (uintptr_t)cells.base % 8 == 0) return 0;
+    double *values = column_memory(column, scan, 0, TILE_CELLS), *rests = NULL;
+    if (!values || (column->exact && is_wide(cells.kind) && !(rests = column_memory(column, scan, 1, TILE_CELLS))))
+        return -1;
+    copy_job(job, &cells, ahead, values, rests);
+    column->values = values, column->rests = rests, column->ahead = 0;
+    return 0;
+}
+
+/* The function is called for a whole chunk. Its result is copied, since its next call may write over that. */
+static int read_derived(Column *column, Scan *scan, int32_t at) {
+    double *values = column_memory(column, scan, 0, CHUNK_CELLS);
+    Py_buffer derived;
+    if (!values) return -1;
+    column->values = values + at;
+    if (column->chunk == scan->chunk) return 0;
+    column->chunk = scan->chunk;
+    if (field_derive(column->field, gather, scan, scan->cells, &derived)) return -1;
+    memcpy(values, derived.buf, derived.len);
+    PyBuffer_Release(&derived);
     return 0;
 }
 
 /* `at` is the place of the job's first cell in the chunk. */
-static Summary summarise_job(const Scan *scan, const Column *column, const Job *job, int32_t at, bool masked) {
-    return summarise(column->values ? column->values + at : NULL, column->rests ? column->rests + at : NULL,
-                     masked ? scan->keep + at : NULL, job_cells(job), scan->sign);
+static int column_read(Column *column, Scan *scan, int32_t number, int32_t at) {
+    if (field_has_function(column->field)) return read_derived(column, scan, at);
+    if (!column->inputs) return read_stored(column, scan, number);
+    const Program *program = field_program(column->field);
+    double *values = column_memory(column, scan, 0, TILE_CELLS);
+    if (!(column->values = values)) return -1;
+    for (int input = 0; input < program->head.inputs; input++) {
+        Column *its = &column->inputs[input];
+        if (column_read(its, scan, number, at)) return -1;
+        program->inputs[input].values = its->values, program->inputs[input].ahead = its->ahead;
+    }
+    program_run(program, 0, job_cells(&scan->queue[number].job), values);
+    return 0;
+}
+
+/* `first` counts from the job's first cell, and `keep` is NULL if all count. */
+static Summary summarise_cells(const Scan *scan, const uint8_t *keep, int32_t first, int32_t count) {
+    const Column *column = &scan->column;
+    return summarise(column->values ? column->values + first : NULL, column->rests ? column->rests + first : NULL,
+                     keep ? keep + first : NULL, count, scan->sign, column->ahead);
 }
 
 /* On a globe, each row of cells has an area of its own. */
-static void fold_rows(Scan *scan, const Column *column, const Job *job, int32_t at, bool masked) {
-    for (int32_t k = 0; k < job->size[2]; k++)
+static void fold_rows(Scan *scan, const Job *job, const uint8_t *keep) {
+    for (int32_t k = 0, at = 0; k < job->size[2]; k++)
         for (int32_t j = 0; j < job->size[1]; j++, at += job->size[0]) {
             Job row = {job->patch, {job->first[0], job->first[1] + j, job->first[2] + k}, {job->size[0], 1, 1}};
-            Summary summary = summarise_job(scan, column, &row, at, masked);
+            Summary summary = summarise_cells(scan, keep, at, job->size[0]);
             fold(scan, &row, &summary);
         }
 }
@@ -228,7 +267,8 @@ static void take_summary(Scan *scan, const Job *job, const Summary *summary, boo
 static int search_in_place(Scan *scan) {
     Summary found[CHUNK_JOBS];
     Cells cells, next;
-    if (!scan->sign || field_is_derived(scan->field) || scan->question->body.flags & ON_GLOBE) return 0;
+    if (!scan->sign || scan->where.field || scan->question->body.flags & ON_GLOBE) return 0;
+    if (scan->column.inputs || field_has_function(scan->field)) return 0;
     for (int32_t number = 0; number < scan->queued; number++) {
         const Job *job = &scan->queue[number].job;
         if (open_job(scan, scan->field, number, &cells, &next)) return -1;
@@ -241,26 +281,33 @@ static int search_in_place(Scan *scan) {
     return 1;
 }
 
+/* Conditions tend to hold in all of a tile or none, and then it needs no mask, or no reading. */
+static int take_job(Scan *scan, int32_t number, int32_t at) {
+    const Job *job = &scan->queue[number].job;
+    uint8_t *keep = scan->keep + at;
+    bool masked = scan->queue[number].masked;
+    if (scan->where.field) {
+        if (column_read(&scan->where, scan, number, at)) return -1;
+        Share share = narrow_mask(scan->where.values, job_cells(job), keep, masked);
+        if (share == NO_CELLS) return 0;
+        masked |= share == SOME_CELLS;
+    }
+    if (scan->field && column_read(&scan->column, scan, number, at)) return -1;
+    if (scan->question->body.flags & ON_GLOBE) return fold_rows(scan, job, masked ? keep : NULL), 0;
+    Summary summary = summarise_cells(scan, masked ? keep : NULL, 0, job_cells(job));
+    take_summary(scan, job, &summary, masked);
+    return 0;
+}
+
 /* Reads and summarises the jobs that are queued. */
 static int flush(Scan *scan) {
-    Column column = {0};
     if (!scan->queued) return 0;
     if (breathe(scan->mesh->breath)) return -1;
     int searched = search_in_place(scan);
     if (searched) return searched < 0 ? -1 : 0;
-    if (apply_conditions(scan) || (scan->field && column_read(&column, scan, scan->field))) return -1;
-    for (int32_t number = 0, at = 0; number < scan->queued; number++) {
-        const Job *job = &scan->queue[number].job;
-        bool masked = scan->queue[number].masked;
-        if (scan->question->body.flags & ON_GLOBE) {
-            fold_rows(scan, &column, job, at, masked);
-        } else {
-            Summary summary = summarise_job(scan, &column, job, at, masked);
-            take_summary(scan, job, &summary, masked);
-        }
-        at += job_cells(job);
-    }
-    column_close(&column);
+    scan->chunk++;
+    for (int32_t number = 0, at = 0; number < scan->queued; at += job_cells(&scan->queue[number++].job))
+        if (take_job(scan, number, at)) return -1;
     scan->queued = scan->cells = 0;
     return 0;
 }
@@ -273,11 +320,9 @@ static int enqueue(void *task, const Job *job) {
     if ((scan->queued == CHUNK_JOBS || scan->cells + count > CHUNK_CELLS) && flush(scan)) return -1;
     if ((scan->selection.boxes || scan->question->body.edges) && breathe(scan->mesh->breath)) return -1;
     int32_t kept = selection_mask(&scan->selection, job, scan->keep + scan->cells);
-    bool conditional = scan->question->body.conditions;
     if (!kept) return 0;
     if (known && job->whole && kept == count) return fold(scan, job, known), 0;
-    if (conditional && kept == count) memset(scan->keep + scan->cells, KEPT, count);
-    scan->queue[scan->queued].job = *job, scan->queue[scan->queued].masked = conditional || kept < count;
+    scan->queue[scan->queued].job = *job, scan->queue[scan->queued].masked = kept < count;
     scan->queued++, scan->cells += count;
     return 0;
 }
@@ -364,9 +409,12 @@ static int scan_start(Scan *scan, Mesh *mesh, Question *question) {
     memset(scan, 0, offsetof(Scan, selection));
     scan->mesh = mesh, scan->question = question, scan->sign = body->sign;
     selection_start(&scan->selection, mesh->table, question);
+    const char *where = question->names + body->name_size;
+    if (body->where_size && column_open(&scan->where, scan, where, body->where_size)) return -1;
     if (!body->name_size) return body->sign ? malformed() : 0;
-    if (!(scan->field = field_named(mesh, question->names, body->name_size))) return -1;
-    if (body->conditions || body->flags & ON_GLOBE) return 0;
+    if (column_open(&scan->column, scan, question->names, body->name_size)) return -1;
+    scan->field = scan->column.field, scan->column.exact = true;
+    if (body->where_size || body->flags & ON_GLOBE) return 0;
     size_t tiles = mesh->table->tiles, flags = (tiles + 7) / 8 * 8;
     if (!(scan->known = (uint8_t *)field_memo(scan->field, scan->sign, flags, flags + tiles * sizeof(Summary))))
         return -1;
@@ -380,8 +428,8 @@ static int scan_all(Scan *scan, Mesh *mesh, Question *question, Candidate *candi
     const Box *reach = &question->body.reach;
     size_t count = 0, unbounded = 0;
     scan->tally = tally_blank(), scan->searching = scan->disproved = false;
-    /* A bound says nothing of the NaNs in a condition's field, and those are counted too. */
-    bool bounded = candidates && scan->sign && !question->body.conditions;
+    /* A bound says nothing of the NaNs in a condition, and those are counted too. */
+    bool bounded = candidates && scan->sign && !question->body.where_size;
     FOR_PATCHES(patch, table, reach) {
         Box within = clipped(&patch->box, reach);
         scan->tally.area += volume(&within), scan->tally.print += fingerprint(&within);

@@ -9,6 +9,7 @@
 
 #define LINE_BYTES 64
 #define ITEMS_USUAL 512 /* for which there is room on the stack */
+#define SAMPLES_A_BREATH 2048
 #define RUNS_AHEAD 16
 #define ANNOUNCED_BYTES_MAX 1024 /* of one run; the CPU foresees the rest of a longer one */
 #define SIFTED_SLOTS_MIN (1 << 18)
@@ -138,13 +139,42 @@ static int read_items(const Sampling *sampling, Field *field, Kind kind, char *t
 
 static int gather(void *sampling, Field *field, char *to) { return read_items(sampling, field, F8, to); }
 
+static int work_out(Sampling *sampling, Program *program, size_t count, char *to) {
+    Kind kind = sampling->question->body.kind;
+    Input *inputs = program->inputs, *end = inputs + program->head.inputs;
+    for (Input *input = inputs; input < end; input++) {
+        char *values = scratch_take(&sampling->question->scratch, count, sizeof(double));
+        Py_buffer derived;
+        if (!values) return -1;
+        input->values = (double *)values, input->ahead = 0;
+        if (!field_has_function(input->field)) {
+            if (read_items(sampling, input->field, input->kind, values)) return -1;
+        } else {
+            if (field_derive(input->field, gather, sampling, count, &derived)) return -1;
+            memcpy(values, derived.buf, derived.len);
+            PyBuffer_Release(&derived);
+        }
+    }
+    double values[SAMPLES_A_BREATH];
+    for (size_t some; (some = least(count, SAMPLES_A_BREATH)); count -= some, to += some * width_of(kind)) {
+        program_run(program, 0, some, values);
+        if (kind == F8) memcpy(to, values, some * sizeof *values);
+        for (size_t at = 0; kind != F8 && at < some; at++)
+            convert(F8, (char *)&values[at], kind, to + at * width_of(kind));
+        for (Input *input = inputs; input < end; input++) input->values += some;
+        if (breathe(sampling->mesh->breath)) return -1;
+    }
+    return 0;
+}
+
 static int read_values(Sampling *sampling, size_t count, char *to) {
     const Question *question = sampling->question;
     Kind kind = question->body.kind;
     Field *field = field_named(sampling->mesh, question->names, question->body.name_size);
     Py_buffer derived;
     if (!field) return -1;
-    if (!field_is_derived(field)) return read_items(sampling, field, kind, to);
+    if (field_program(field)) return work_out(sampling, field_program(field), count, to);
+    if (!field_has_function(field)) return read_items(sampling, field, kind, to);
     if (field_derive(field, gather, sampling, count, &derived)) return -1;
     for (size_t at = 0; at < count; at++) convert(F8, (char *)derived.buf + 8 * at, kind, to + at * width_of(kind));
     PyBuffer_Release(&derived);

@@ -20,11 +20,13 @@ void pair_add(Pair *sum, Pair term) {
 }
 
 /* The order of additions is written out, so that every compiler gives the same bits. */
-static double quick_sum(const double *values, int32_t count) {
+static double quick_sum(const double *values, int32_t count, int64_t ahead) {
     Doubles sums[LANES] = {0};
     int32_t at = 0;
-    for (; at + 2 * LANES <= count; at += 2 * LANES)
+    for (; at + 2 * LANES <= count; at += 2 * LANES) {
+        __builtin_prefetch((const char *)(values + at) + ahead, 0, 2);
         for (int lane = 0; lane < LANES; lane++) sums[lane] += *(const Doubles *)(values + at + 2 * lane);
+    }
     Doubles both = (sums[0] + sums[1]) + (sums[2] + sums[3]);
     double sum = both[0] + both[1];
     for (; at < count; at++) sum += values[at];
@@ -76,15 +78,26 @@ bool quick_extreme(const Rows *rows, int sign, Summary *summary) {
     return isfinite(sum[0] + sum[1]);
 }
 
+/* Says where a condition holds or is NaN. Only for SOME_CELLS does it write the mask, which it narrows if `masked`. */
+Share narrow_mask(const double *condition, int32_t count, uint8_t *restrict keep, bool masked) {
+    bool alike = !isnan(*condition) && !memcmp(condition, condition + 1, (count - 1) * sizeof *condition);
+    if (alike) return *condition ? ALL_CELLS : NO_CELLS;
+    if (!masked) memset(keep, KEPT, count);
+    for (int32_t at = 0; at < count; at++)
+        keep[at] = (keep[at] != LEFT_OUT) * ((condition[at] != 0) + (condition[at] != condition[at]));
+    return SOME_CELLS;
+}
+
 /* `rests` is only for 64-bit integers, and `keep` is NULL if all count. With no values, cells are only counted. */
-Summary summarise(const double *values, const double *rests, const uint8_t *keep, int32_t count, int sign) {
+Summary summarise(const double *values, const double *rests, const uint8_t *keep, int32_t count, int sign,
+                  int64_t ahead) {
     Summary summary;
     if (!keep && !rests && sign && count) {
         int32_t width = count % STRETCH ? count : STRETCH;
-        if (quick_extreme(&(Rows){(const char *)values, 8 * width, 0, width, count / width}, sign, &summary))
+        if (quick_extreme(&(Rows){(const char *)values, 8 * width, ahead, width, count / width}, sign, &summary))
             return summary;
     } else if (!keep && !rests && !sign) {
-        double sum = values ? quick_sum(values, count) : 0;
+        double sum = values ? quick_sum(values, count, ahead) : 0;
         if (isfinite(sum)) return (Summary){{sum, 0}, count};
     }
     summary = (Summary){{sign ? -INFINITY : 0, 0}};

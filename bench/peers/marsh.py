@@ -16,13 +16,14 @@ from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
 from saltmarsh import Boundary
+from saltmarsh.views import SPEED
 
 FIELDS = ("level", "u", "v", "inflow")
 
 
 def declare(domain: Any, cells: Any) -> list[ObjectSpec]:
     """`water`, `breach` and `turns`, with as much of each as the load uses."""
-    fields = {name: Field() for name in FIELDS} | {"speed": Field(derive="saltmarsh.views:speed", inputs=("u", "v"))}
+    fields = {name: Field() for name in FIELDS} | {"speed": Field(derive=SPEED)}
     water = ObjectSpec("water", "mesh", domain=tuple(domain), cells=tuple(cells), levels=5, fields=fields)
     breach = ObjectSpec("breach", "parameters", params={"inflow": Param(0.0, type="float")})
     timetable = {name: Param(type=type(value).__name__) for name, value in Plan()._asdict().items()}

@@ -16,7 +16,7 @@ from livesteer.model.view import load_view
 from livesteer.rank.declare import spatial_spec
 from livesteer.views import batch
 
-FIELDS = {"u": "m/s", "v": "m/s", "speed": Field("m/s", derive="saltmarsh.views:speed", inputs=("u", "v"))}
+FIELDS = {"u": "m/s", "v": "m/s", "speed": Field("m/s", derive="sqrt(u * u + v * v)")}
 SWEEP = np.ones(8 << 20)
 
 

@@ -36,7 +36,7 @@ from livesteer.wire import codec, link, tree
 
 DOMAIN = (0.0, 0.0, node.WIDTH, node.HEIGHT)
 FIELDS = {name: Field() for name in ("level", "u", "v")} | {name: Field(static=True) for name in ("bed", "inflow")}
-FIELDS["speed"] = Field(derive="saltmarsh.views:speed", inputs=("u", "v"))
+FIELDS["speed"] = Field(derive="sqrt(u * u + v * v)")
 GAUGES = {name: Field() for name in ("level", "peak", "peak_step", "since", "history")}
 BALLAST = np.zeros(64 << 17)
 QUERIES_A_FRAME = {"desk": 16, "wide": 16, "full": 200}  # 400 a second, and a frame every 40 ms or every 500

@@ -91,6 +91,9 @@ def select(table: object, question: bytes, /) -> bytes:
 def match_points(ids: np.ndarray, positions: np.ndarray, keep: np.ndarray, bounds: bytes, edges: bytes, /) -> None:
     """Clear the bools of the points that are outside a region, given its `bounds` and `edges` as doubles."""
 
+def evaluate(program: bytes, inputs: list[np.ndarray], out: np.ndarray, /) -> None:
+    """Run a packed program. All arrays are contiguous and aligned, with as many items of 8 bytes."""
+
 def tally_points(ids: np.ndarray, positions: np.ndarray, keep: np.ndarray, values: np.ndarray, sign: int, /) -> bytes:
     """`keep` is 0 to leave a row out, 1 to count it, and 2 to count it as not finite."""
 

@@ -22,6 +22,7 @@ from saltmarsh.patches import Memory
 from saltmarsh.quadtree import DOMAIN, FINEST, LEVELS
 from saltmarsh.stencil import VELOCITY_MAX
 from saltmarsh.turns import FOR_EVER, Timetable
+from saltmarsh.views import SPEED
 
 CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
 REFINES_PER_STEP = 3  # each may take a regrid
@@ -38,7 +39,10 @@ _WATER = {
     "inflow": Field("mm/h", static=True, low=-1e6, high=1e6, doc="Water added per unit area; negative drains it."),
     "age": Field("steps", writable=False, doc="A witness: equals the step in every cell."),
 }
-_SPEED = Field("m/s", derive="saltmarsh.views:speed", inputs=("u", "v"), doc="The water's speed.")
+_DERIVED = {
+    "speed": Field("m/s", derive=SPEED, doc="The water's speed."),
+    "depth": Field("m", derive="level - bed", doc="The water's depth; 0 where it is dry."),
+}
 _GAUGES = {
     "level": Field("m", writable=False, doc="The level now."),
     "peak": Field("m", writable=False, doc="The highest level at any step."),
@@ -114,9 +118,7 @@ class Steered:
     def declare(self, model: Model) -> None:
         self._model = model
         steering = self._steering
-        fields = {name: _WATER[name] for name in model.patches.fields} | (
-            {"speed": _SPEED} if model.patches.full else {}
-        )
+        fields = {name: _WATER[name] for name in model.patches.fields} | (_DERIVED if model.patches.full else {})
         self._water = steering.mesh(
             "water", cells=model.grid.cells, levels=LEVELS, fields=fields, regions=REGIONS, **_SPACE
         )

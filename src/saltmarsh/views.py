@@ -9,9 +9,7 @@ import numpy as np
 from livesteer import BadRequest, Param, View
 from saltmarsh.options import DRY_M, RING_STEPS
 
-
-def speed(u: np.ndarray, v: np.ndarray) -> np.ndarray:
-    return np.sqrt(u * u + v * v)
+SPEED = "sqrt(u * u + v * v)"  # to the last bit as the solver works out its bounds
 
 
 class Volume(View):

@@ -167,8 +167,8 @@ def test_points_are_gathered_with_their_ids(run, tmp_path):
 @pytest.mark.parametrize(
     ("name", "field", "options", "message"),
     [
-        ("water", "depth", {}, "no field 'depth'"),
-        ("water", ["age", "depth"], {}, "no field 'depth'"),
+        ("water", "salt", {}, "no field 'salt'"),
+        ("water", ["age", "salt"], {}, "no field 'salt'"),
         ("water", ["age", "age"], {}, "each field to gather once"),
         ("water", [], {}, "each field to gather once"),
         ("water", "age", {"region": "moon"}, "no region 'moon'"),
@@ -219,8 +219,8 @@ def test_http_gives_a_tar_that_ends_with_its_description(cluster, run):
     assert "000000.value_u.npy" in files
     assert (np.load(io.BytesIO(files["000000.value_age.npy"])) == json.loads(files["gather.json"])["step"]).all()
     with pytest.raises(urllib.error.HTTPError) as refusal:
-        fetch(cluster, "field=depth")
-    assert refusal.value.code == 400 and b"no field 'depth'" in refusal.value.read()
+        fetch(cluster, "field=salt")
+    assert refusal.value.code == 400 and b"no field 'salt'" in refusal.value.read()
 
 
 def test_the_command_line_saves_a_region_from_a_file(cluster, tmp_path):

@@ -71,7 +71,7 @@ def test_a_field_that_fails_within_a_large_patch_says_why(plate, tmp_path):
 def chunks(spec, levels, lo, hi, storage, region):
     layout = Layout(*(np.array(it, np.int64) for it in (levels, lo, hi, range(len(levels)))))
     pieces = MeshPieces(spec, [MeshPart(0, layout, {"f": storage})], 1, 1.0, None)
-    return MeshChunks(pieces, ["f"], items_in(pieces, region), bulk.CHUNK_BYTES)
+    return MeshChunks(pieces, {"f": "f"}, items_in(pieces, region), bulk.CHUNK_BYTES)
 
 
 @pytest.mark.parametrize("shape", [SHAPE, (3, 1400, 1000)])

@@ -10,7 +10,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec
-from livesteer.views import conditions
+from livesteer.model.stacks import read_field
 from livesteer.views.window import Window
 from tests.views.meshes import Mesh, ask, on_nodes
 from tests.views.test_mesh_views import same_samples, window_points
@@ -231,8 +231,7 @@ def test_where_leaves_out_the_no_data_values_of_float32(marker):
 
 def test_a_whole_threshold_is_exact_however_it_is_written():
     spec = ObjectSpec("p", "points", domain=(0, 0, 1, 1), fields={"n": Field(dtype="int64")})
-    [(_, accepts, threshold)] = conditions.parse(spec, "n > 1e18")
-    assert conditions.holds(np.array([10**18, 10**18 + 1]), accepts, threshold).tolist() == [False, True]
+    assert read_field(spec, "n > 1e18", lambda _: np.array([10**18, 10**18 + 1])).tolist() == [False, True]
 
 
 @pytest.mark.parametrize(

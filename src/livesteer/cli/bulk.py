@@ -12,6 +12,7 @@ import click
 
 from livesteer.cli.client_options import connected, last_kept_option
 from livesteer.cli.client_words import parse_arguments
+from livesteer.model import syntax
 from livesteer.model.spec import Param
 
 if TYPE_CHECKING:
@@ -52,7 +53,7 @@ def gather(
     where = parse_arguments((f"region={region}",), {"region": Param(type="region")}) if region else {}
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that a job's time limit leaves no half store
     target = run[name]
-    got = target.gather(field if field in target.spec.fields else field.split(","), out=out, **where, **options)
+    got = target.gather(field if field in target.spec.fields else syntax.listed(field), out=out, **where, **options)
     seconds = time.monotonic() - started
     if as_json:
         facts = {"out": str(out), "step": got.step, "time": got.time, "patches": len(got), "bytes": got.nbytes}

@@ -15,12 +15,14 @@ from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tally
 from livesteer.model.catalogue import check_key
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import resolve
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan
 from livesteer.views import batch as batches
 from livesteer.wire import api, codec, tree
 
 _ASKED = attrgetter("object", "view", "args")
+_LIGHT_WEIGHT_MAX = 32  # A dearer expression could hold a rank up, so an agent's thread works it out.
 _LARGE_BYTES, _PLAIN_BYTES = 1 << 20, 256
 
 
@@ -103,15 +105,19 @@ class Flight(Struct, eq=False, gc=False):
                 check_key(question.key, key)
             plan = view.among(spec, view.plan(spec, args := question.args, nodes), run_state.everyone.bit_count())
             size += plan.reply_bytes
-            # A derived field is the simulation's own code, and so is its own view: no plan knows what they cost.
+            # A field's function is the simulation's own code, and so is its own view: no plan knows what they cost.
             if not view.in_ranks:
                 items.append(Item(spec, key, path, (key, path, self.caller.user), plan))
                 stock, self.needs_frame, self.slow = False, True, True
                 continue
-            read, region, derived = plan.args.get("field"), args.get("region"), _derived(spec, plan.args)
+            read, region = plan.args.get("field"), args.get("region")
+            derived, weight = _reads(spec, plan.args)
             # A stock view's cost also depends on these, which its plan may not allow for.
             options = bool(args.get("where")), region if type(region) is str else type(region)
-            kind: Any = key, path, read if type(read) is str else None, wordiness, options, derived
+            named = read if type(read) is str and read in spec.fields else None
+            kind: Any = key, path, named, int(weight).bit_length(), wordiness, options, derived
+            if weight > _LIGHT_WEIGHT_MAX:
+                opaque = self.needs_frame = self.slow = True
             items.append(Item(spec, key, path, kind, plan, bool(derived)))
             opaque = opaque or bool(derived) or spec.traits.roams
             # Only a mesh's reductions call that function on a few values at a time.
@@ -130,10 +136,12 @@ class Flight(Struct, eq=False, gc=False):
         return (step >= seen.step or attempt > seen.attempt > 0) and (step >= self.request.step_min or is_last)
 
 
-def _derived(spec: ObjectSpec, args: dict[str, Any]) -> tuple[str, ...]:
-    """The derived fields that a stock view may read."""
-    read, listed, where = args.get("field"), args.get("fields", ()), args.get("where") or ""
+def _reads(spec: ObjectSpec, args: dict[str, Any]) -> tuple[tuple[str, ...], float]:
+    """The fields that a stock view gets from the simulation's functions, and the weight of its expressions."""
+    read, listed, where = args.get("field"), args.get("fields", ()), args.get("where")
     if listed == () and not where:
-        return (read,) if type(read) is str and read in spec.fields and spec.fields[read].derive else ()
-    derived = [name for name, it in spec.fields.items() if it.derive]
-    return tuple([name for name in derived if listed is None or name == read or name in listed or name in where])
+        formula = resolve(spec, read) if type(read) is str else None
+        return (formula.calls, formula.weight) if formula else ((), 1.0)
+    texts = [read, where, *(spec.fields if listed is None else listed)]
+    formulas = [resolve(spec, it) for it in texts if type(it) is str and it.strip()]
+    return tuple([name for it in formulas for name in it.calls]), sum([it.weight for it in formulas if it.program], 1.0)

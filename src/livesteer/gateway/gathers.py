@@ -34,6 +34,7 @@ from livesteer.gateway.tallies import Tallies
 from livesteer.model.catalogue import check_key, query_key
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
+from livesteer.model.expressions import resolve
 from livesteer.model.params import check
 from livesteer.views.gather import KEEP, LATE_STEPS, PIN, Offer, PinView
 from livesteer.wire import api, bulk, secure, tree
@@ -143,6 +144,8 @@ class Gathers:
             raise BadRequest(f"the ranks give a field of {spec.name} different numbers of columns")
         shared = self._run_state.vitals.shared
         self._counters["gathers_joined" if full else "gathers"] += 1
+        fields = spec.fields | {text: resolve(spec, text).field for text in request.fields}
+        spec = msgspec.structs.replace(spec, fields=fields, defined={})
         return bulk.Manifest(gather, reply.attempt, mark, spec, request.fields, region, portions, reply.missing, shared)
 
     async def keep(self, request: bulk.Keep) -> None:

@@ -231,8 +231,11 @@ def _check_fits(name: str, text: str, max_bytes: int) -> None:
 
 
 def _field(spec: ObjectSpec, name: str, param: Param, value: Any) -> str:
-    if not isinstance(value, str) or value not in spec.fields:
+    """A view that takes an expression resolves it itself."""
+    if not isinstance(value, str) or not (param.expression or value in spec.fields):
         raise BadRequest(f"{spec.name} has no field {brief(value)}; {offer('fields', spec.fields)}")
+    if value in spec.defined and not param.expression:
+        raise BadRequest(f"{brief(value)} is a definition, which only stock views and gathers can read")
     return value
 
 

@@ -17,12 +17,13 @@ import numpy as np
 from livesteer import _native
 from livesteer.model import cover
 from livesteer.model.errors import UsageError
+from livesteer.model.expressions import Source, resolve
 from livesteer.model.grid import Grid, grid_of
 from livesteer.model.kinds import code_at
 from livesteer.model.parts import Layout, MeshPart, ParametersPart, Part, PointsPart, Rows, Storage
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.stacks import Stack, derive_buffers, interior, read_field, stacks
+from livesteer.model.stacks import Stack, derive_buffers, interior, read_field, recipes, stacks
 
 __all__ = ["MeshPieces", "ParametersPieces", "Pieces", "PointsPieces", "interior", "make_pieces"]
 
@@ -54,17 +55,14 @@ class MeshPieces:
         self.memo: dict[Any, Any] = {}  # for work that the questions of this step share
         self._table: object = None
         self.grid: Grid
-        self.derived: dict[str, Any]  # for each field, None or its function of buffers and the names of its inputs
+        self.derived: dict[str, Any]
         if isinstance(previous, MeshPieces) and previous.spec is spec:
             self.grid, self.derived = previous.grid, previous.derived
             if previous.layouts == layouts and previous.owners == owners:
                 self._table = previous._table
         else:
             self.grid = grid_of(spec)
-            self.derived = {
-                name: (partial(derive_buffers, field), field.inputs) if field.derive else None
-                for name, field in spec.fields.items()
-            }
+            self.derived = recipes(spec, lambda field: partial(derive_buffers, field))
 
     @property
     def count(self) -> int:
@@ -136,13 +134,13 @@ class PointsPieces:
         pieces._index = _Index(self.spec, self._tables, chosen)
         return pieces
 
-    def column(self, part: PointsPart, field: str) -> np.ndarray:
+    def column(self, part: PointsPart, field: Source) -> np.ndarray:
         """A field of one part, in its own order and with its ghosts. A stored one is not copied.
 
         The function of a derived one gets copies, since it may work in its arguments.
         """
-        if self.spec.fields[field].derive is None:
-            return _stored(self.spec, part, field)
+        if not resolve(self.spec, field).calls:
+            return read_field(self.spec, field, partial(_stored, self.spec, part))
         return read_field(self.spec, field, lambda name: np.array(_stored(self.spec, part, name), np.float64))
 
     @property
@@ -172,11 +170,11 @@ class PointsPieces:
         rows = np.arange(self.count) if ids is None else np.flatnonzero(np.isin(self.ids, ids))
         return rows if region is None else rows[region.contains(*self.positions[rows].T)]
 
-    def take(self, field: str, rows: np.ndarray) -> np.ndarray:
+    def take(self, field: Source, rows: np.ndarray) -> np.ndarray:
         """A copy of some rows of a field: (n,) or (n, k)."""
         return read_field(self.spec, field, lambda name: self._take(name, rows))
 
-    def __getitem__(self, field: str) -> np.ndarray:
+    def __getitem__(self, field: Source) -> np.ndarray:
         return self.take(field, np.arange(self.count))
 
     def _take(self, field: str, rows: np.ndarray) -> np.ndarray:

@@ -26,14 +26,15 @@ class Param(Struct, frozen=True):
     nullable: bool = False
     max_bytes: int | None = None  # of a text, in UTF-8
     max_items: int | None = None  # of an array, a point or a region's bounds
+    expression: bool = False  # of a stock view's field: an expression may stand in its place
 
 
 class Field(Struct, frozen=True):
     """One field of a mesh or point set.
 
     A `static` field is published again only after it is rebound or edited. A derived field is never stored:
-    `derive` is the import path of an elementwise function of the fields in `inputs`. `low` and `high` bound
-    what commands may write, and `effects` says what such a write invalidates.
+    `derive` is an expression of other fields, or the import path of an elementwise function of those in `inputs`.
+    `low` and `high` bound what commands may write, and `effects` says what such a write invalidates.
     """
 
     unit: str = ""
@@ -46,6 +47,10 @@ class Field(Struct, frozen=True):
     inputs: tuple[str, ...] = ()
     effects: tuple[str, ...] = ()
     doc: str = ""
+
+    @property
+    def expression(self) -> str | None:
+        return None if self.inputs else self.derive
 
 
 class CommandSpec(Struct, frozen=True):
@@ -84,6 +89,7 @@ class ObjectSpec(Struct, frozen=True):
     unit: str = ""  # of the coordinates
     time_unit: str = ""  # of the model time
     ids: bool = True  # of a point set: whether an id names the same point for the whole run
+    defined: dict[str, bytes] = {}  # the programs of the fields that clients have defined; ranks know none of them
 
     @property
     def key(self) -> str:

@@ -14,9 +14,11 @@ from typing import Any
 import numpy as np
 
 from livesteer import _native
-from livesteer.model.errors import UsageError
+from livesteer.model.errors import BadRequest, UsageError
+from livesteer.model.expressions import Source, resolve
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout, MeshPart, Packed, Storage
+from livesteer.model.programs import Program
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import TooSlow
@@ -87,12 +89,36 @@ def _checked_copy(field: Field, values: Any, shape: tuple[int, ...]) -> np.ndarr
     return copy
 
 
-def read_field(spec: ObjectSpec, name: str, read: Callable[[str], np.ndarray]) -> np.ndarray:
-    """A stored or derived field's values, given a way to read stored ones."""
-    field = spec.fields[name]
-    if field.derive is None:
-        return read(name)
-    return derive(field, [read_field(spec, source, read) for source in field.inputs])
+def recipes(spec: ObjectSpec, caller: Callable[[Field], Callable[..., np.ndarray]]) -> dict[str, Any]:
+    """How kernels get each field: None if it is stored, its program, or its function of buffers and their names."""
+    return {
+        name: (caller(field), field.inputs) if field.derive and field.inputs else resolve(spec, name).program or None
+        for name, field in spec.fields.items()
+    }
+
+
+def read_field(spec: ObjectSpec, source: Source, read: Callable[[str], np.ndarray]) -> np.ndarray:
+    """The values of a field or an expression, given a way to read stored fields."""
+    formula = resolve(spec, source)
+    if formula.program:
+        program = Program.unpack(formula.program)
+        inputs = [read_field(spec, name, read) for name in program.inputs]
+        return program.evaluate(inputs if spec.traits.boxes else _alike(program, inputs))
+    if formula.calls:
+        return derive(formula.field, list(map(read, formula.stored)))
+    return read(formula.stored[0])
+
+
+def _alike(program: Program, inputs: list[np.ndarray]) -> Sequence[np.ndarray]:
+    """Points may hold vectors. Those are combined by component, and a scalar with each component."""
+    if not any(0 in operation[1:] for operation in program.operations):  # It has only numbers.
+        return [np.empty(len(inputs[0]))] if inputs[0].ndim == 2 else inputs
+    if all(it.shape == inputs[0].shape for it in inputs):
+        return inputs
+    columns = [it if it.ndim > 1 else it[:, None] for it in inputs]
+    if len({it.shape[1] for it in columns} - {1}) > 1:
+        raise BadRequest(f"{', '.join(program.inputs)} have different numbers of components, so they can't be combined")
+    return np.broadcast_arrays(*columns)
 
 
 def interior(spec: ObjectSpec, layout: Layout, storage: Storage, patch: int) -> np.ndarray:
@@ -161,7 +187,7 @@ class Stack:
         stack.mask = self.mask[chosen]
         return stack
 
-    def __getitem__(self, field: str) -> np.ndarray:
+    def __getitem__(self, field: Source) -> np.ndarray:
         return read_field(self._spec, field, lambda name: self.read(self._part.fields[name]))
 
     def read(self, storage: Storage) -> np.ndarray:

@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.model.expressions import resolve
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import quietly, read_field
 from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
@@ -32,7 +33,7 @@ class Audit:
         self._spec = spec
         self._field = field
         self._high = high
-        self._inputs = spec.fields[field].inputs if spec.fields[field].derive else (field,)
+        self._inputs = resolve(spec, field).stored
         self._place = 0  # That of the next patch among the rows.
         self._number = 0  # That of its next stretch.
         self._ahead_bytes = 0.0  # That the last audit read beyond its allowance.

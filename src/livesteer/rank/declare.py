@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pkgutil import resolve_name
@@ -12,7 +13,8 @@ import msgspec
 import numpy as np
 
 from livesteer.model.coordinates import brief
-from livesteer.model.errors import UsageError
+from livesteer.model.errors import BadRequest, UsageError
+from livesteer.model.expressions import program_of
 from livesteer.model.grid import grid_of
 from livesteer.model.kinds import TRAITS, Kind
 from livesteer.model.parts import Layout
@@ -21,6 +23,7 @@ from livesteer.model.spec import Field, ObjectSpec
 from livesteer.rank.comm import Communicator, from_first
 
 _ABSENT = object()
+_IMPORT_PATH = re.compile(r"[\w.]+:[\w.]+")
 _CELLS_BITS_MAX = 61  # kernels count in halves of the finest cells, as int64
 
 
@@ -104,7 +107,14 @@ def _checked_field(name: str, key: str, fields: Mapping[str, Field]) -> Field:
         raise UsageError(f"{what} needs a NumPy dtype, not {field.dtype!r}") from error
     if dtype.kind not in "fiub" or not dtype.isnative:
         raise UsageError(f"{what} must hold real numbers or booleans in this machine's byte order, not {dtype}")
-    if field.derive:
+    if field.expression and not _IMPORT_PATH.fullmatch(field.expression):
+        earlier = list(fields)[: list(fields).index(key)]
+        known = {at: it for at, it in fields.items() if isinstance(it, Field) and (at in earlier or not it.derive)}
+        try:
+            program_of(ObjectSpec(name, "mesh", fields=known), field.expression)
+        except BadRequest as error:
+            raise UsageError(f"{what} needs an expression of stored fields and earlier ones: {error}") from None
+    elif field.derive:
         if not (field.inputs and all(it in fields and not fields[it].derive for it in field.inputs)):
             raise UsageError(f"{what} is derived, and needs stored fields as its inputs")
         check_importable(field.derive, what)

@@ -12,7 +12,7 @@ import numpy as np
 
 from livesteer.model.parts import Layout, MeshPart, Storage
 from livesteer.model.pieces import MeshPieces
-from livesteer.model.stacks import deriving_alone
+from livesteer.model.stacks import deriving_alone, recipes
 from livesteer.rank.objects import Mesh
 
 
@@ -24,7 +24,7 @@ class LiveMesh(MeshPieces):
         self._rank = rank
         self._layout: Layout | None = None
         self._lay_out(mesh.spec, [], [], 0, 0.0, None)
-        self.derived = {name: it.derive and (deriving_alone(it), it.inputs) for name, it in self.spec.fields.items()}
+        self.derived = recipes(self.spec, deriving_alone)
 
     def at(self, step: int, time: float) -> LiveMesh:
         """Call it before each boundary's questions."""

@@ -16,6 +16,7 @@ from msgspec import Meta, ValidationError, convert
 from msgspec.structs import asdict
 
 from livesteer.model.coordinates import COORDINATE_MAX
+from livesteer.model.expressions import resolve
 from livesteer.model.grid import grid_of
 from livesteer.model.outlines import is_nested
 from livesteer.model.params import SAMPLES_MAX, check
@@ -29,16 +30,26 @@ _SIDE = Annotated[int, Meta(ge=1, le=int(SAMPLES_MAX**0.5))]
 _kept: dict[int, Basis] = {}  # by the identity of a declaration, which each keeps alive
 
 
-class Basis:
-    """`fields` gives each one's encoded name, how its samples travel, and its unit."""
+class _Fields(dict[str, tuple[bytes, int, str]]):
+    """For a field or an expression: its encoded source, how its samples travel, and its unit."""
 
+    def __init__(self, spec: ObjectSpec) -> None:
+        self._spec = spec
+
+    def __missing__(self, text: str) -> tuple[bytes, int, str]:
+        formula = resolve(self._spec, text)
+        found = formula.encoded, formats.kind_of(formula.field), formula.field.unit
+        return self.setdefault(text, found) if text in self._spec.fields else found
+
+
+class Basis:
     __slots__ = ("_plain", "dim", "fields", "geometry", "grid", "nested", "spec")
 
     def __init__(self, spec: ObjectSpec) -> None:
         self.spec, self.dim, self.grid = spec, spec.dim, grid_of(spec)
         self.nested = formats.NESTED if is_nested(spec) else 0
         self.geometry = spec.domain, spec.cells, spec.levels, spec.ratio
-        self.fields = {name: (name.encode(), formats.kind_of(it), it.unit) for name, it in spec.fields.items()}
+        self.fields = _Fields(spec)
         self._plain: dict[View, Any] = {}
 
     def check(self, view: View, args: dict[str, Any]) -> dict[str, Any]:
@@ -58,9 +69,10 @@ class Basis:
         return plain
 
     def _type_of(self, param: Param) -> Any:
-        words = tuple(self.spec.fields) if param.type == "field" else param.choices
-        if words:
-            return Literal[words]
+        if param.expression:
+            return str
+        if param.choices:
+            return Literal[param.choices]
         if param.type == "int" and param.low is not None and param.high is not None:
             return Annotated[int, Meta(ge=int(param.low), le=int(param.high))]
         if param.type == "float" and param.low is not None and param.high is None:

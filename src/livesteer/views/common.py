@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import Any, ClassVar
 
 from livesteer.model import cover
+from livesteer.model.expressions import Formula, resolve
 from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, Param
@@ -12,7 +13,8 @@ from livesteer.model.view import View
 from livesteer.views import formats
 from livesteer.views.basis import Basis, basis_of
 
-FIELD = Param(type="field", required=True)
+FIELD = Param(type="field", required=True, expression=True, doc='A field, or an expression such as "level - bed".')
+WHERE = Param(type="str", nullable=True, doc='Count only where this expression holds, such as "level > bed + 0.01".')
 REGION = Param(type="region", nullable=True, doc="The whole domain by default.")
 PACKED = Param(False, type="bool", doc="Reply with the nodes' parts, for a client that can unpack them.")
 
@@ -40,6 +42,11 @@ class PartsView(View):
     def unpack(self, packed: dict[str, Any]) -> dict[str, Any]:
         """The usual result, from one that has the nodes' parts as `blocks` and what else is needed as `packed`."""
         raise NotImplementedError
+
+
+def condition(spec: ObjectSpec, where: str | None) -> Formula | None:
+    """None for a blank one, which a form sends."""
+    return resolve(spec, where) if where and not where.isspace() else None
 
 
 def likely_nodes(tiles: int | None, nodes: int) -> int:

@@ -19,7 +19,6 @@ NESTED, WITH_OUTLINE, ONLY_OUTLINE, ON_GLOBE, ROUNDING = 1, 2, 4, 8, 16
 _BODY = struct.Struct("=6q6d8i5Ii")
 _GLOBE = struct.Struct("=3d")
 SEGMENT = struct.Struct("=2q8d")
-CONDITION = struct.Struct("=2diI")
 _EDGE_BYTES, _BOX_BYTES = 40, 56
 
 RECORD = struct.Struct("=IqqfB")  # size, number, area, cost, and what it holds
@@ -52,20 +51,14 @@ def is_whole(field: Field) -> bool:
     return not field.derive and not field.dtype.startswith("float")
 
 
-Lists = tuple[tuple[int, int, int, int], bytes, bytes]  # their lengths, their bytes, and the conditions' fields
+Lists = tuple[tuple[int, int, int, int], bytes, bytes]  # their lengths, their bytes, and the condition
 NO_BOX, NO_LISTS = (0.0,) * 6, ((0, 0, 0, 0), b"", b"")
 
 
-def lists(
-    edges: bytes = b"",
-    segments: bytes = b"",
-    conditions: bytes = b"",
-    condition_fields: bytes = b"",
-    boxes: bytes = b"",
-) -> Lists:
+def lists(edges: bytes = b"", segments: bytes = b"", where: bytes = b"", boxes: bytes = b"") -> Lists:
     """The parts of a question whose length varies."""
-    counts = len(edges) // _EDGE_BYTES, len(segments) // SEGMENT.size, len(conditions) // CONDITION.size
-    return (*counts, len(boxes) // _BOX_BYTES), edges + segments + conditions + boxes, condition_fields
+    counts = len(edges) // _EDGE_BYTES, len(segments) // SEGMENT.size, len(where), len(boxes) // _BOX_BYTES
+    return counts, edges + segments + boxes, where
 
 
 def question(
@@ -82,13 +75,13 @@ def question(
     exponent: int | None = None,
 ) -> bytes:
     """The body of a question for a kernel. `samples` is the columns and the rows, and then the axis of each."""
-    counts, data, names = lists
+    counts, data, where = lists
     if globe:
         flags, data = flags | ON_GLOBE, _GLOBE.pack(*globe) + data
     if exponent is not None:
         flags |= ROUNDING
     body = _BODY.pack(*reach, *box, flags, sign, kind, *samples, limit, *counts, len(field), exponent or 0)
-    return body + data + field + names
+    return body + data + field + where
 
 
 def part(kind: int, body: bytes) -> bytes:

@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
 from typing import Any, ClassVar
 
 from msgspec import Struct
 
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import resolve, stored_inputs
 from livesteer.model.params import check, offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan, View
@@ -33,13 +33,6 @@ class KeepView(View):
         return [offer for partial in partials for offer in partial]
 
 
-def stored_inputs(spec: ObjectSpec, fields: Iterable[str]) -> list[str]:
-    """The stored fields that these are, or are derived from."""
-    return sorted(
-        {name for field in fields for name in (spec.fields[field].inputs if spec.fields[field].derive else [field])}
-    )
-
-
 class PinView(KeepView):
     params: ClassVar = {"region": REGION}
 
@@ -54,6 +47,7 @@ class PinView(KeepView):
         if (stored := len(stored_inputs(spec, fields))) > FIELDS_MAX:
             raise BadRequest(f"this gather reads {stored} stored fields, and the limit is {FIELDS_MAX}")
         checked = args | check(spec, self.params, {"region": args["region"]})
+        checked["sources"] = [resolve(spec, field).source for field in fields]
         if spec.traits.roams:
             return Plan(checked, cost_s=_PIN_S)
         # Covers describe the newest step, so they say nothing about who holds an earlier one.

@@ -13,10 +13,10 @@ from typing import Any, ClassVar
 
 import numpy as np
 
+from livesteer.model import syntax
 from livesteer.model.errors import BadRequest
-from livesteer.model.params import offer
+from livesteer.model.expressions import resolve
 from livesteer.model.pieces import PointsPieces
-from livesteer.model.region import brief
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Again, Plan, Result, View
 from livesteer.views.common import FIELD, REGION, SMALL_REPLY_BYTES, likely_nodes
@@ -40,7 +40,9 @@ class Rows(View):
     params: ClassVar = {
         "region": REGION,
         "ids": IDS,
-        "fields": Param(type="str", nullable=True, doc="Names, between commas; all with one column by default."),
+        "fields": Param(
+            type="str", nullable=True, doc="Fields or expressions, between commas; all scalars by default."
+        ),
         "limit": _LIMIT,
         "allow_unknown": ALLOW_UNKNOWN,
     }
@@ -49,6 +51,7 @@ class Rows(View):
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args = checked(spec, self.params, args)
         args["fields"], limit = self.fields(spec, args), args["limit"]
+        args["sources"] = [resolve(spec, name).source for name in _names(spec, args)]
         # Those likely to answer send a few times the limit between them.
         args["quota"] = min(limit, max(_QUOTA_MIN, 8 * limit // likely_nodes(tiles_of(spec, args), nodes)))
         return _plan(spec, args)
@@ -62,11 +65,9 @@ class Rows(View):
     def fields(self, spec: ObjectSpec, args: dict[str, Any]) -> list[str] | None:
         if args["fields"] is None:
             return None
-        names = list(dict.fromkeys(name.strip() for name in args["fields"].split(",") if name.strip()))
+        names = list(dict.fromkeys(syntax.listed(args["fields"])))
         for name in names:
-            if name not in spec.fields:
-                raise BadRequest(f"{spec.name} has no field {brief(name)}; {offer('fields', spec.fields)}")
-            if name in _OWN_COLUMNS:
+            if name in _OWN_COLUMNS and name in spec.fields:
                 raise BadRequest(f"rows has a column {name!r} of its own; read the field of that name with values")
         return names
 
@@ -104,13 +105,13 @@ class Rows(View):
     def _present(self, spec: ObjectSpec, sheet: Sheet | None, names: list[str]) -> dict[str, Any]:
         if sheet is None:
             sheet = [np.empty((2, 0), np.int64), np.empty((spec.dim, 0)), np.empty(0, np.int64)]
-            sheet += [np.empty(0, spec.fields[name].dtype) for name in names]
+            sheet += [np.empty(0, resolve(spec, name).field.dtype) for name in names]
         _check_size(sum(array.nbytes for array in sheet))
         columns = {name: array.T for name, array in zip(names, sheet[3:], strict=True) if array.shape[:-1] != (0,)}
         return self.arrange(spec, {"id": sheet[0][0], "position": sheet[1].T, "rank": sheet[2]}, columns)
 
     def arrange(self, spec: ObjectSpec, points: dict[str, Any], columns: dict[str, Any]) -> dict[str, Any]:
-        return {"value": points | columns, "units": {name: spec.fields[name].unit for name in columns}}
+        return {"value": points | columns, "units": {name: resolve(spec, name).field.unit for name in columns}}
 
 
 class Values(Rows):
@@ -123,7 +124,12 @@ class Values(Rows):
 
     def arrange(self, spec: ObjectSpec, points: dict[str, Any], columns: dict[str, Any]) -> dict[str, Any]:
         [(name, values)] = columns.items()
-        return {"value": values, "ids": points["id"], "positions": points["position"], "unit": spec.fields[name].unit}
+        return {
+            "value": values,
+            "ids": points["id"],
+            "positions": points["position"],
+            "unit": resolve(spec, name).field.unit,
+        }
 
 
 class Layout(Rows):
@@ -162,13 +168,13 @@ def _lowest(ids: np.ndarray, rows: np.ndarray, args: dict[str, Any]) -> np.ndarr
 
 def _sheet(pieces: PointsPieces, rows: np.ndarray, weights: np.ndarray, args: dict[str, Any]) -> Sheet:
     sheet = [np.stack([pieces.ids[rows], weights]), pieces.positions[rows].T, pieces.ranks[rows]]
-    for name in _names(pieces.spec, args):
-        one = pieces.take(name, rows[:1])
+    for source in args["sources"]:
+        one = pieces.take(source, rows[:1])
         if args["fields"] is None and one.ndim > 1:
             sheet.append(np.empty((0, len(rows))))
             continue
         _check_size(sum(array.nbytes for array in sheet) + one.nbytes * len(rows))
-        sheet.append(pieces.take(name, rows).T)
+        sheet.append(pieces.take(source, rows).T)
     return sheet
 
 

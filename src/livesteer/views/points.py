@@ -11,20 +11,21 @@ import numpy as np
 from livesteer import _native
 from livesteer.model import cover
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import resolve
 from livesteer.model.params import check, check_ids
 from livesteer.model.parts import PointsPart
 from livesteer.model.pieces import PointsPieces
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.view import Plan, Result
-from livesteer.views import conditions, formats, ids
-from livesteer.views.common import FIELD, QUERY_S, REGION, SMALL_REPLY_BYTES
+from livesteer.views import formats, ids
+from livesteer.views.common import FIELD, QUERY_S, REGION, SMALL_REPLY_BYTES, WHERE, condition
 from livesteer.views.layouts import ROWS_MAX
 from livesteer.views.tally import Reduction, Totals, exactly
 
 POINTS_S = 10 * QUERY_S
 _COMPONENT = Param(type="int", low=0, nullable=True, doc="Which column, of a field that has several.")
-_UNKNOWN = 2  # in a mask: a condition's field is NaN there
+_UNKNOWN = 2  # in a mask: the condition is NaN there
 
 
 def checked(spec: ObjectSpec, params: dict[str, Param], args: dict[str, Any]) -> dict[str, Any]:
@@ -53,8 +54,10 @@ def matching(pieces: PointsPieces, args: dict[str, Any]) -> tuple[list[np.ndarra
     return masks, held
 
 
-def _column(pieces: PointsPieces, part: PointsPart, field: str, component: int | None, advice: str) -> np.ndarray:
-    values = pieces.column(part, field)
+def _column(pieces: PointsPieces, part: PointsPart, args: dict[str, Any], which: str, advice: str) -> np.ndarray:
+    """Of the `field` or the `where`."""
+    field, component = args[which], args["component"] if which == "field" else None
+    values = pieces.column(part, args["sources"][which])
     values = values.reshape(len(values), -1)
     if component is None and values.shape[1] != 1:
         raise BadRequest(f"{pieces.spec.name}.{field} has {values.shape[1]} components, {advice}")
@@ -69,7 +72,7 @@ class _OverPoints(Reduction):
         "field": FIELD,
         "region": REGION,
         "ids": ids.IDS,
-        "where": conditions.WHERE,
+        "where": WHERE,
         "component": _COMPONENT,
         "allow_unknown": ids.ALLOW_UNKNOWN,
     }
@@ -79,7 +82,8 @@ class _OverPoints(Reduction):
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         args = checked(spec, self.params, args)
-        args["where"] = conditions.parse(spec, args["where"])
+        where = condition(spec, args["where"])
+        args["sources"] = {"field": resolve(spec, args["field"]).source, "where": where and where.source}
         return Plan(args, tiles_of(spec, args), None, POINTS_S, SMALL_REPLY_BYTES + 8 * np.size(args["ids"]))
 
     def answer(self, pieces: PointsPieces, args: dict[str, Any]) -> tuple[Any, int]:
@@ -88,20 +92,18 @@ class _OverPoints(Reduction):
         for part, keep in zip(pieces.parts, masks, strict=True):
             if not keep.any():
                 continue
-            unknown = np.False_
-            for field, accepts, threshold in args["where"]:
-                values = _column(pieces, part, field, None, "so where can't test it")
-                missing = np.isnan(values)
-                keep, unknown = keep & (conditions.holds(values, accepts, threshold) | missing), unknown | missing
-            if unknown.any():
-                keep = np.where(keep & unknown, _UNKNOWN, keep).astype(np.uint8)
+            if args["sources"]["where"]:
+                met = _column(pieces, part, args, "where", "so where can't test it")
+                keep = keep & (met != 0)
+                if (unknown := np.isnan(met)).any():
+                    keep = np.where(keep & unknown, _UNKNOWN, keep).astype(np.uint8)
             advice = "which can't be pooled; choose one, as with component=0, or declare a derived field"
-            values = _column(pieces, part, args["field"], args["component"], advice)
+            values = _column(pieces, part, args, "field", advice)
             parts.append(_native.tally_points(part.rows.ids, part.rows.positions, keep, values, self.sign))
         return _native.condense(parts) or None, 0
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
-        field, tally = spec.fields[args["field"]], Totals(partials)
+        field, tally = resolve(spec, args["field"]).field, Totals(partials)
         held = [part[formats.PART.size :] for part in formats.parts(partials, formats.HELD)]
         unknown = ids.account(spec, args, held, whole)
         return self.report(spec, field, tally) | self.spoilt(spec, tally) | {"unit": field.unit} | unknown

@@ -12,11 +12,12 @@ from typing import Any, ClassVar
 
 from livesteer import _native
 from livesteer.model import crs, outlines
+from livesteer.model.expressions import resolve
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Again, Plan, Result
-from livesteer.views import conditions, formats
+from livesteer.views import formats
 from livesteer.views.basis import Basis, basis_of
-from livesteer.views.common import FIELD, REGION, SMALL_REPLY_BYTES, Selection
+from livesteer.views.common import FIELD, REGION, SMALL_REPLY_BYTES, WHERE, Selection, condition
 from livesteer.views.tally import Reduction, Totals, exactly
 
 _SEARCH_S, _SCAN_S = 5e-5, 2e-3  # for all of a node's cells: with the solver's bounds, and reading every one
@@ -24,7 +25,7 @@ _REACH = struct.Struct("7q")
 
 
 class _OverCells(Reduction):
-    params: ClassVar = {"field": FIELD, "region": REGION, "where": conditions.WHERE}
+    params: ClassVar = {"field": FIELD, "region": REGION, "where": WHERE}
     kernel, needs_tiling = formats.REDUCTION, True
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
@@ -33,10 +34,10 @@ class _OverCells(Reduction):
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         basis = basis_of(spec)
         args = basis.check(self, args)
-        selection, where = Selection(basis, args["region"]), args["where"]
+        selection, where = Selection(basis, args["region"]), condition(spec, args["where"])
         lists = args["lists"] = {"edges": selection.edges} if selection.edges else {}
         if where:
-            lists |= conditions.pack(conditions.parse(spec, where))
+            lists["where"] = where.encoded
         cost_s = args["cost_s"] = selection.cost_s(nodes, _SEARCH_S if self.sign and not where else _SCAN_S)
         args["reach"], args["box"], args["needed"] = selection.reach, selection.box, selection.needed
         self._ask(basis, args, formats.NESTED | formats.ONLY_OUTLINE if basis.nested and selection.cover else 0)
@@ -103,7 +104,7 @@ class Max(_OverCells):
     sign = 1
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
-        declared = spec.fields[field]
+        declared = resolve(spec, field).field
         return self.extreme(spec, declared, tally) | {"unit": declared.unit}
 
 
@@ -117,9 +118,10 @@ class Sum(_OverCells):
     """The integral over a region: each value times its cell's area, or volume in 3-D."""
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
-        declared = spec.fields[field]
+        declared = resolve(spec, field).field
         result = {"value": sum(tally.weighted), "count": tally.count, "area": sum(tally.weight)}
-        return result | {"plain": exactly(declared, tally.plain), "unit": integral_unit(spec, declared.unit)}
+        unit = "" if declared.expression and not declared.unit else integral_unit(spec, declared.unit)  # "" is unknown.
+        return result | {"plain": exactly(declared, tally.plain), "unit": unit}
 
 
 class Mean(Sum):
@@ -129,14 +131,14 @@ class Mean(Sum):
         total = super().report(spec, field, tally)
         return total | {
             "value": total["value"] / total["area"] if total["area"] else None,
-            "unit": spec.fields[field].unit,
+            "unit": resolve(spec, field).field.unit,
         }
 
 
 class Area(_OverCells):
     """The area of the cells in a region that meet a condition, such as being under water. In 3-D, their volume."""
 
-    params: ClassVar = {"region": REGION, "where": conditions.WHERE}
+    params: ClassVar = {"region": REGION, "where": WHERE}
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
         return {"value": sum(tally.weight), "count": tally.count, "unit": area_unit(spec)}

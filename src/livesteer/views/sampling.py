@@ -13,6 +13,7 @@ from livesteer import _native
 from livesteer.model import cover, outlines
 from livesteer.model.coordinates import coordinates
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import resolve
 from livesteer.model.grid import make_grid
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Plan, Result
@@ -84,7 +85,7 @@ class Probe(PartsView):
         if level < 0 or (silent and basis.nested and level < spec.levels - 1 and silent & grid.cover(args["reach"])):
             return {"value": math.nan, "mask": True, "level": None, "rank": None, "position": None, "unit": unit}
         position = grid.centre(level, args["reach"], grid.by_level[level][0])
-        value = int(value) if formats.is_whole(spec.fields[args["field"]]) else value
+        value = int(value) if formats.is_whole(resolve(spec, args["field"]).field) else value
         return {"value": value, "level": level, "rank": rank, "position": position, "unit": unit}
 
 

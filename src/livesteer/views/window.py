@@ -10,6 +10,7 @@ from typing import Any, ClassVar
 import numpy as np
 
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import resolve
 from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, Param
@@ -29,6 +30,7 @@ from livesteer.views.common import (
 )
 from livesteer.views.sampling import doubts, masked, picture
 
+_INPUT_SAMPLES_MAX = 1 << 25  # An expression's inputs are all in memory at once.
 _AXES = {"z": (0, 1, 2), "y": (0, 2, 1), "x": (1, 2, 0)}  # along a row, along a column, through the plane
 
 
@@ -60,6 +62,8 @@ class Window(PartsView):
         if depth is not None and (samples := across * up):
             reach[u::3], reach[v::3], reach[w::3] = (left, right + 1), (bottom, top + 1), (depth, depth + 1)
             tiles = grid.cover(reach)
+        if samples * len(resolve(spec, args["field"]).stored) > _INPUT_SAMPLES_MAX:
+            raise BadRequest(f"a window may read {_INPUT_SAMPLES_MAX} stored values; ask for fewer samples or fields")
         exponent = None
         if args["tolerance"] is not None:
             exponent = rounding.exponent_of(args["tolerance"], kind)

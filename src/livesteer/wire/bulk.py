@@ -25,7 +25,7 @@ from msgspec import Meta, Struct
 
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
-from livesteer.model.spec import ObjectSpec
+from livesteer.model.spec import Field, ObjectSpec
 from livesteer.wire import api, codec, link, tree
 
 MAGIC = b"\x89LSB"
@@ -142,7 +142,7 @@ class Manifest(Message, frozen=True):
     gather: str
     attempt: int
     mark: tree.Mark
-    spec: ObjectSpec
+    spec: ObjectSpec  # in which each expression that is gathered stands as a field
     fields: list[str]
     region: Any
     portions: list[Portion]
@@ -152,7 +152,8 @@ class Manifest(Message, frozen=True):
     @property
     def dtypes(self) -> dict[str, np.dtype]:
         """Of one cell of each field. NumPy turns a vector's into a last axis of whatever array is made with it."""
-        return cell_dtypes(self.spec, self.fields, self.portions[0].columns if self.portions else None)
+        fields = {name: self.spec.fields[name] for name in self.fields}
+        return cell_dtypes(fields, self.portions[0].columns if self.portions else None)
 
     @property
     def items(self) -> int:
@@ -214,11 +215,9 @@ decode_inner = codec.decoder(Fetch | Replicate).decode
 _decode_answer = codec.decoder(Manifest | Head | Ready | Done | Begin | Checked | Elsewhere | api.Failure).decode
 
 
-def cell_dtypes(
-    spec: ObjectSpec, fields: list[str], columns: list[tuple[int, ...]] | None = None
-) -> dict[str, np.dtype]:
+def cell_dtypes(fields: dict[str, Field], columns: list[tuple[int, ...]] | None = None) -> dict[str, np.dtype]:
     columns = columns or [()] * len(fields)
-    names = ["float64" if spec.fields[field].derive else spec.fields[field].dtype for field in fields]
+    names = ["float64" if field.derive else field.dtype for field in fields.values()]
     dtypes = [np.dtype((np.dtype(name).newbyteorder("<"), shape)) for name, shape in zip(names, columns, strict=True)]
     return dict(zip(fields, dtypes, strict=True))
 

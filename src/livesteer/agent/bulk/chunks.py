@@ -10,12 +10,12 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.model.expressions import Source, resolve, stored_inputs
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import MeshPieces, PointsPieces
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import Stack, interior, read_field
-from livesteer.views.gather import stored_inputs
 from livesteer.views.layouts import selected
 from livesteer.wire import bulk
 
@@ -34,9 +34,16 @@ class NodeChunks:
     """Made on the loop. Any thread may read chunks, and what it gets is good only if the frame lasts."""
 
     def __init__(
-        self, spec: ObjectSpec, dtypes: dict[str, np.dtype], groups: list[tuple[int, tuple[int, ...]]], bytes_max: int
+        self,
+        spec: ObjectSpec,
+        fields: dict[str, Source],
+        groups: list[tuple[int, tuple[int, ...]]],
+        bytes_max: int,
+        columns: list[tuple[int, ...]] | None = None,
     ) -> None:
         """`groups` gives the count and shape of each stretch of items that may share a chunk."""
+        self._sources = fields
+        dtypes = bulk.cell_dtypes({name: resolve(spec, it).field for name, it in fields.items()}, columns)
         self.spec, self.dtypes, self._table_dtype = spec, dtypes, bulk.table_dtype(spec)
         self.shapes: list[tuple[int, ...]] = []
         cell_bytes = sum(dtype.itemsize for dtype in dtypes.values())
@@ -88,8 +95,8 @@ class NodeChunks:
 
 
 class MeshChunks(NodeChunks):
-    def __init__(self, pieces: MeshPieces, fields: list[str], items: np.ndarray, bytes_max: int) -> None:
-        spec, inputs = pieces.spec, stored_inputs(pieces.spec, fields)
+    def __init__(self, pieces: MeshPieces, fields: dict[str, Source], items: np.ndarray, bytes_max: int) -> None:
+        spec, inputs = pieces.spec, stored_inputs(pieces.spec, fields.values())
         (part, patch), groups = items.T, []
         if len(patch):
             for name in inputs:
@@ -105,7 +112,7 @@ class MeshChunks(NodeChunks):
             self._parts = [
                 MeshPart(part.rank, part.layout, {name: part.fields[name] for name in inputs}) for part in pieces.parts
             ]
-        super().__init__(spec, bulk.cell_dtypes(spec, fields), groups, bytes_max)
+        super().__init__(spec, fields, groups, bytes_max)
 
     def _describe(self, table: np.ndarray, items: slice) -> None:
         part, patches = self._parts[self._part[items.start]], self._patch[items]
@@ -129,10 +136,10 @@ class MeshChunks(NodeChunks):
         part, patches = self._parts[self._part[items.start]], self._patch[items]
         stack = Stack(self.spec, part, patches, None)
         if len(patches) > 1 or 8 * math.prod(stack.shape) <= SLAB_BYTES:
-            return [stack[field]]
+            return [stack[self._sources[field]]]
         inputs = {name: interior(self.spec, part.layout, storage, patches[0]) for name, storage in part.fields.items()}
         slabs = _cuts(stack.shape[1:], SLAB_BYTES // 8)
-        return (read_field(self.spec, field, partial(_cut, inputs, slab)) for slab in slabs)
+        return (read_field(self.spec, self._sources[field], partial(_cut, inputs, slab)) for slab in slabs)
 
 
 def _cut(arrays: dict[str, np.ndarray], slab: tuple[Any, ...], name: str) -> np.ndarray:
@@ -168,15 +175,16 @@ def _gathered(pieces: MeshPieces, region: Any) -> np.ndarray:
 
 
 class PointsChunks(NodeChunks):
-    def __init__(self, pieces: PointsPieces, fields: list[str], items: np.ndarray, bytes_max: int) -> None:
+    def __init__(self, pieces: PointsPieces, fields: dict[str, Source], items: np.ndarray, bytes_max: int) -> None:
         self._pieces, self._ranks, self._rows = pieces, pieces.ranks, items
         spec, firsts = pieces.spec, np.unique(self._ranks, return_index=True)[1]
-        columns = [pieces.take(field, firsts).shape[1:] for field in fields]  # maps every rank's arrays, on the loop
-        super().__init__(spec, bulk.cell_dtypes(spec, fields, columns), [(len(self._rows), ())], bytes_max)
+        # This maps every rank's arrays, on the loop.
+        columns = [pieces.take(source, firsts).shape[1:] for source in fields.values()]
+        super().__init__(spec, fields, [(len(self._rows), ())], bytes_max, columns)
 
     def _describe(self, table: np.ndarray, items: slice) -> None:
         pieces, rows = self._pieces, self._rows[items]
         table["id"], table["position"], table["rank"] = pieces.ids[rows], pieces.positions[rows], self._ranks[rows]
 
     def _copies(self, field: str, items: slice) -> Iterable[np.ndarray]:
-        return [self._pieces.take(field, self._rows[items])]
+        return [self._pieces.take(self._sources[field], self._rows[items])]

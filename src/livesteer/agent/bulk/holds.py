@@ -28,8 +28,9 @@ from livesteer.agent.slow_views import Worker
 from livesteer.frames import control
 from livesteer.frames.head import Ref
 from livesteer.frames.reader import FrameLost, RankReader, Reads
+from livesteer.model.expressions import stored_inputs
 from livesteer.model.kinds import code_at
-from livesteer.views.gather import LATE_STEPS, Offer, stored_inputs
+from livesteer.views.gather import LATE_STEPS, Offer
 from livesteer.wire import bulk, tree
 
 HOLDS_MAX = 64
@@ -96,7 +97,7 @@ class Holds:
                 raise FrameLost
         if ask.key not in frame.specs:
             return None, frame.ranks
-        hold = Hold(frame, ask.key, stored_inputs(frame.specs[ask.key], args["fields"]), args["lease_s"])
+        hold = Hold(frame, ask.key, stored_inputs(frame.specs[ask.key], args["sources"]), args["lease_s"])
         steps = {it.frame.mark for it in self._of(ask.key) if set(hold.fields) <= set(it.fields)}
         room = not args["join"] and self._has_room(frame, ask.key, hold.fields)
         if len(self.by_gather) >= HOLDS_MAX or not (room or frame.mark in steps):
@@ -141,7 +142,8 @@ class Holds:
         with self._reading(hold, args["gather"]):
             pieces = frame.pieces(hold.key)
             kind = code_at(pieces.spec.traits.chunks)
-            hold.chunks = kind(pieces, args["fields"], items(), args["chunk_bytes"])
+            fields = dict(zip(args["fields"], args["sources"], strict=True))
+            hold.chunks = kind(pieces, fields, items(), args["chunk_bytes"])
         if in_use and (lacking := self._replace_buffers(hold)):
             self._end(args["gather"])
             return [Offer(None, lacking_bytes=lacking)], frame.ranks

@@ -1,0 +1,190 @@
+"""What the text in a field's place means for an object: one of its fields, or a program over them.
+
+A gateway resolves each text once. What it sends on is a source: a declared field's name, or a packed program in which
+definitions, and the solver's own expressions, have been written out.
+"""
+
+from __future__ import annotations
+
+import struct
+from collections.abc import Iterable
+from typing import Any
+
+from msgspec import Struct
+
+from livesteer.model import syntax
+from livesteer.model.coordinates import brief
+from livesteer.model.errors import BadRequest
+from livesteer.model.params import TEXT_CHARS_MAX, offer
+from livesteer.model.programs import FLOAT64, INT64, UINT64, Op, Program
+from livesteer.model.spec import Field, ObjectSpec
+
+Source = str | bytes
+
+_KEPT_MAX = 4096
+_FLOAT32_END = 2.0**128 - 2.0**103  # From here on, numbers round to infinity.
+_WEIGHTS = {Op.POWER: 20.0, Op.HYPOT: 2.0, Op.NORM: 1.0, Op.SQRT: 1.0, Op.DIVIDE: 1.0}  # of others, a quarter
+_WIDE = {"int64": (INT64, Op.ORDER_SIGNED, "q", -(1 << 63)), "uint64": (UINT64, Op.ORDER_UNSIGNED, "Q", 0)}
+
+
+class Formula(Struct, frozen=True):
+    source: Source
+    encoded: bytes  # the source, as a question for a kernel has it
+    program: bytes  # empty unless it is an expression, be that a client's or the solver's
+    field: Field  # with its unit and type
+    stored: tuple[str, ...]  # the stored fields that it reads
+    calls: tuple[str, ...]  # the fields that it reads which the solver's own functions derive
+    weight: float  # what it costs at most, roughly, if a stored field costs 1
+
+
+_kept: dict[tuple[int, Source], tuple[ObjectSpec, Formula]] = {}  # by the identity of a declaration, kept alive
+
+
+def resolve(spec: ObjectSpec, text: Source) -> Formula:
+    """Of a user's text, or of a source. Raises BadRequest."""
+    if not (found := _kept.get((id(spec), text))):
+        if len(_kept) >= _KEPT_MAX:
+            _kept.clear()
+        found = _kept[id(spec), text] = spec, _resolve(spec, text)
+    return found[1]
+
+
+def stored_inputs(spec: ObjectSpec, sources: Iterable[Source]) -> list[str]:
+    """The stored fields that these are, or are worked out from."""
+    return sorted({name for source in sources for name in resolve(spec, source).stored})
+
+
+def program_of(spec: ObjectSpec, text: str) -> bytes:
+    """A packed program for any text, even one that only names a field."""
+    builder = _Builder(spec)
+    return builder.program(builder.parse(text)).pack()
+
+
+def _resolve(spec: ObjectSpec, text: Source) -> Formula:
+    if isinstance(text, bytes):
+        return _formula(spec, text, text, Field(writable=False, derive="a program"))
+    if not (field := spec.fields.get(text)):
+        program = program_of(spec, text)
+        return _formula(spec, program, program, Field(writable=False, derive=text))
+    if text in spec.defined:
+        return _formula(spec, spec.defined[text], spec.defined[text], field)
+    if field.expression:
+        return _formula(spec, text, program_of(spec, field.expression), field)
+    if field.derive:
+        return Formula(text, text.encode(), b"", field, field.inputs, (text,), 1.0)
+    return Formula(text, text.encode(), b"", field, (text,), (), 1.0)
+
+
+def _formula(spec: ObjectSpec, source: Source, packed: bytes, field: Field) -> Formula:
+    program = Program.unpack(packed)
+    for name in program.inputs:  # A program may have outlived the declaration that it was made for.
+        if name not in spec.fields or spec.fields[name].expression:
+            raise BadRequest(f"{brief(field.derive)} reads {brief(name)}, which {spec.name} no longer stores")
+    calls = tuple([name for name in program.inputs if spec.fields[name].derive])
+    weight = len(program.inputs) + sum([_WEIGHTS.get(Op(it[0]), 0.25) for it in program.operations])
+    encoded = source.encode() if isinstance(source, str) else source
+    return Formula(source, encoded, packed, field, tuple(stored_inputs(spec, program.inputs)), calls, weight)
+
+
+class _Builder:
+    """A term is a place in `_terms`, where equal ones share a place. So a part that is repeated is worked out once.
+
+    Each is ("field", name, kind), ("number", bytes, the number as written), or an Op and its operands.
+    """
+
+    def __init__(self, spec: ObjectSpec) -> None:
+        self._spec = spec
+        self._terms: list[tuple[Any, ...]] = []
+        self._places: dict[tuple[Any, ...], int] = {}
+
+    def parse(self, text: str) -> int:
+        if text in self._spec.fields:
+            return self.field(text)
+        if len(text) > TEXT_CHARS_MAX:
+            raise BadRequest(f"the expression has {len(text)} characters, and the limit is {TEXT_CHARS_MAX}")
+        try:
+            return syntax.Parser(text, self).parse()
+        except BadRequest as error:
+            for name in self._spec.fields:
+                if name in text and f"`{name}`" not in text and not syntax.is_plain(name):
+                    raise BadRequest(f"{error}. In an expression, write `{name}` in backquotes") from None
+            raise
+
+    def field(self, name: str) -> int:
+        spec = self._spec
+        if name not in spec.fields:
+            raise BadRequest(f"{spec.name} has no field {brief(name)}; {offer('fields', spec.fields)}")
+        if not (packed := resolve(spec, name).program):
+            return self._place("field", name, FLOAT64)
+        program = Program.unpack(packed)
+        slots = [self._place("field", *it) for it in zip(program.inputs, program.kinds, strict=True)]
+        slots += [self._place("number", it, struct.unpack("d", it)[0]) for it in program.numbers]
+        for op, *operands in program.operations:
+            slots.append(self._place(Op(op), *[slots[it] for it in operands[: Op(op).arity]]))
+        return slots[-1]
+
+    def number(self, value: float) -> int:
+        return self._place("number", struct.pack("d", value), value)
+
+    def apply(self, op: Op, *operands: int) -> int:
+        first, last = self._terms[operands[0]], self._terms[operands[-1]]
+        if op is Op.COPY:
+            return operands[0]
+        if op is Op.NEGATE and first[0] == "number" and first[2]:
+            return self.number(-first[2])
+        if op is Op.POWER and last[0] == "number" and last[2] == 2:
+            return self._place(Op.MULTIPLY, operands[0], operands[0])
+        if op is Op.POWER and last[0] == "number" and last[2] == 0.5:  # NumPy takes both of these short cuts too.
+            return self.apply(Op.SQRT, operands[0])
+        if op is Op.SQRT and first[0] is Op.ADD:
+            squares = [self._terms[it] for it in first[1:]]
+            if all(it[0] is Op.MULTIPLY and it[1] == it[2] for it in squares):
+                return self._place(Op.NORM, squares[0][1], squares[1][1])
+        if Op.LESS <= op <= Op.UNEQUAL and {first[0], last[0]} == {"field", "number"}:
+            order = 1 if first[0] == "field" else -1
+            operands = self._as_stored(*operands[::order])[::order]
+        return self._place(op, *operands)
+
+    def _as_stored(self, field: int, number: int) -> tuple[int, int]:
+        """What to compare in place of a field and a number, so that `==` finds the cells that were set to it."""
+        name, value = self._terms[field][1], self._terms[number][2]
+        dtype = "" if self._spec.fields[name].derive else self._spec.fields[name].dtype
+        if dtype == "float32" and abs(value) < _FLOAT32_END:
+            return field, self.number(struct.unpack("f", struct.pack("f", value))[0])
+        if dtype in _WIDE and value % 1 == 0:
+            kind, op, code, least = _WIDE[dtype]
+            if abs(value) >= 1 << 53 and least <= value < least + (1 << 64):
+                whole = self._place("number", struct.pack(code, int(value)), None)
+                return self._place(op, self._place("field", name, kind), whole), self.number(0)
+        return field, number
+
+    def _place(self, *term: Any) -> int:
+        if term not in self._places:
+            self._places[term] = len(self._terms)
+            self._terms.append(term)
+        return self._places[term]
+
+    def program(self, root: int) -> Program:
+        terms = self._terms
+        if not isinstance(terms[root][0], Op):
+            root = self._place(Op.COPY, root)
+        needed = {root}
+        for place in range(root, -1, -1):
+            if place in needed and isinstance(terms[place][0], Op):
+                needed.update(terms[place][1:])
+        fields = [it for it in sorted(needed) if terms[it][0] == "field"] or [self._any_field()]
+        numbers = [it for it in sorted(needed) if terms[it][0] == "number"]
+        steps = [it for it in sorted(needed) if isinstance(terms[it][0], Op)]
+        if len(steps) > syntax.OPERATIONS_MAX:
+            raise BadRequest(f"written out in full, the expression has more than {syntax.OPERATIONS_MAX} operations")
+        slots = {place: slot for slot, place in enumerate(fields + numbers + steps)}
+        operations = [(terms[it][0], *[slots[place] for place in (terms[it][1:] * 3)[:3]]) for it in steps]
+        _, names, kinds = zip(*[terms[it] for it in fields], strict=True)
+        return Program(names, kinds, tuple([terms[it][1] for it in numbers]), tuple(operations))
+
+    def _any_field(self) -> int:
+        """A program takes its shape from its inputs, so even one of numbers alone has an input."""
+        for name, field in self._spec.fields.items():
+            if not field.derive:
+                return self.field(name)
+        raise BadRequest(f"{self._spec.name} has no stored fields, so it takes no expressions")
