@@ -1,7 +1,8 @@
 """Checkpoints, in a folder that all ranks can reach.
 
 Each rank syncs its own two files into a new subfolder. Then rank 0 renames `checkpoint.json` into place, naming that
-subfolder, and removes the others. A crash at any moment leaves the last whole checkpoint or the new one.
+subfolder and the earlier ones that stay, and removes the others. A crash at any moment leaves the last whole checkpoint
+or the new one. Each subfolder has a copy of its manifest, so that a branch can start from it.
 The manifest says which stretch of the curve each file covers, so a rank that resumes opens only those near its share.
 """
 
@@ -11,7 +12,7 @@ import os
 import secrets
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import astuple
 from pathlib import Path
 from typing import BinaryIO
@@ -53,6 +54,7 @@ class Manifest(_Versioned):
     stretches: list[tuple[int, int]]  # each file's first and last root, round the ring; -1 if it is empty
     steering: bytes | None
     holds: list[tuple[tuple[float, ...], int]] = []
+    earlier: list[str] = []  # the other subfolders that are kept, the newest first
 
 
 @contextmanager
@@ -112,16 +114,34 @@ def save(directory: Path, model: Model, steering: bytes | None) -> None:
         stretches=[(first, last) for first, last in stretches.tolist()],
         steering=steering,
         holds=list(model.holds.items()),
+        earlier=_earlier(directory, model),
     )
-    with _synced(folder / MANIFEST) as file:
-        file.write(msgspec.json.encode(manifest))
+    for path in (folder / MANIFEST, draft := folder / "newest"):
+        with _synced(path) as file:
+            file.write(msgspec.json.encode(manifest))
     _sync_folder(folder)
     _sync_folder(directory)
-    (folder / MANIFEST).replace(directory / MANIFEST)
+    draft.replace(directory / MANIFEST)
     _sync_folder(directory)
     for old in directory.glob(f"{_PREFIX}*"):
-        if old != folder:
+        if old != folder and old.name not in manifest.earlier:
             shutil.rmtree(old)
+
+
+def _earlier(directory: Path, model: Model) -> list[str]:
+    """Regular checkpoints and those of clean ends are counted apart, so that no stop pushes out what an undo needs."""
+    names: list[str] = []
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        last = msgspec.json.decode((directory / MANIFEST).read_bytes(), type=Manifest)
+        names = [it for it in (last.folder, *last.earlier) if (directory / it / MANIFEST).exists()]
+    kinds, kept = [model.step % model.options.checkpoint_every == 0], []
+    for name in names:
+        step = int(name.removeprefix(_PREFIX).partition("-")[0])
+        is_regular = step % model.options.checkpoint_every == 0
+        if step < model.step and kinds.count(is_regular) < model.options.checkpoints_kept:
+            kinds.append(is_regular)
+            kept.append(name)
+    return kept
 
 
 class Checkpoint(Origin):
@@ -143,6 +163,11 @@ class Checkpoint(Origin):
                 raise SaltmarshError(f"the checkpoint was made with {flag(name)} {saved}, not {value}; use the same")
         self._grid = Grid.holding(options.patches, options.patch_size)
         self._folder = directory / self.manifest.folder
+        if directory.name == self.manifest.folder:
+            raise SaltmarshError(
+                f"{directory} is one of a folder's checkpoints. Give it to `livesteer branch`, or to go back to it, "
+                f"copy its {MANIFEST} into {directory.parent} and resume from there"
+            )
         self._files: dict[int, tuple[np.ndarray, np.ndarray]] = {}
         self.leaves_per_root = np.load(self._folder / "roots.npy")
 

@@ -30,6 +30,7 @@ _LIMITS: dict[str, tuple[float, float]] = {
     "upheaval_regrids": (1, 1000),
     "gauges": (0, GAUGES_MAX),
     "checkpoint_every": (1, 2**53),
+    "checkpoints_kept": (1, 10_000),
     "warm_up": (0, 2**53),
     "alternate": (0, 2**53),
     "nodes": (0, 16384),
@@ -77,6 +78,7 @@ class Options:
     skip_command: tuple[int, ...] = ()
     checkpoint_dir: str | Path | None = None
     checkpoint_every: int = 10_000
+    checkpoints_kept: int = 3
     resume: bool = False
     step_log: str | Path | None = None
     warm_up: int = 0

@@ -37,7 +37,22 @@ def test_a_killed_run_resumes_on_other_ranks(tmp_path, before, after):
         launch(small(checkpoint_dir=tmp_path, checkpoint_every=10, **before), die)
     summary = launch(small(checkpoint_dir=tmp_path, resume=True, **after), resumed)
     assert result(summary) == result(run(small(), refine_early))
-    assert len(list(tmp_path.iterdir())) == 2
+    assert steps_kept(tmp_path) == [20, 30, 60]
+
+
+def steps_kept(folder):
+    return sorted(json.loads((it / "checkpoint.json").read_text())["step"] for it in folder.iterdir() if it.is_dir())
+
+
+def test_clean_ends_push_out_no_regular_checkpoint(tmp_path):
+    for steps in (31, 32, 33, 34):
+        run(small(steps=steps, checkpoint_dir=tmp_path, checkpoint_every=10, checkpoints_kept=2, resume=True))
+    assert steps_kept(tmp_path) == [20, 30, 33, 34]
+    (earlier,) = tmp_path.glob("*-20-*")
+    with pytest.raises(SaltmarshError, match=r"copy its checkpoint\.json into"):
+        run(small(checkpoint_dir=earlier, resume=True))
+    (tmp_path / "checkpoint.json").write_bytes((earlier / "checkpoint.json").read_bytes())
+    assert result(run(small(checkpoint_dir=tmp_path, resume=True))) == result(run(small()))
 
 
 def test_a_crash_while_writing_leaves_the_last_checkpoint(tmp_path, monkeypatch):

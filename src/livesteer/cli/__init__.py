@@ -34,6 +34,7 @@ _LAUNCHING = (
     "spare",
     "tend",
     "backup",
+    "branch",
 )
 
 

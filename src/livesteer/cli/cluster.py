@@ -131,6 +131,7 @@ def _moved(old: Cluster, new: Cluster) -> Cluster:
         "run_id",
         "secret",
         "restore",
+        "branch",
         "heartbeat_s",
         "silence_s",
         *([] if new.log.endpoints and not new.log.peers else ["log"]),

@@ -23,7 +23,7 @@ from livesteer.cli import launch_options as options
 from livesteer.cli.console import console_link
 from livesteer.launch import LaunchError, LocalCluster, Pins
 from livesteer.launch.hosts import expand_numbers
-from livesteer.launch.local import load_saved
+from livesteer.launch.local import holds_new_branch, load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
@@ -134,7 +134,7 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
     """Run a flood model and all the steering processes on this machine, until Ctrl-C."""
     pins = Pins(*(given.pop(f"pin_{role}") for role in ("ranks", "agents", "stations", "gateways")))
     settings = {"shm_dir": str(shm_dir)} | ({} if shared_cores is None else {"shared_cores": shared_cores})
-    if given["resume"] or given["run_id"]:
+    if given["resume"] or given["run_id"] or holds_new_branch(folder):
         given |= _as_last_time(folder, given["run_id"], given["saltmarsh"])
     cluster = LocalCluster(folder, pins=pins, settings=settings | given.pop("settings", {}), **given)
     click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes.")
@@ -168,7 +168,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None
     if not shutil.which(command[0]):
         raise UsageError(f"{command[0]!r} is not a program that can be run; start a script as: python SCRIPT")
     hide_last_arguments(command)  # or a signal to the solver by its name would come here too, and be passed on
-    if given["resume"] or given["run_id"]:
+    if given["resume"] or given["run_id"] or holds_new_branch(folder):
         ranks = given["ranks"]
         given |= _as_last_time(folder, given["run_id"], ())
         if not (load_saved(folder, given["run_id"]).needs_mpi or find_mpiexec()):

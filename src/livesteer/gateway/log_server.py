@@ -79,7 +79,7 @@ class LogServer:
         if len(known) < count:
             entries = entries[: len(known)]
         known = [it.as_skipped() if it.index in log.skipping else it for it in known]
-        script = Script.of(self._cluster.run_id, entries, known, [*log.skipped, *log.skipping])
+        script = Script.of(self._cluster.origin, entries, known, [*log.skipped, *log.skipping])
         script.skipping = sorted(log.skipping)
         if request.actions_from is not None:
             undone = {*log.skipping, *log.skipping.values()}

@@ -61,6 +61,7 @@ class Saved(Struct):
     cell_size: int | None
     saltmarsh: list[str]
     needs_mpi: bool = True  # for its ranks; Saltmarsh can start its own
+    is_new_branch: bool = False  # It has yet to start, so a start in its folder resumes it unasked.
 
 
 def load_saved(folder: Path, run_id: str | None = None) -> Saved:
@@ -70,6 +71,12 @@ def load_saved(folder: Path, run_id: str | None = None) -> Saved:
         return msgspec.json.decode((place / SAVED).read_bytes(), type=Saved)
     except (OSError, msgspec.DecodeError) as error:
         raise UsageError(f"{place} holds no local run to resume: {error}") from error
+
+
+def holds_new_branch(folder: Path) -> bool:
+    with suppress(UsageError):
+        return load_saved(folder).is_new_branch
+    return False
 
 
 @dataclass
@@ -202,7 +209,7 @@ class LocalCluster:
         gateways = [] if old else [HOST] * self.gateways
         cluster = plan_cluster(nodes, gateways, stations, self._claims.port, self._etcd, **settings)
         if old:
-            kept = ("run_id", "secret", "gateways", "log", "restore")
+            kept = ("run_id", "secret", "gateways", "log", "restore", "branch")
             cluster = replace(cluster, **{name: getattr(old, name) for name in kept})
         return replace(cluster, shm_dir=str(self._claims.shared_memory(Path(cluster.shm_dir))))
 

@@ -211,6 +211,10 @@ class CommandLog:
         return self._state.position
 
     @property
+    def branch(self) -> str:
+        return self._state.control.branch
+
+    @property
     def epoch(self) -> int:
         return len(self._state.control.restores)
 
@@ -440,6 +444,14 @@ class CommandLog:
     @property
     def is_abandoned(self) -> bool:
         return self._state.control.abandoned == self.attempt
+
+    async def begin_branch(self, run_id: str, skip: Sequence[int]) -> None:
+        """Makes a copy of a backup another run's, which never applies these commands."""
+
+        async def decide(draft: Draft) -> None:
+            await resume.begin_branch(draft, self._history, run_id, list(skip))
+
+        await self._enqueue(decide, alone=True)
 
     async def begin_epoch(self, epoch: int, attempt: int) -> Restore:
         """Makes a copy of a backup the start of a log. The run is known to have had this epoch and attempt."""

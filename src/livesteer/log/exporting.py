@@ -60,12 +60,12 @@ async def export_run(folder: str | Path, path: str | Path, data: str | Path | No
             raise UsageError(f"{error}. If no gateway has run since the restore, {seed} is a backup") from None
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
-        await _copy(store, cluster.run_id, Path(path), folders, cluster, arrays)
+        await _copy(store, cluster.origin, Path(path), folders, cluster, arrays)
 
 
 def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded: list[Path]) -> Store:
     check_not_parted(log, heeded)
-    store = SqliteStore(log, cluster.run_id, read_only=True, marks=heeded)
+    store = SqliteStore(log, cluster.origin, read_only=True, marks=heeded)
     stack.push_async_callback(store.close)
     return store
 

@@ -74,7 +74,7 @@ class OwnCopy:
     """The records on one running etcd. It needs no quorum, and may be a learner."""
 
     def __init__(self, voice: Voice, cluster: Cluster) -> None:
-        self._voice, self._run_id, self._prefix = voice, cluster.run_id, key_prefix(cluster.log_id)
+        self._voice, self._run_id, self._prefix = voice, cluster.origin, key_prefix(cluster.log_id)
 
     async def is_closed(self) -> bool:
         return bool(await self._get(self._prefix + b"closed"))

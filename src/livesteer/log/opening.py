@@ -68,7 +68,7 @@ async def open_for_gateway(cluster: Cluster, run_folder: Path, data: Path, index
     try:
         return await open_log(with_credentials_in(run_folder, cluster), data, index, run_folder, waits=False)
     except Damaged as error:
-        return CommandLog.refused(cluster.run_id, str(error))
+        return CommandLog.refused(cluster.origin, str(error))
 
 
 def _unpack_arrays(log: Path, folder: Path) -> None:
@@ -110,7 +110,7 @@ async def open_log(
         path = log_path(cluster, folder).absolute()
         if cluster.restore and not (path.exists() or marks.read_marks([marks.mark_beside(path), *heeded])):
             restoring.plant_file(run_folder or Path(folder), cluster, path)
-        store, place = SqliteStore(path, cluster.run_id, marks=heeded), str(path)
+        store, place = SqliteStore(path, cluster.origin, marks=heeded), str(path)
         kept.insert(0, marks.mark_beside(path.resolve()))
     try:
         log = await _open_when_there(store, cluster, gateway_index, heeded, waits, vet)
@@ -130,13 +130,13 @@ async def _open_when_there(
         try:
             async with asyncio.timeout(None if waits else _FIRST_WAIT_S):
                 await vet()
-            return await CommandLog.open(store, cluster.run_id, writer)
+            return await CommandLog.open(store, cluster.origin, writer)
         except TimeoutError:
-            return CommandLog.open_later(store, cluster.run_id, writer, "the command log is still being loaded", vet)
+            return CommandLog.open_later(store, cluster.origin, writer, "the command log is still being loaded", vet)
         except Unavailable as error:
             if isinstance(error, Damaged) or not store.shared:
                 raise
             logger.warning("waiting for the command log: %s", error)
             if not waits and clock() > began + (_WAIT_S if marks.read_marks(heeded) else _FIRST_WAIT_S):
-                return CommandLog.open_later(store, cluster.run_id, writer, str(error), vet)
+                return CommandLog.open_later(store, cluster.origin, writer, str(error), vet)
             await asyncio.sleep(0.1)

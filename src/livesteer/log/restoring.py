@@ -1,4 +1,5 @@
 """Starting a log from a backup, under a new epoch. A run is restored, or moved to other hosts or another store, so.
+A branch starts so too.
 
 `make_seed` copies the backup into the run's folder, and ends it with a record that begins the epoch. The new log has a
 name of its own, so its store starts empty, and what the last one left is never touched. Gateways `plant` the seed there
@@ -13,7 +14,8 @@ import secrets
 import shutil
 import sqlite3
 import tempfile
-from contextlib import closing
+from collections.abc import Sequence
+from contextlib import AsyncExitStack, closing
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -36,6 +38,7 @@ _RIVAL_S = 5.0  # another gateway that has planted nothing for this long is take
 
 class Seed(NamedTuple):
     run_id: str
+    origin: str
     restore: Restore
     head: int  # the commands that it shares with the folder's last log, at most
     attempt: int
@@ -45,20 +48,25 @@ def seed_path(folder: Path, cluster: Cluster) -> Path:
     return folder / f"restored-{cluster.log_id}.sqlite"
 
 
-async def make_seed(backup: Path, folder: Path, old: Cluster | None, attempt: int) -> Seed:
-    """`old` is the folder's run, if it has one, and `attempt` the newest that the folder knows of."""
+async def make_seed(
+    backup: Path, folder: Path, old: Cluster | None, attempt: int, branch: str = "", skip: Sequence[int] = ()
+) -> Seed:
+    """`old` is the folder's run, if it has one, and `attempt` the newest that the folder knows of.
+
+    With `branch`, the seed is for a new run of that id, which leaves out the commands in `skip`.
+    """
     try:
         with tempfile.TemporaryDirectory(dir=folder, prefix=".restore-") as scratch:
-            run_id = _copy(backup, copy := Path(scratch) / "log")
+            origin = _copy(backup, copy := Path(scratch) / "log")
+            async with AsyncExitStack() as stack:
+                stack.push_async_callback((store := SqliteStore(copy, origin)).close)
+                stack.push_async_callback((log := await CommandLog.open(store, origin)).close)
+                if branch:
+                    await log.begin_branch(branch, skip)
+                restore = await log.begin_epoch(old.restore.epoch if old and old.restore else 0, attempt)
+            run_id = log.branch or origin
             if old and old.run_id != run_id:
                 raise UsageError(f"{backup} is from run {run_id}, and {folder} holds {old.run_id}; give another --dir")
-            store = SqliteStore(copy, run_id)
-            try:
-                log = await CommandLog.open(store, run_id)
-                restore = await log.begin_epoch(old.restore.epoch if old and old.restore else 0, attempt)
-                await log.close()
-            finally:
-                await store.close()
             if Path(f"{copy}-wal").exists():
                 raise OSError(f"{folder} has no room for it")
             restore = replace(restore, id=secrets.token_hex(3))
@@ -68,7 +76,7 @@ async def make_seed(backup: Path, folder: Path, old: Cluster | None, attempt: in
         raise UsageError(f"cannot restore from {backup}: {error}") from error
     last = old.restore if old else None
     head = min(last.head, log.head) if last and log.has_lost(last.epoch, 0) else log.head
-    return Seed(run_id, restore, head, log.attempt)
+    return Seed(run_id, origin, restore, head, log.attempt)
 
 
 def _copy(backup: Path, path: Path) -> str:
@@ -110,9 +118,9 @@ async def plant(folder: Path, cluster: Cluster, store: EtcdStore, gateway: int) 
         if now() < grown_at + gateway * _RIVAL_S:
             await asyncio.sleep(_RIVAL_S / 50)
             continue
-        seed = SqliteStore(_find_seed(folder, cluster), cluster.run_id, read_only=True)
+        seed = SqliteStore(_find_seed(folder, cluster), cluster.origin, read_only=True)
         try:
-            link = tag_of(await seed.record_at(last) or b"") if last else first_link(cluster.run_id)
+            link = tag_of(await seed.record_at(last) or b"") if last else first_link(cluster.origin)
             if await seed.crc(end) != cluster.restore.crc:
                 raise Damaged(f"{seed.path} is damaged; run `livesteer init --resume --from` with the backup again")
             if snapshot := await seed.load_snapshot():

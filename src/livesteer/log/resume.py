@@ -66,6 +66,21 @@ async def begin_attempt(
     return draft.control.attempt
 
 
+async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[int]) -> None:
+    """These skips are history at once, so that no attempt of the branch has to be told of them."""
+    _check_logged(draft, skip)
+    if len(draft.control.skipped.union(skip)) > SKIPPED_MAX:
+        raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
+    skipping = _skipping(draft, await _read_past(history, None, skip))
+    draft.control = replace(draft.control, branch=run_id, skipping=skipping)
+    draft.save_skips(draft.head)
+
+
+def _check_logged(draft: Draft, skip: list[int]) -> None:
+    if strays := [index for index in skip if not 1 <= index <= draft.head]:
+        raise BadRequest(f"cannot skip command {strays[0]}: the log holds {draft.head} commands, numbered from 1")
+
+
 def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
     """A restored log that has taken no command yet takes a newer checkpoint's word for what its backup lacks."""
     state, control = draft.state, draft.control
@@ -114,8 +129,7 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
     """Makes `draft` the start of the next attempt. It changes nothing if it raises."""
     control, attempt = draft.control, draft.control.attempt + 1
     skipped = control.skipped | set(skip)
-    if strays := [index for index in skip if not 1 <= index <= draft.head]:
-        raise BadRequest(f"cannot skip command {strays[0]}: the log holds {draft.head} commands, numbered from 1")
+    _check_logged(draft, skip)
     if (progress.index if progress else 0) < control.gap[1]:
         raise _contradiction(
             f"the log was restored from a backup that lacked commands {control.gap[0]} to {control.gap[1]}, so "

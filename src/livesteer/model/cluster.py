@@ -75,6 +75,13 @@ class Restore(Struct, frozen=True, forbid_unknown_fields=True):
     head: int = 0  # the commands in them
 
 
+class Branch(Struct, frozen=True, forbid_unknown_fields=True):
+    """The log began as a copy of another run's."""
+
+    origin: str  # the id of the first run in that line
+    revisable: int = 0  # So many commands may end otherwise than they did there, since some are skipped.
+
+
 class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     """All parts of a process share one, which only `adopt` changes. So read an address when you dial it."""
 
@@ -95,6 +102,12 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     standbys: list[Address] = []  # stations with no cell, numbered after the others, for agents that lose theirs
     layout: Layout = Layout()
     restore: Restore | None = None
+    branch: Branch | None = None
+
+    @property
+    def origin(self) -> str:
+        """The id that the log's hashes start from, and that its files and the checkpoints carry."""
+        return self.branch.origin if self.branch else self.run_id
 
     @property
     def log_id(self) -> str:

@@ -43,7 +43,7 @@ class LogClient:
     def begin(self, progress: Progress | None, skip: list[int], revise: list[int], abandons: int) -> tuple[int, Script]:
         """This attempt's number, and the entries that it must apply at their saved steps."""
         if progress is None and not skip and self._is_first():
-            return 1, Script(self.cluster.run_id, attempt=1)
+            return 1, Script(self.cluster.origin, attempt=1)
         attempt, nonce = 0, secrets.token_hex(8)
         if progress:  # the log has no use for its values and arguments, which can outgrow any message
             progress = replace(progress, values={}, schedules=dict.fromkeys(progress.schedules, _SOME_SCHEDULE))

@@ -120,7 +120,7 @@ class LogSource:
             log = WholeLog.read(self._replay)
             progress = _adopt(progress, log.run_id)
             script = self._with_blobs(log.replay(progress, skip, revise))
-            return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()))
+            return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()), revise=revise)
         if not self._folder:
             if not progress:
                 return AttemptStart(Script(""))
@@ -131,11 +131,12 @@ class LogSource:
 
         cluster = load_cluster(self._folder)
         self._client = LogClient(cluster, Path(self._folder))
-        progress = _adopt(progress, cluster.run_id)
+        progress = _adopt(progress, cluster.origin)
+        revise = [*revise, *range(1, cluster.branch.revisable + 1)] if cluster.branch else revise
         attempt, script = self._client.begin(progress, skip, revise, _abandoned_attempt(cluster.run_id, progress))
         self.run_folder = RunFolder(Lookout(Path(self._folder), cluster.run_id, attempt), cluster)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
-        return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster))
+        return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster), revise=revise)
 
     def seal(self, attempt: int, step: int, after: int | None, digest: bytes = b"") -> Ending:
         """Close the log, and get the entries that follow `after`, whose hash is `digest`, as far as they can be had."""
@@ -232,15 +233,15 @@ def open_run(
         progress = None if wishes.resume is None else _read_progress(wishes.resume)
         if progress and progress.run_id and not (named or replay):
             _refuse_unless(wishes.unsteered or os.environ.get("LIVESTEER_UNSTEERED") == "1", progress)
-        return replace(source.open(progress, skip, revise), revise=revise)
+        return source.open(progress, skip, revise)
 
     node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
     if named and (cluster := _on_first_rank(comm, source.describe).cluster):
         check_launch(comm)
         node = _place(comm, cluster, node)
     opening = _on_first_rank(comm, begin)
-    if named and opening.attempt:
-        source.lookout = Lookout(Path(os.fsdecode(named[1])), opening.script.run_id, opening.attempt)
+    if named and opening.cluster:
+        source.lookout = Lookout(Path(os.fsdecode(named[1])), opening.cluster.run_id, opening.attempt)
     return opening, source, node
 
 
@@ -309,12 +310,20 @@ def _refuse_unless(unsteered: bool, progress: Progress) -> None:
 def _indices(name: str, given: Iterable[int]) -> list[int]:
     """An argument's, and those of its environment variable."""
     variable = f"LIVESTEER_{name.upper()}"
-    spans = [given]
-    for word in os.environ.get(variable, "").replace(",", " ").split():
+    return _listed(name, [given, read_indices(variable, os.environ.get(variable, ""))])
+
+
+def read_indices(name: str, text: str) -> list[int]:
+    spans: list[Iterable[int]] = []
+    for word in text.replace(",", " ").split():
         first, dash, last = word.partition("-")
         if not (first.isdecimal() and (not dash or (last.isdecimal() and int(first) <= int(last)))):
-            raise UsageError(f"{variable} must list commands' indices, as in 3,7-20, and has {word[:50]!r}")
+            raise UsageError(f"{name} must list commands' indices, as in 3,7-20, and has {word[:50]!r}")
         spans.append(range(int(first), int(last or first) + 1))
+    return _listed(name, spans)
+
+
+def _listed(name: str, spans: list[Iterable[int]]) -> list[int]:
     try:
         indices = list(map(operator.index, islice(chain(*spans), _INDICES_MAX + 1)))
     except TypeError as error:
