@@ -88,7 +88,7 @@ static int64_t nothing(void *data) { return 1; } /* For commands that only have 
 static void declare(void) {
     const double domain[] = {0, 0, ACROSS * TILE_M, UP * TILE_M};
     livesteer_mesh("plate", 2, domain, (int[]){ACROSS * SIDE, UP * SIDE}, 2, (int[]){RATIO}, 0,
-                   "heat = {unit = 'degC', low = -273.15, high = 3000}",
+                   "heat = {unit = 'degC', low = -273.15, high = 3000}, kelvin = {unit = 'K', derive = 'heat + 273.15'}",
                    "unit = 'm', time_unit = 's', regions = {left = [0, 0, 1, 1]}");
     livesteer_command("plate", "quench", "region = {type = 'region'}, to = {default = 20, unit = 'degC'}",
                       "doc = 'Cool a region at once.'", quench, check_quench, NULL);

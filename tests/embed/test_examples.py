@@ -48,6 +48,7 @@ def check_lamp(run, heat, levels):
     assert np.array_equal(plate.window("heat", region=[0, 0, 2, 1], shape=(512, 1024)).value, heat[1::2, 1::2])
     assert plate.max("heat").value == heat.max()
     assert plate.mean("heat", region="left").value == pytest.approx(heat[:, :1024].mean(), rel=1e-12)
+    assert plate.max("kelvin", where="heat < 700").value == heat[heat < 700].max() + 273.15
     assert sorted(plate.layout().value["level"]) == sorted(levels)
 
 

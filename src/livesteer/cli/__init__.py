@@ -16,6 +16,7 @@ _FAMILIES = (
     "recovery",
     "backup",
     "client",
+    "define",
     "bulk",
     "console",
     "config",

@@ -240,7 +240,7 @@ def _arguments(args: dict[str, Any]) -> str:
     return " ".join(
         f"{name}={value.get('type') if isinstance(value, dict) and 'coordinates' in value else display.summary(value)}"
         for name, value in args.items()
-        if value is not None
+        if value is not None and not isinstance(value, bytes)
     )
 
 

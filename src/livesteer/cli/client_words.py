@@ -68,7 +68,7 @@ def parse_arguments(words: Iterable[str], params: Mapping[str, Param], pairs: bo
             continue
         if not (
             word.startswith("--")
-            or (equals and (name in params or _NAME.fullmatch(name)))
+            or (equals and (name in params or (_NAME.fullmatch(name) and not text.startswith("="))))
             or (pairs and word in params)
         ):
             unnamed.append(word)

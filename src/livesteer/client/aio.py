@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.client import arguments, compound
-from livesteer.client.declared import Declared, no_such_object
+from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import PendingCommand
 from livesteer.client.places import Target, file_of, locate
@@ -22,7 +22,7 @@ from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
 from livesteer.client.topology import FileWatch
-from livesteer.model.entries import CANCEL, ENTRY_BYTES_MAX, FORGET, GROUP, SCHEDULE, Outcome
+from livesteer.model.entries import CANCEL, DEFINE, ENTRY_BYTES_MAX, FORGET, GROUP, SCHEDULE, Outcome
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
@@ -84,6 +84,13 @@ class Object(Declared):
             return whole(Reply(answer, self.spec, view, given, skipped), allow_partial)
 
         return Subscription(Follower(self.session, request, seconds(timeout, self.run.timeout), self.run.status), wrap)
+
+    @unless_declared
+    def define(
+        self, name: str, expression: str, unit: str = "", timeout: float | None = None
+    ) -> asyncio.Future[Ticket]:
+        """Name an expression, so that everybody can use it as a field until it is forgotten."""
+        return self.run.define(self.name, name, expression, unit, timeout)
 
     async def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
@@ -186,6 +193,13 @@ class Run:
         while page := (await self._ask(api.History(0, after, scheduled=True), timeout)).records:
             records, after = records + page, page[-1].index
         return records
+
+    def define(
+        self, object: str, name: str, expression: str, unit: str = "", timeout: float | None = None
+    ) -> asyncio.Future[Ticket]:
+        """As an object's `define`."""
+        args = {"object": object, "name": name, "expression": expression, "unit": unit}
+        return self._send(api.Call("", DEFINE, args), {}, timeout)
 
     async def orders(self, timeout: float | None = None) -> list[Order]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""

@@ -20,7 +20,7 @@ from typing import Any
 import uvloop
 
 from livesteer.client import aio, compound, ticket
-from livesteer.client.declared import Declared, no_such_object
+from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.places import Target
 from livesteer.client.reply import Reply, whole
 from livesteer.client.session import seconds
@@ -189,6 +189,11 @@ class Object(Declared):
         """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
         return Items(self._worker, self._worker.call(self._inner.subscribe, view, *args, **named))
 
+    @unless_declared
+    def define(self, name: str, expression: str, unit: str = "", timeout: float | None = None) -> Ticket:
+        """Name an expression, so that everybody can use it as a field until it is forgotten."""
+        return Ticket(self._worker, self._worker.call(self._inner.define, name, expression, unit, timeout))
+
     def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
         return self._worker.call(self._inner.gather, field, **options)
@@ -274,6 +279,10 @@ class Run:
     def schedules(self, timeout: float | None = None) -> list[api.Record]:
         """The schedules whose actions are still to run, in the order of the log."""
         return self._worker.call(self._inner.schedules, timeout)
+
+    def define(self, object: str, name: str, expression: str, unit: str = "", timeout: float | None = None) -> Ticket:
+        """As an object's `define`."""
+        return Ticket(self._worker, self._worker.call(self._inner.define, object, name, expression, unit, timeout))
 
     def orders(self, timeout: float | None = None) -> list[Order]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""

@@ -6,11 +6,13 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from html import escape
 from inspect import Parameter, Signature
-from typing import Any
+from typing import Any, TypeVar, cast
 
 from livesteer.model.catalogue import query_key
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import Field, ObjectSpec, Param
+
+_Method = TypeVar("_Method", bound=Callable[..., Any])
 
 
 class NoSuchObject(BadRequest, KeyError):
@@ -60,6 +62,17 @@ def html_table(caption: str, rows: Iterable[Iterable[str]]) -> str:
     cell = '<td style="text-align: left; white-space: pre-wrap">{}</td>'
     body = "".join(f"<tr>{''.join(cell.format(escape(text)) for text in row)}</tr>" for row in rows)
     return f"<p><b>{escape(caption)}</b></p><table>{body}</table>"
+
+
+def unless_declared(method: _Method) -> _Method:
+    """For an object's method that gives way to a solver's own view or command of that name."""
+
+    def find(self: Declared) -> Any:
+        name = method.__name__
+        is_declared = name in self.spec.views or name in self.spec.commands
+        return self.__getattr__(name) if is_declared else method.__get__(self)
+
+    return cast(_Method, property(find, doc=method.__doc__))
 
 
 class Declared:

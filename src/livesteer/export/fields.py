@@ -17,6 +17,8 @@ from livesteer.wire.api import Gap
 
 Item = TypeVar("Item")
 
+_LABEL_BYTES_MAX = 200  # NetCDF allows 256, and endings may be added.
+
 
 def only(by_field: dict[str, Item]) -> Item:
     if len(by_field) != 1:
@@ -30,6 +32,10 @@ def array_labels(fields: Iterable[str], reserved: Iterable[str] = ()) -> dict[st
     taken, labels = set(reserved), {}
     for field in sorted(fields, key=lambda field: "/" in field):
         label = unicodedata.normalize("NFC", field).replace("/", "_")  # as NetCDF would
+        label = "".join([it if it.isprintable() else " " for it in label])
+        label = label.encode()[:_LABEL_BYTES_MAX].decode(errors="ignore").strip()
+        if not (label[:1].isalnum() or label.startswith("_")):  # NetCDF refuses a bracket or a sign there.
+            label = f"value {label}"
         while label in taken:
             label += "_value"
         taken.add(label)

@@ -100,7 +100,10 @@ def _axis_attrs(axis: str, crs_text: str, unit: str) -> dict[str, str]:
 def save(data: Any, path: PathLike, overwrite: bool) -> None:
     library("netCDF4", "netcdf")
     if not hasattr(data, "data_vars"):
-        data = data.to_dataset(name=array_labels([data.name], data.coords)[data.name])
+        data = data.assign_attrs(long_name=data.name).to_dataset(name=array_labels([data.name], data.coords)[data.name])
+    data = data.rename(
+        {name: label for name, label in array_labels(data.data_vars, data.coords).items() if name != label}
+    )
     encoding: dict[str, dict[str, Any]] = {
         name: {"zlib": True, "complevel": 1} for name, array in data.data_vars.items() if array.ndim > 1
     }

@@ -30,7 +30,7 @@ from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection, Conne
 from livesteer.front.conversation import Conversation
 from livesteer.front.lines import Lines
 from livesteer.gateway import Caller
-from livesteer.model.entries import CANCEL, GROUP, SCHEDULE, SCHEDULES_MAX
+from livesteer.model.entries import CANCEL, DEFINE, GROUP, SCHEDULE, SCHEDULES_MAX
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.model.spec import Param
 from livesteer.wire import api, updates
@@ -137,6 +137,7 @@ def make_app(connections: Connections) -> web.Application:
             web.post(view + "/updates", _updates),
             web.post("/api/query_all", _query_all),
             web.post(OBJECT + "/commands/{name:[^/]+}", _command),
+            web.post(OBJECT + "/definitions", _define),
             web.post("/api/command_all", _command_all),
             web.post("/api/schedules", _schedule),
             web.get("/api/schedules", _schedules),
@@ -346,6 +347,11 @@ async def _command_all(request: web.Request) -> web.StreamResponse:
     calls = await _body(request, list[Any], "a JSON list of objects with object, command and args")
     example = '[{"object": "breach", "command": "set", "args": {"inflow": 900}}]'
     return await _submit(request, options, "", GROUP, {"commands": calls or _missing(example)})
+
+
+async def _define(request: web.Request) -> web.StreamResponse:
+    options, args = await _call(request, CommandOptions, dict.fromkeys(api.Define.__struct_fields__, Param(type="str")))
+    return await _submit(request, options, "", DEFINE, args | {"object": request.match_info["object"]})
 
 
 async def _schedule(request: web.Request) -> web.StreamResponse:

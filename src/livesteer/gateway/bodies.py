@@ -19,8 +19,10 @@ from livesteer.gateway.command_kinds import guess
 from livesteer.gateway.placing import with_regions_placed
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
+from livesteer.model.definitions import define, with_definitions
 from livesteer.model.entries import (
     CANCEL,
+    DEFINE,
     ENTRY_BYTES_MAX,
     FORGET,
     FORMAT,
@@ -72,6 +74,10 @@ class BodyEncoder:
             return self._schedule(replace(schedule, action=_within(call, schedule.action)))
         if call.command == CANCEL:
             return Command("", CANCEL, {"index": _read(call, api.Cancel).index})
+        if call.command == DEFINE:
+            asked = _read(call, api.Define)
+            spec = with_definitions(self._run_state.spec(asked.object), self._run_state.expected_orders().of(DEFINE))
+            return define(spec, asked.name, asked.expression, asked.unit)
         if call.command == FORGET:
             return Command("", FORGET, {"name": _read(call, api.Forget).name})
         raise BadRequest(f"the run has no command {brief(call.command)}; its own are {', '.join(sorted(KINDS))}")

@@ -97,7 +97,7 @@ class Flight(Struct, eq=False, gc=False):
         request: Any = self.request
         questions = (request,) if type(request) is api.Query else request.questions
         items, size, stock, opaque = [], 0, True, False
-        name = b"" if self.path else codec.encode(list(map(_ASKED, questions)))
+        name = b"" if self.path else codec.encode([run_state.undefinings, *map(_ASKED, questions)])
         wordiness = (len(name) // (_PLAIN_BYTES * len(questions) or 1)).bit_length()  # as by a polygon's corners
         for question in questions:
             spec, key, path, view = run_state.find_view(question.object, question.view, self.path)

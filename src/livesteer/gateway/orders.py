@@ -29,7 +29,7 @@ def check_name(run_state: RunState, command: Command) -> None:
     if objection := run_state.expected_orders().objection(command):
         raise BadRequest(objection)
     for spec in run_state.specs.values() if command.name != FORGET else ():
-        if name in spec.fields:
+        if name in spec.fields and name not in spec.defined:
             raise BadRequest(f"the name {name!r} is taken by a field of {spec.name}")
 
 

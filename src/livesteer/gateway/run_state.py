@@ -12,7 +12,8 @@ from livesteer.budget.allowance import Allowance
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import query_key
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Command
+from livesteer.model.definitions import with_definitions
+from livesteer.model.entries import DEFINE, Command
 from livesteer.model.errors import BadRequest, Resumed
 from livesteer.model.grid import grid_of
 from livesteer.model.orders import Orders
@@ -47,6 +48,8 @@ class RunState:
         self.disputed: set[str] = set()
         self.orders = Orders()  # in force. It is replaced at each change.
         self.orders_sent: list[SentOrder] = []  # through this gateway, and perhaps not applied yet
+        self.undefinings = 0  # Counts the times that a definition has gone, so that its name may mean something else.
+        self._defined: frozenset[int] = frozenset()  # the indices of those in force
         self._orders_listed = b""
         self.find_view = lru_cache(_VIEWS_KEPT)(self._find_view)
         self._children, self._cluster = children, cluster
@@ -54,7 +57,7 @@ class RunState:
         self.shrunk_at = self._started_at = self._clock()
         self._linked_at = math.inf if cluster.stations else self._started_at  # when every station had been heard
         self._objects: dict[bytes, ObjectSpec] = {}
-        self._listed: tuple[tuple[bytes, ...], ...] = ((), ())
+        self._listed: tuple[object, ...] = ((), (), self._defined)
         self._deleted: dict[str, ObjectSpec] = {}  # by name
         self._ways: dict[object, int] = {}
         self._members: list[tree.Member] | None = None
@@ -241,10 +244,12 @@ class RunState:
         }
         self._stalls, self.dead = stalls, "dead" in stalls
         catalogue = children.catalogue  # a rank out of reach may have declared a deleted object again
-        self._take_objects(catalogue.objects + (catalogue.deleted if heard != self.everyone else ()), catalogue.deleted)
         if (listed := catalogue.orders[1]) != self._orders_listed:
             self._orders_listed = listed
             self.orders = codec.decoder(Orders).decode(listed) if listed else Orders()
+            before, self._defined = self._defined, frozenset([it.index for it in self.orders.of(DEFINE)])
+            self.undefinings += not before <= self._defined
+        self._take_objects(catalogue.objects + (catalogue.deleted if heard != self.everyone else ()), catalogue.deleted)
         self.take_reports()
         return renewed
 
@@ -383,9 +388,10 @@ class RunState:
         self.watch(now)
 
     def _take_objects(self, objects: tuple[bytes, ...], deleted: tuple[bytes, ...]) -> None:
-        if (objects, deleted) == self._listed:
+        if (objects, deleted, self._defined) == self._listed:
             return
-        self._listed, self._deleted = (objects, deleted), {it.name: it for it in map(_decode_spec, deleted)}
+        self._listed = objects, deleted, self._defined
+        self._deleted = {it.name: it for it in map(_decode_spec, deleted)}
         self._objects = {data: self._objects.get(data) or _decode_spec(data) for data in objects}
         self.specs, self.keys, self.disputed = {}, {}, set()
         self.find_view.cache_clear()
@@ -397,3 +403,5 @@ class RunState:
                 # Views and commands can be added during a run, and nodes report that at different moments.
                 spec = max(before, spec, key=lambda it: len(it.views) + len(it.commands))
             self.specs[spec.name], self.keys[spec.name] = spec, key
+        if definitions := self.orders.of(DEFINE):
+            self.specs = {name: with_definitions(spec, definitions) for name, spec in self.specs.items()}

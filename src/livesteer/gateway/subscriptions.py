@@ -102,7 +102,16 @@ class Subscriptions:
     def _present_condition(self) -> tuple[object, ...]:
         """What can change an answer with no new step."""
         it = self._run_state
-        return it.attempt, it.is_current, it.heard, it.dead, it.stuck, it.vitals.ended and it.mark, it.keys
+        return (
+            it.attempt,
+            it.is_current,
+            it.heard,
+            it.dead,
+            it.stuck,
+            it.vitals.ended and it.mark,
+            it.keys,
+            it.undefinings,
+        )
 
     def _patient(self, user: str) -> Caller:
         if not (caller := self._callers.get(user)):

@@ -210,6 +210,15 @@ class Cancel(Struct, forbid_unknown_fields=True):
     index: Annotated[int, Meta(ge=1, le=2**62)]  # of the schedule
 
 
+class Define(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's command `define`."""
+
+    object: str
+    name: str
+    expression: str
+    unit: str = ""
+
+
 class Forget(Struct, forbid_unknown_fields=True):
     """The arguments of the run's command `forget`."""
 
