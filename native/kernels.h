@@ -416,6 +416,7 @@ typedef struct {
     int32_t count, bad, at, bad_at;
 } Summary;
 
+enum { WEIGHED = 3 };             /* Another rank counts this vertex, which has some weight here too. */
 enum { LEFT_OUT, KEPT, UNKNOWN }; /* what a mask says of a cell; UNKNOWN if the condition is NaN there */
 
 INLINE bool pair_above(Pair a, Pair b) { return a.value > b.value || (a.value == b.value && a.rest > b.rest); }

@@ -1,6 +1,6 @@
 /* livesteer._native: the array loops, and each step's ballot. src/livesteer/_native.pyi says what each function takes.
  */
-#include "kernels.h"
+#include "cells.h"
 
 #include <fenv.h>
 
@@ -29,6 +29,8 @@ SHIELDED(select)
 SHIELDED(tally_points)
 SHIELDED(trace)
 SHIELDED(unround)
+CELL_FUNCTIONS(SHIELDED)
+#define LISTED(name) {#name, shielded_##name, METH_VARARGS},
 
 /* Commands change the solver's state, so they keep its rounding. */
 static PyObject *py_without_traps(PyObject *module, PyObject *args) {
@@ -80,7 +82,7 @@ static PyMethodDef functions[] = {
     {"uncover", py_uncover, METH_VARARGS},
     {"unround", shielded_unround, METH_VARARGS},
     {"without_traps", py_without_traps, METH_VARARGS},
-    {NULL},
+    CELL_FUNCTIONS(LISTED){NULL},
 };
 
 static PyModuleDef_Slot slots[] = {{Py_mod_exec, add_ballot_types}, {0}};

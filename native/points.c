@@ -30,47 +30,59 @@ static Place place_of(const Points *points, Py_ssize_t row) {
     return place;
 }
 
-INLINE Tally tally_as(Kind kind, const Points *points, const Array *values, int sign) {
+INLINE void add_to(Pair *sum, double value, double rest) {
+    double after = sum->value + value, taken = after - sum->value;
+    sum->rest += (sum->value - (after - taken)) + (value - taken) + rest, sum->value = after;
+}
+
+/* With no `weights`, every point has the weight 1. */
+INLINE Tally tally_as(Kind kind, const Points *points, const Array *values, int sign, const Array *weights) {
     Tally tally = tally_blank();
-    Pair sum = {0, 0};
-    int64_t count = 0;
-    for (Py_ssize_t row = 0; row < values->view.shape[0]; row++) {
-        char kept = *row_of(&points->keep, row);
-        if (kept == LEFT_OUT) continue;
-        Pair value = load_exactly(kind, row_of(values, row));
-        if (!isfinite(value.value) || kept == UNKNOWN) {
-            Place place = place_of(points, row);
-            tally_spoil(&tally, 1, &place);
-            if (isnan(value.value) || kept == UNKNOWN) continue;
+    int64_t count = 0, rows = values->view.shape[0];
+    for (int64_t row = 0; row < rows;) {
+        Pair sum = {0, 0}, weighted = {0, 0}, weight = {0, 0};
+        for (int64_t end = least(row + TILE_CELLS, rows); row < end; row++) {
+            char kept = *row_of(&points->keep, row);
+            if (kept == LEFT_OUT) continue;
+            Pair value = load_exactly(kind, row_of(values, row));
+            if (!isfinite(value.value) || kept == UNKNOWN) {
+                Place place = place_of(points, row);
+                tally_spoil(&tally, kept != WEIGHED, &place);
+                if (isnan(value.value) || kept == UNKNOWN) continue;
+            }
+            double share = weights ? LOAD(double, row_of(weights, row)) : 0;
+            if (share) add_to(&weighted, share * value.value, 0), add_to(&weight, share, 0);
+            if (kept == WEIGHED) continue;
+            count++;
+            if (!sign) {
+                add_to(&sum, value.value, value.rest);
+            } else if (sign * value.value >= tally.best.value) {
+                Place place = place_of(points, row);
+                tally_offer(&tally, (Pair){sign * value.value, sign * value.rest}, &place);
+            }
         }
-        count++;
-        if (!sign) {
-            double after = sum.value + value.value, taken = after - sum.value;
-            sum.rest += (sum.value - (after - taken)) + (value.value - taken) + value.rest, sum.value = after;
-            if (count % TILE_CELLS == 0) pair_add(&tally.plain, sum), sum = (Pair){0, 0};
-        } else if (sign * value.value >= tally.best.value) {
-            Place place = place_of(points, row);
-            tally_offer(&tally, (Pair){sign * value.value, sign * value.rest}, &place);
-        }
+        pair_add(&tally.plain, sum), pair_add(&tally.weighted, weighted), pair_add(&tally.weight, weight);
     }
-    pair_add(&tally.plain, sum);
-    tally.count = count, tally.weighted = tally.plain, tally.weight.value = count;
+    tally.count = count;
+    if (!weights) tally.weighted = tally.plain, tally.weight.value = count;
     return tally;
 }
 
 PyObject *py_tally_points(PyObject *module, PyObject *args) {
-    PyObject *ids, *positions, *keep, *given, *part = NULL;
+    PyObject *ids, *positions, *keep, *given, *weighing = Py_None, *part = NULL;
     int sign;
-    if (!PyArg_ParseTuple(args, "OOOOi", &ids, &positions, &keep, &given, &sign)) return NULL;
+    if (!PyArg_ParseTuple(args, "OOOOi|O", &ids, &positions, &keep, &given, &sign, &weighing)) return NULL;
     Points points;
-    Array values;
+    Array values = {0}, weights = {0};
     if (!points_open(&points, ids, positions, keep) &&
-        !array_open_as(&values, given, KINDS, 1, points.ids.view.shape[0])) {
-        Tally tally =
-            values.kind == F8 ? tally_as(F8, &points, &values, sign) : tally_as(values.kind, &points, &values, sign);
+        !array_open_as(&values, given, KINDS, 1, points.ids.view.shape[0]) &&
+        (weighing == Py_None || !array_open_as(&weights, weighing, F8, 1, points.ids.view.shape[0]))) {
+        Tally tally = values.kind != F8 ? tally_as(values.kind, &points, &values, sign, weights.view.obj ? &weights : NULL)
+                      : weights.view.obj ? tally_as(F8, &points, &values, sign, &weights)
+                                         : tally_as(F8, &points, &values, sign, NULL);
         part = PyBytes_FromStringAndSize((char *)&tally, sizeof tally);
-        PyBuffer_Release(&values.view);
     }
+    PyBuffer_Release(&values.view), PyBuffer_Release(&weights.view);
     points_close(&points);
     return part;
 }

@@ -37,6 +37,7 @@ _HOMES = {
     "Mesh": "rank.objects",
     "Parameters": "rank.parameters",
     "Points": "rank.objects",
+    "Unstructured": "rank.unstructured",
     "Steering": "rank.steering",
     "attach": "rank.steering",
 }
@@ -57,6 +58,7 @@ __all__ = [
     "SteeringError",
     "Unauthorized",
     "Unavailable",
+    "Unstructured",
     "UsageError",
     "View",
     "aio",

@@ -6,17 +6,22 @@ rank's frame, its header and each of its arrays are found when a question first 
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Callable
 from functools import cached_property
 from typing import Any, NamedTuple
 
 from livesteer.frames import reader
 from livesteer.frames.reader import Contents, FrameLost, LazyFields, RankFrame, RankReader, Reads
+from livesteer.model.cells import CellsPieces
 from livesteer.model.kinds import code_at
-from livesteer.model.parts import MeshPart, ParametersPart, PointsPart
+from livesteer.model.parts import CellsPart, MeshPart, ParametersPart, PointsPart
 from livesteer.model.pieces import MeshPieces, Pieces, make_pieces
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.view import TooSlow
 from livesteer.wire import tree
+
+_ON_LOOP_CELLS_MAX = 1 << 20
 
 
 class RankFrames(dict[int, RankFrame]):
@@ -91,6 +96,22 @@ class PublishedMesh(MeshPieces):
         if (field, side) not in self._found:
             self._found[field, side] = _ByPart(self._frames, self.owners, reader.bounds, self._key, field, side)
         return self._found[field, side]
+
+
+class PublishedCells(CellsPieces):
+    def __init__(
+        self, spec: ObjectSpec, holders: Holders, frames: RankFrames, reads: Reads, mark: tree.Mark, previous: Any
+    ) -> None:
+        fields: list[Any] = [LazyFields(frames[rank], spec.key, reads) for rank in holders.ranks]
+        super().__init__(spec, list(map(CellsPart, holders.ranks, holders.tables, fields)), mark.step, mark.time, None)
+
+    def within(self, tiles: int, needs: Any) -> list[CellsPart]:
+        """An agent that indexed a large mesh on its event loop would seem to have fallen silent."""
+        parts = super().within(tiles, needs)
+        unready = sum([len(it.topology.connectivity) for it in parts if needs not in it.topology.made])
+        if unready > _ON_LOOP_CELLS_MAX and threading.current_thread() is threading.main_thread():
+            raise TooSlow
+        return parts
 
 
 def published_points(

@@ -60,7 +60,7 @@ class Object(Declared):
     def command(self, name: str, /, *args: Any, timeout: float | None = None, **named: Any) -> asyncio.Future[Ticket]:
         """Send a command. It takes its place in this client's order now; await the result for its ticket."""
         spec = self.spec
-        if (spec.kind, name, len(args)) == ("parameters", "set", 2) and str(args[0]) in spec.params:
+        if (name, len(args)) == ("set", 2) and not spec.traits.spatial and str(args[0]) in spec.params:
             named, args = {args[0]: args[1], **named}, ()  # set("inflow", 300), as on a mesh
         given = arguments.for_command(self, name, args, named, timeout)
         return self.run._send(api.Call(spec.name, name, given, spec.incarnation), {"": given}, timeout)

@@ -23,7 +23,8 @@ from livesteer.wire import codec
 
 ARGS_BYTES_MAX = 4 << 20
 REGION_SUFFIXES = (".json", ".geojson")
-_LINE, _WINDOW = "livesteer.views.sampling:Line", "livesteer.views.window:Window"  # which take other positions too
+_LINES = ("livesteer.views.sampling:Line", "livesteer.views.cell_samples:Line")  # These take other positions too.
+_WINDOW = "livesteer.views.window:Window"
 _SCALARS = frozenset((float, int, bool, type(None)))
 _PLAIN = _SCALARS | {tuple, str}
 _COMMA_WITHIN = re.compile(r"(?<![\w.])(0|[1-9]\d*),0\d+")  # 1,000 or 0,05, but not a padded list such as 007,012
@@ -43,7 +44,7 @@ def named(
     """
     args = _by_name(spec.name, name, params, positional, given, timeout)
     path = spec.views[name].path if name in spec.views else ""
-    if path == _LINE:
+    if path in _LINES:
         axes.check_position(spec, "via", via := args.get("via"))
         if via is not None:
             meanings.check("via", via, "")

@@ -64,6 +64,8 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
         raise BadRequest("values is a gather that holds nothing")
     if spec.traits.roams:
         return {"values": np.asarray(gather.values[name][...]), "ids": gather.patches["id"]}
+    if not spec.traits.boxes:
+        raise BadRequest(f"the cells of {spec.name} have no ids for a gather to go back to; scatter a window of it")
     meanings.check_unit("the mesh of values", SimpleNamespace(units=source.unit), spec.unit)
     if source.crs and spec.crs:
         if not crs.same(source.crs, spec.crs):

@@ -15,7 +15,10 @@ from livesteer.model.view import load_view
 from livesteer.wire import api
 
 # The stock views that send the nodes' parts as they came, and leave it to the client to make the result.
-PACKING = frozenset(f"livesteer.views.{it}" for it in ("window:Window", "sampling:Line", "layouts:Layout"))
+PACKING = frozenset(
+    f"livesteer.views.{it}"
+    for it in ("window:Window", "sampling:Line", "layouts:Layout", "cell_samples:Window", "cell_samples:Line")
+)
 
 
 class Reply:

@@ -145,7 +145,8 @@ def on_mesh(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
         return args | {"values": array.values}
     if args.get("extent") is not None:
         raise BadRequest(f"values says for itself where it lies; leave out extent, {axes.PLAIN}")
-    region = params.check(spec, {"region": spec.commands["scatter"].params["region"]}, {"region": given})["region"]
+    declared = spec.commands["scatter"].params["region"]
+    region = params.drawn_region(spec, "region", declared, spec.domain if given is None else given)
     box = list(Region.from_wire(region).bounds)
     if len(box) < 2 * spec.dim:
         box = [*box[:2], spec.domain[2], *box[2:], spec.domain[5]]

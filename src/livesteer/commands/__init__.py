@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.commands import handlers
+from livesteer.commands import handlers, unstructured
 from livesteer.commands.handlers import Staged
 from livesteer.commands.resampling import MEAN, MEANS, METHODS, SAMPLE
 from livesteer.commands.values import limits
@@ -18,7 +18,6 @@ from livesteer.model import crs, params
 from livesteer.model.coordinates import box, brief, coordinates
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
-from livesteer.model.grid import grid_of
 from livesteer.model.kinds import code_at
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
@@ -50,6 +49,14 @@ FOR_MESH: Stock = {
     "scatter": (
         {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE, "extent": _EXTENT},
         handlers.scatter_cells,
+    ),
+}
+FOR_CELLS: Stock = {
+    "set": (_BY_CELL, unstructured.set_values),
+    "add": (_BY_CELL, unstructured.add_to_values),
+    "scatter": (
+        {"field": _FIELD, "values": _VALUES, "region": _REGION, "extent": _EXTENT},
+        unstructured.scatter_values,
     ),
 }
 FOR_POINTS: Stock = {
@@ -120,8 +127,13 @@ def prepare(
         _check_scatter(spec, checked, shapes)
         if "resample" in declared:
             checked |= _resampling(spec, checked["field"], checked["resample"])
-        if (extent := checked.pop("extent", None)) is not None:
-            checked["extent"] = _checked_extent(spec, extent, checked["region"])
+        extent, region = checked.pop("extent", None), checked.get("region")
+        if "extent" in declared and spec.traits.on_walls:  # Moving the region off the walls must not move the array.
+            given = spec.domain if args.get("region") is None else args["region"]
+            region = params.drawn_region(spec, "region", _REGION, given)
+            checked["extent"] = list(Region.from_wire(region).bounds)
+        if extent is not None:
+            checked["extent"] = _checked_extent(spec, extent, region)
         elif isinstance(checked.get("region"), dict):
             _check_stretch(spec, declared["region"], args["region"])
     elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
@@ -204,9 +216,10 @@ def _resampling(spec: ObjectSpec, name: str, asked: str | None) -> dict[str, Any
 
 
 def _checked_extent(spec: ObjectSpec, extent: np.ndarray, region: Any) -> list[float]:
-    grid, corners = grid_of(spec), box(coordinates(extent, "extent", (2 * spec.dim,)))
-    bounds = np.reshape(grid.box(Region.from_wire(region).bounds), (2, 3))[:, : spec.dim]
-    low, high = np.clip(bounds, grid.low, grid.high)
+    corners, (low, high) = box(coordinates(extent, "extent", (2 * spec.dim,))), np.reshape(spec.domain, (2, -1)) * 1.0
+    bounds = np.reshape(Region.from_wire(region).bounds, (2, -1))
+    axes = slice(bounds.shape[1])  # A flat region has the domain's whole height.
+    low[axes], high[axes] = np.clip(bounds, low[axes], high[axes])
     if (low < corners[: spec.dim]).any() or (high > corners[spec.dim :]).any():
         raise BadRequest("the region reaches beyond extent, where there are no values; give a region within it")
     return corners

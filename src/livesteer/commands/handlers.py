@@ -159,12 +159,15 @@ def check_components(field: str, values: Any, stored: np.ndarray) -> None:
 
 
 def _stage_points(target: Target, field: str, rows: np.ndarray, change: Change, values: Any) -> Staged:
+    return stage_rows(target, field, rows, rows[~target.part().rows.ghost[rows]], change, values)
+
+
+def stage_rows(target: Target, field: str, rows: np.ndarray, owned: np.ndarray, change: Change, values: Any) -> Staged:
     """Ghost rows are written too, so that they go on agreeing with their owners, but only owned ones count."""
     if not len(rows):
         return UNTOUCHED
     target.announce(field, rows)
-    part, declared = target.part(), target.spec.fields[field]
-    stored, owned = part.fields[field], rows[~part.rows.ghost[rows]]
+    stored, declared = target.array(field), target.spec.fields[field]
     check_components(field, values, stored)
 
     def commit() -> None:

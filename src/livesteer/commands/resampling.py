@@ -26,6 +26,14 @@ _SLIVER = 1e-6  # An overlap of less than this share of a cell and of an element
 _NOTABLE = 0.01  # An edge is reported if it misplaces this share of the array's integral.
 
 
+def elements_at(at: np.ndarray, low: float, high: float, size: int, forgives_rounding: bool = True) -> np.ndarray:
+    """Along one axis of an array that is stretched from `low` to `high`, the element at each position."""
+    share = (at - low) / (high - low)
+    if forgives_rounding:
+        share += 8 * np.spacing(max(abs(low), abs(high))) / (high - low)
+    return np.clip(share * size, 0, size - 1).astype(np.int64)
+
+
 class _Overlaps(NamedTuple):
     """A row of cells along one axis, cut into stretches that each lie in one cell and one element."""
 
@@ -69,10 +77,7 @@ class Stretched:
         box, index = self._box, []
         for axis, centres in enumerate(block.centres()):
             size = self._values.shape[-1 - axis]
-            share = (centres - box[axis]) / (box[axis + 3] - box[axis])
-            if forgives_rounding:
-                share += 8 * np.spacing(max(abs(box[axis]), abs(box[axis + 3]))) / (box[axis + 3] - box[axis])
-            index.append(np.clip(share * size, 0, size - 1).astype(np.int64))
+            index.append(elements_at(centres, box[axis], box[axis + 3], size, forgives_rounding))
         return self._values[tuple(index[::-1])]
 
     @np.errstate(all="ignore")

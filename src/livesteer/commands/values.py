@@ -24,6 +24,7 @@ class Target(Protocol):
     old_rules: bool  # the command first ran under a log format before 3
 
     layout: Any  # of a mesh
+    topology: Any  # of an unstructured one
 
     def array(self, field: str) -> Any: ...
     def part(self) -> Any: ...

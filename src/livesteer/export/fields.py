@@ -97,6 +97,8 @@ def check_whole(fields: Fields, what: str) -> None:
         raise BadRequest(f"{what} never holds part of a gather, and this one lacks some nodes")
 
 
-def check_mesh(spec: ObjectSpec, what: str) -> None:
-    if not spec.traits.boxes:
+def check_mesh(spec: ObjectSpec, what: str, of_boxes: bool = False) -> None:
+    if of_boxes and not (spec.traits.boxes or spec.traits.roams):
+        raise BadRequest(f"{what} takes a mesh of boxes, and {spec.name} is a {spec.traits.noun}; use .vtkhdf")
+    if spec.traits.roams:
         raise BadRequest(f"{what} takes a mesh, and {spec.name} is a {spec.traits.noun}; use .nc or .zarr")

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.export import cells
 from livesteer.export.fields import Fields, enlarged, in_memory
 from livesteer.model.errors import BadRequest
 from livesteer.model.grid import grid_of
@@ -32,6 +33,11 @@ class Raster:
 def flatten(fields: Fields) -> Raster:
     """The cells that the region selects, at the finest level among them. Coarser cells are repeated."""
     fields = in_memory(fields)
+    facts = {"object": fields.spec.name, "step": fields.step, "time": fields.time} | time_unit_of(fields.spec)
+    if not fields.spec.traits.boxes:
+        values, gaps, corner, spacing = cells.sampled(fields)
+        values = {name: with_gaps(name, raster, gaps) for name, raster in values.items()}
+        return Raster(values, fields.units, corner, spacing, fields.spec.crs, facts)
     grid, levels = grid_of(fields.spec), fields.patches["level"]
     region, finest = None if fields.region is None else Region.from_wire(fields.region), int(levels.max())
     factors = grid.scales[levels] // grid.scales[finest]
@@ -56,7 +62,6 @@ def flatten(fields: Fields) -> Raster:
     crop = _bounding(selected)
     values = {name: with_gaps(name, raster[crop], ~selected[crop]) for name, raster in values.items()}
     low = grid.low + (lo + [it.start for it in crop[::-1]]) * grid.spacing[finest]
-    facts = {"object": fields.spec.name, "step": fields.step, "time": fields.time} | time_unit_of(fields.spec)
     return Raster(values, fields.units, low.tolist(), grid.spacing[finest].tolist(), fields.spec.crs, facts)
 
 

@@ -21,7 +21,7 @@ _SPACING_MIN = 2.0**-40  # of the largest coordinate, since yt finds cells by th
 
 
 def load_in_yt(fields: Fields, length_unit: str | None, time_unit: str | None) -> Any:
-    check_mesh(fields.spec, "yt")
+    check_mesh(fields.spec, "yt", of_boxes=True)
     check_whole(fields, "a yt data set")
     yt, fields, spec = library("yt", "yt"), in_memory(fields), fields.spec
     grid, flat = grid_of(spec), 3 - spec.dim

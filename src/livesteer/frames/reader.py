@@ -30,12 +30,14 @@ from livesteer.frames.fence import fence, full_fence
 from livesteer.frames.head import INLINE, Block, Form, Head, Ref
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Packed, Rows, Storage
+from livesteer.model.topology import Topology
 from livesteer.model.view import Abort
 from livesteer.wire import codec
 
 _decode_head, _decode_contents = codec.decoder(Head).decode, codec.decoder(head.ContentsIndex).decode
 _decode_form = lru_cache(4096)(codec.decoder(Form).decode)
 _ARRAYS_MAX = 256
+_TABLES: dict[Any, Any] = {(8, "i"): Layout, (8, "f"): Rows, (4, "f"): Topology}  # by the types of their first columns
 _NO_BOUNDS = (None, None)
 
 
@@ -249,7 +251,7 @@ def _table(block: Block, data: bytes) -> Any:
     for dtype, shape in block.columns:
         columns.append(np.ndarray(shape, dtype, data, offset))
         offset += math.prod(shape) * columns[-1].itemsize
-    return (Rows if columns[1].dtype.kind == "f" else Layout)(*columns)  # Positions are floats, and corners are not.
+    return _TABLES[columns[0].itemsize, columns[1].dtype.kind](*columns)
 
 
 class Reads:

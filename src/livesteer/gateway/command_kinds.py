@@ -34,10 +34,10 @@ def guess(command: Command, specs: Mapping[str, ObjectSpec]) -> Guess:
 
 def _for_object(spec: ObjectSpec, command: Command) -> Guess:
     args, declared = command.args, spec.commands[command.name].params
-    field = args.get("field") if command.stock and spec.kind != "parameters" else None
-    regions = [args.get(name) for name, it in declared.items() if it.type == "region" and spec.kind != "parameters"]
+    field = args.get("field") if command.stock and spec.traits.spatial else None
+    regions = [args.get(name) for name, it in declared.items() if it.type == "region" and spec.traits.spatial]
     cells = sum([_cells(spec, it) for it in regions]) + sum([math.prod(blob.shape) for blob in command.uploads])
-    opaque = not command.stock or bool(command.effects) or spec.kind == "points"
+    opaque = not command.stock or bool(command.effects) or (spec.traits.spatial and not spec.traits.boxes)
     opaque = opaque or (field is not None and spec.fields[field].static)  # which is copied whole
     kind = command.key, command.name, field, args.get("ids") is None, command.effects
     return Guess(kind, _LEAST_S + _CELL_S * cells, opaque, command.stock and not command.effects)
@@ -45,12 +45,12 @@ def _for_object(spec: ObjectSpec, command: Command) -> Guess:
 
 def _cells(spec: ObjectSpec, wire: Any) -> float:
     """How many a region's bounds hold if all are at the finest level, weighted by its edges."""
-    cells = basis_of(spec).grid.area if spec.kind == "mesh" else _LEAST_S / _CELL_S
+    cells = basis_of(spec).grid.area if spec.traits.boxes else _LEAST_S / _CELL_S
     if not wire:
         return cells
     region = Region.from_wire(wire)
     weight = 1.0 if region.is_box else 1 + len(region.edges) / _EDGES
-    return weight * cells * (_share(spec, region.bounds) if spec.kind == "mesh" else 1.0)
+    return weight * cells * (_share(spec, region.bounds) if spec.traits.boxes else 1.0)
 
 
 def _share(spec: ObjectSpec, bounds: tuple[float, ...]) -> float:

@@ -119,7 +119,7 @@ class Flight(Struct, eq=False, gc=False):
             if weight > _LIGHT_WEIGHT_MAX:
                 opaque = self.needs_frame = self.slow = True
             items.append(Item(spec, key, path, kind, plan, bool(derived)))
-            opaque = opaque or bool(derived) or spec.traits.roams
+            opaque = opaque or bool(derived) or (spec.traits.spatial and not spec.traits.boxes)
             # Only a mesh's reductions call that function on a few values at a time.
             if derived and (not spec.traits.boxes or plan.reply_bytes > _LARGE_BYTES):
                 self.slow = True

@@ -7,6 +7,7 @@ share no tile, the node has nothing to add. Tile (column, row) is bit `row * 64 
 from __future__ import annotations
 
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
@@ -43,12 +44,27 @@ def to_array(tiles: int) -> np.ndarray:
 def of_box(spec: ObjectSpec, box: Sequence[float]) -> int:
     """The tiles in which `of_points` can put a position inside the box."""
     dim = len(box) // 2
-    return rectangle(*_tiles(spec, np.array([box[:2], box[dim : dim + 2]])).ravel().tolist())
-
-
-def _tiles(spec: ObjectSpec, positions: np.ndarray) -> np.ndarray:
     low, high = np.array(spec.domain[:2]), np.array(spec.domain[spec.dim : spec.dim + 2])
-    return np.fmin(np.fmax((positions[:, :2] - low) * (SIDE / (high - low)), 0), SIDE - 1).astype(np.int64)
+    return rectangle(*_along(np.array([box[:2], box[dim : dim + 2]]), low, high).ravel().tolist())
+
+
+def tiles_near(domain: Sequence[float], xs: np.ndarray, ys: np.ndarray, reach: float) -> np.ndarray:
+    """Along a new first axis, the numbers of four tiles: all those within a short reach of each position."""
+    offsets = np.array([-reach, reach])
+    columns, rows = [
+        _along(np.add.outer(offsets, at), domain[axis], domain[axis + 2]) for axis, at in enumerate((xs, ys))
+    ]
+    return np.array([row * SIDE + column for row in rows for column in columns])
+
+
+def of_tiles(numbers: np.ndarray) -> int:
+    flags = np.zeros(SIDE * SIDE, bool)
+    flags[numbers] = True
+    return int.from_bytes(np.packbits(flags, bitorder="little").tobytes(), "little")
+
+
+def _along(at: np.ndarray, low: Any, high: Any) -> np.ndarray:
+    return np.fmin(np.fmax((at - low) * (SIDE / (high - low)), 0), SIDE - 1).astype(np.int64)
 
 
 def bounds(spec: ObjectSpec, bits: int) -> tuple[float, ...] | None:

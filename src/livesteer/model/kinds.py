@@ -12,7 +12,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-Kind = Literal["mesh", "points", "parameters"]
+Kind = Literal["mesh", "unstructured", "points", "parameters"]
 
 
 class Traits(Struct, frozen=True, kw_only=True):
@@ -24,13 +24,14 @@ class Traits(Struct, frozen=True, kw_only=True):
     boxes: bool = False  # It is made of boxes of whole cells, so `grid_of` applies and their areas can be added up.
     roams: bool = False  # Its items have ids, and may leave the domain.
     on_walls: bool = False  # Values may lie on the domain's walls, so a region that reaches a wall holds them.
+    associations: tuple[str, ...] = ("element",)  # What a field's values may belong to.
 
     views: dict[str, str]  # The stock views, within `livesteer.views`.
     pieces: str  # The class of what a node holds of it.
     published: str  # The function by which an agent makes those pieces from frames.
     commands: str = ""  # The stock commands' parameters and stagers, by name.
     chunks: str = ""  # The class that cuts those pieces up for a gather.
-    columns: tuple[tuple[str, str, bool], ...] = ()  # Of a gather's table: name, type, and whether it is one an axis.
+    columns: tuple[tuple[str, str, str], ...] = ()  # Of a gather's table: name, type, and any second dimension.
 
 
 TRAITS: dict[str, Traits] = {
@@ -54,7 +55,35 @@ TRAITS: dict[str, Traits] = {
         published="agent.pieces:PublishedMesh",
         commands="commands:FOR_MESH",
         chunks="agent.bulk.chunks:MeshChunks",
-        columns=(("level", "<i8", False), ("lo", "<i8", True), ("hi", "<i8", True), ("rank", "<i8", False)),
+        columns=(("level", "<i8", ""), ("lo", "<i8", "axis"), ("hi", "<i8", "axis"), ("rank", "<i8", "")),
+    ),
+    "unstructured": Traits(
+        noun="mesh of triangles or quadrilaterals",
+        item="cell",
+        items="cells",
+        on_walls=True,
+        views={
+            "probe": "cell_samples:Probe",
+            "line": "cell_samples:Line",
+            "window": "cell_samples:Window",
+            "max": "cell_sums:Max",
+            "min": "cell_sums:Min",
+            "sum": "cell_sums:Sum",
+            "mean": "cell_sums:Mean",
+            "area": "cell_sums:Area",
+        },
+        associations=("element", "vertex"),
+        pieces="model.cells:CellsPieces",
+        published="agent.pieces:PublishedCells",
+        commands="commands:FOR_CELLS",
+        chunks="agent.bulk.cell_chunks:CellChunks",
+        columns=(
+            ("x", "<f8", "corner"),
+            ("y", "<f8", "corner"),
+            ("position", "<f8", "axis"),
+            ("rank", "<i4", ""),
+            ("row", "<i4", ""),
+        ),
     ),
     "points": Traits(
         noun="set of points",
@@ -75,7 +104,7 @@ TRAITS: dict[str, Traits] = {
         published="agent.pieces:published_points",
         commands="commands:FOR_POINTS",
         chunks="agent.bulk.chunks:PointsChunks",
-        columns=(("id", "<i8", False), ("position", "<f8", True), ("rank", "<i8", False)),
+        columns=(("id", "<i8", ""), ("position", "<f8", "axis"), ("rank", "<i8", "")),
     ),
     "parameters": Traits(
         noun="parameters object",

@@ -257,11 +257,17 @@ def _named_region(spec: ObjectSpec, value: Any) -> Any:
     return value
 
 
-def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
+def drawn_region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
+    """In wire form and the object's coordinates, but not yet moved off the walls."""
     wire = box(value) if isinstance(value, (list, tuple)) else placed_region(spec, param, value).to_wire()
     if isinstance(wire, list) and len(wire) > len(spec.domain) > 0:
         raise BadRequest(f"{spec.name} is 2-D, so {name} must be [x0, y0, x1, y1], not 6 numbers")
     check_size(name, param, len(wire) if isinstance(wire, list) else 4)  # A polygon's bounds are four numbers.
+    return wire
+
+
+def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
+    wire = drawn_region(spec, name, param, value)
     return holding_walls(spec, wire) if spec.traits.on_walls else wire
 
 

@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from msgspec import Struct, field
 
 from livesteer.model.errors import BadRequest
+
+if TYPE_CHECKING:
+    from livesteer.model.topology import Topology
 
 
 class Packed(Struct, frozen=True):
@@ -60,9 +63,15 @@ class PointsPart(Struct, frozen=True):
     fields: dict[str, np.ndarray]  # (n,) or (n, k)
 
 
+class CellsPart(Struct, frozen=True):
+    rank: int
+    topology: Topology
+    fields: dict[str, np.ndarray]  # a number for each cell, or for each vertex
+
+
 class ParametersPart(Struct, frozen=True):
     rank: int
     values: dict[str, Any]
 
 
-Part = MeshPart | PointsPart | ParametersPart
+Part = MeshPart | CellsPart | PointsPart | ParametersPart

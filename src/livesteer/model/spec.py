@@ -47,6 +47,7 @@ class Field(Struct, frozen=True):
     inputs: tuple[str, ...] = ()
     effects: tuple[str, ...] = ()
     doc: str = ""
+    association: str = "element"  # What each value belongs to: a cell or point, or with "vertex" a vertex.
 
     @property
     def expression(self) -> str | None:

@@ -6,6 +6,7 @@ beyond it. So a gateway moves a region's corners off the walls. Ranks, agents an
 
 from __future__ import annotations
 
+import math
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,12 @@ from livesteer.model.spec import ObjectSpec
 
 _ROUNDING = 2.0**-23  # of a coordinate, since positions may have passed through 32 bits
 _MARGIN_MAX = 1e-6  # of the domain's side
+
+
+def margin_of(low: float, high: float) -> float:
+    """How far beyond these two walls a point still counts as on them."""
+    largest = max(abs(low), abs(high))
+    return max(min(_ROUNDING * largest, _MARGIN_MAX * (high - low)), 4 * math.ulp(largest))
 
 
 def holding_walls(spec: ObjectSpec, wire: Any) -> Any:
@@ -29,8 +36,7 @@ def _moved(spec: ObjectSpec, corners: np.ndarray) -> np.ndarray:
     moved = corners.copy()
     for axis, at in enumerate(corners.T):
         low, high = spec.domain[axis], spec.domain[axis + spec.dim]
-        margin = min(_ROUNDING * max(abs(low), abs(high)), _MARGIN_MAX * (high - low))
-        margin = max(margin, 4 * float(np.spacing(max(abs(low), abs(high)))))
+        margin = margin_of(low, high)
         on_low, on_high = np.abs(at - low) <= margin, np.abs(at - high) <= margin
         moved[on_low, axis] = low - margin
         moved[on_high, axis] = high + margin

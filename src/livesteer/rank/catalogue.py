@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.errors import UsageError
+from livesteer.model.kinds import TRAITS
 from livesteer.model.orders import Orders
 from livesteer.model.spec import ObjectSpec
 from livesteer.rank.comm import Communicator
@@ -75,7 +76,7 @@ class Objects:
 
     def parameters_elsewhere(self) -> list[str]:
         kinds = {name: kind for name, (kind, _) in self._compared.items() if name not in self.own}
-        return sorted(name for name, kind in kinds.items() if kind == "parameters")
+        return sorted(name for name, kind in kinds.items() if not TRAITS[kind].spatial)
 
     def show(self, node: Node | None, step: int) -> None:
         self._shown = {name: it.spec for name, it in self.own.items() if not it.compared}

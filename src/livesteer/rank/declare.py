@@ -68,6 +68,9 @@ def spatial_spec(
         raise UsageError(f"the finest level of {name} is over 2^{_CELLS_BITS_MAX} cells across; declare fewer levels")
     declared = {key: Field(field) if isinstance(field, str) else field for key, field in fields.items()}
     declared = {key: _checked_field(name, key, declared) for key in declared}
+    for key, field in declared.items():
+        if field.association not in (allowed := TRAITS[kind].associations):
+            raise UsageError(f"the association of {key!r} must be {' or '.join(allowed)}, not {field.association!r}")
     named = {key: Region.parse(region, repair=False).to_wire() for key, region in (regions or {}).items()}
     counts, system = tuple(map(int, cells)), _crs_text(crs)
     return ObjectSpec(name, kind, domain=box, cells=counts, fields=declared, regions=named, crs=system, **mesh)

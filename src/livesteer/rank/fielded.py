@@ -12,6 +12,7 @@ from livesteer.budget import clock
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.topology import Topology
 from livesteer.rank.binding import Binding, Finish, Fixed, Function, Unusable, is_same
 from livesteer.rank.steerable import Frames, Steerable
 from livesteer.rank.storage import checked_patches, checked_stack, read_only
@@ -54,7 +55,7 @@ class _OnDemand(Mapping[str, Any]):
 class Fielded(Steerable):
     """An object with fields, each bound as `object[name] = lambda: array`. A static one may be bound to the array."""
 
-    table: Layout | Rows
+    table: Layout | Rows | Topology
 
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
@@ -258,7 +259,7 @@ class Fielded(Steerable):
         """True only if it would pass every check as it is. It takes no Python for each patch."""
         return False
 
-    def _set_table(self, table: Layout | Rows) -> None:
+    def _set_table(self, table: Layout | Rows | Topology) -> None:
         self.table = table
         self.bounds.clear()
         self.unchanged.clear()
@@ -331,7 +332,7 @@ class Fielded(Steerable):
         self.bind(field, binding)
         self._bindings.note(binding)
 
-    def _finish_write(self, field: str, table: Layout | Rows, finish: Finish) -> None:
+    def _finish_write(self, field: str, table: Layout | Rows | Topology, finish: Finish) -> None:
         """After a regrid or a deletion, the array that was edited may have been freed."""
         if table is self.table and not self.is_deleted:
             try:

@@ -28,6 +28,7 @@ from livesteer.rank.objects import Mesh, Points, Steerable
 from livesteer.rank.opening import AttemptStart, LogSource, Wishes, open_run
 from livesteer.rank.parameters import Parameters
 from livesteer.rank.publisher import Publisher
+from livesteer.rank.unstructured import Unstructured
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
@@ -142,6 +143,28 @@ class Steering:
             spec = spatial_spec(name, "mesh", domain, fields, regions, crs, cells, **shape)
             return self._declare(Mesh, replace(spec, unit=unit, time_unit=time_unit))
 
+    def unstructured(
+        self,
+        name: str,
+        *,
+        domain: Sequence[float],
+        fields: Mapping[str, str | Field],
+        regions: Mapping[str, Any] | None = None,
+        crs: Any = None,
+        unit: str = "",
+        time_unit: str = "",
+    ) -> Unstructured:
+        """Declare a flat mesh of triangles and quadrilaterals. `domain` is a box that will always hold it."""
+        with declaring(f"the mesh {name!r}"), self._boundary.upkeep():
+            spec = spatial_spec(name, "unstructured", domain, fields, regions, crs)
+            if spec.dim != 2:
+                raise UsageError(
+                    "only flat meshes of triangles and quadrilaterals are supported, and its domain is 3-D"
+                )
+            made = self._declare(Unstructured, replace(spec, unit=unit, time_unit=time_unit))
+            made.is_shared = self._comm.size > 1
+            return made
+
     def points(
         self,
         name: str,
@@ -154,7 +177,7 @@ class Steering:
         time_unit: str = "",
         ids: bool | None = None,
     ) -> Points:
-        """Declare a set of points, such as gauges or the centroids of triangles. See `Points.set_rows` for `ids`."""
+        """Declare a set of points, such as gauges or particles. See `Points.set_rows` for `ids`."""
         with declaring(f"the points {name!r}"), self._boundary.upkeep():
             spec = spatial_spec(name, "points", domain, fields, regions, crs)
             made = self._declare(Points, replace(spec, unit=unit, time_unit=time_unit, ids=ids is None or bool(ids)))

@@ -26,6 +26,8 @@ NOTHING, ERROR, VALUE, PARTS = range(4)
 
 PART = struct.Struct("=II")  # size and type
 SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD, ROUNDED = range(7)
+CLAIMS = 32  # Only `cell_samples` opens these.
+ROUNDED_VALUES_AT = 36  # in what `_native.round_values` made, once it has been unrounded
 PROBED = [struct.Struct(f"=12xiH8x{code}") for code in "dfqQ"]  # by Kind: a probe's rank, level and value
 TALLY_BODY = struct.Struct("=8x2q2Q8q8d")
 

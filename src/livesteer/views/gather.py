@@ -48,7 +48,7 @@ class PinView(KeepView):
             raise BadRequest(f"this gather reads {stored} stored fields, and the limit is {FIELDS_MAX}")
         checked = args | check(spec, self.params, {"region": args["region"]})
         checked["sources"] = [resolve(spec, field).source for field in fields]
-        if spec.traits.roams:
+        if not spec.traits.boxes:
             return Plan(checked, cost_s=_PIN_S)
         # Covers describe the newest step, so they say nothing about who holds an earlier one.
         return Plan(checked, None if args["join"] else cover_of(spec, checked["region"]), None, _PIN_S)

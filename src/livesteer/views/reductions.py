@@ -24,7 +24,7 @@ _SEARCH_S, _SCAN_S = 5e-5, 2e-3  # for all of a node's cells: with the solver's 
 _REACH = struct.Struct("7q")
 
 
-class _OverCells(Reduction):
+class OverCells(Reduction):
     params: ClassVar = {"field": FIELD, "region": REGION, "where": WHERE}
     kernel, needs_tiling = formats.REDUCTION, True
 
@@ -98,7 +98,7 @@ def integral_unit(spec: ObjectSpec, unit: str) -> str:
     return f"{f'({unit})' if '/' in unit else unit} * {area or ('area' if spec.dim == 2 else 'volume')}"
 
 
-class Max(_OverCells):
+class Max(OverCells):
     """The greatest value in a region, and where it is."""
 
     sign = 1
@@ -114,7 +114,7 @@ class Min(Max):
     sign = -1
 
 
-class Sum(_OverCells):
+class Sum(OverCells):
     """The integral over a region: each value times its cell's area, or volume in 3-D."""
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
@@ -135,7 +135,7 @@ class Mean(Sum):
         }
 
 
-class Area(_OverCells):
+class Area(OverCells):
     """The area of the cells in a region that meet a condition, such as being under water. In 3-D, their volume."""
 
     params: ClassVar = {"region": REGION, "where": WHERE}

@@ -105,7 +105,7 @@ class Line(PartsView):
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         basis = basis_of(spec)
         args, grid = basis.check(self, args), basis.grid
-        via = args["via"] = [] if args["via"] is None else _checked_via(spec, args["via"])
+        via = args["via"] = [] if args["via"] is None else checked_via(spec, args["via"])
         samples, (name, kind, _) = args["samples"], basis.fields[args["field"]]
         segments, args["length"] = _segments([args["start"], *via, args["end"]], samples)
         question = args["question"] = formats.question(
@@ -145,7 +145,7 @@ def _counting(count: int) -> np.ndarray:
     return np.arange(count, dtype=np.float64)
 
 
-def _checked_via(spec: ObjectSpec, via: np.ndarray) -> list[list[float]]:
+def checked_via(spec: ObjectSpec, via: np.ndarray) -> list[list[float]]:
     if not via.size:
         return []
     if via.size % spec.dim or via.shape[1:] not in ((), (spec.dim,)):  # a shell gives x1,y1,x2,y2

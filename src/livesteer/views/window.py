@@ -64,11 +64,7 @@ class Window(PartsView):
             tiles = grid.cover(reach)
         if samples * len(resolve(spec, args["field"]).stored) > _INPUT_SAMPLES_MAX:
             raise BadRequest(f"a window may read {_INPUT_SAMPLES_MAX} stored values; ask for fewer samples or fields")
-        exponent = None
-        if args["tolerance"] is not None:
-            exponent = rounding.exponent_of(args["tolerance"], kind)
-        elif args["dtype"] == "float32":
-            kind = formats.FLOAT32
+        kind, exponent = form_of(args, kind)
         args["kind"] = kind, exponent, args["dtype"]
         args["question"] = formats.question(
             reach, box, name, kind, basis.nested, (columns, rows, u, v), exponent=exponent
@@ -102,14 +98,24 @@ class Window(PartsView):
         if exponent is not None:
             blocks = rounding.unround(blocks, kind, exponent)
         values, missing = picture(geometry, question, blocks, doubted, shape, kind)
-        if cut and (outside := _outside(result["extent"], shape, *cut)).any():
+        if cut and (outside := outside_of(result["extent"], shape, *cut)).any():
             missing = outside if missing is None else missing | outside
         result |= masked(values, missing)
-        if dtype == "exact" and kind == formats.FLOAT32:
-            result["value"] = values.astype(np.float64)
-        elif dtype == "float32" and kind != formats.FLOAT32:
-            result["value"] = rounding.narrowed(values)
+        result["value"] = as_asked(values, dtype)
         return result
+
+
+def form_of(args: dict[str, Any], kind: int) -> tuple[int, int | None]:
+    """How a window's samples travel, given their field's kind: as which kind, and rounded to which power of two."""
+    if args["tolerance"] is not None:
+        return kind, rounding.exponent_of(args["tolerance"], kind)
+    return formats.FLOAT32 if args["dtype"] == "float32" else kind, None
+
+
+def as_asked(values: np.ndarray, dtype: str) -> np.ndarray:
+    if values.dtype == np.float32:
+        return values.astype(np.float64) if dtype == "exact" else values
+    return values if dtype == "exact" else rounding.narrowed(values)
 
 
 def _plane(spec: ObjectSpec, grid: Grid, args: dict[str, Any], middle: float) -> tuple[float, int | None]:
@@ -127,7 +133,7 @@ def _plane(spec: ObjectSpec, grid: Grid, args: dict[str, Any], middle: float) ->
     return offset, None
 
 
-def _positions(low: float, high: float, count: int) -> np.ndarray:
+def positions(low: float, high: float, count: int) -> np.ndarray:
     return low + np.arange(0.5, count) * ((high - low) / count)
 
 
@@ -137,13 +143,13 @@ def _inside(grid: Grid, axis: int, low: float, high: float, count: int) -> tuple
     first, last = grid.index(axis, low + 0.5 * step), grid.index(axis, low + (count - 0.5) * step)
     if first >= 0 and last < grid.counts[axis]:
         return count, first, last
-    cells = grid.indices(axis, _positions(low, high, count))
+    cells = grid.indices(axis, positions(low, high, count))
     start, end = cells.searchsorted((0, grid.counts[axis])).tolist()
     return (end - start, cells.item(start), cells.item(end - 1)) if start < end else (0, 0, 0)
 
 
-def _outside(frame: list[float], shape: list[int], polygon: Any, offset: float, axes: list[int]) -> np.ndarray:
+def outside_of(frame: list[float], shape: list[int], polygon: Any, offset: float, axes: list[int]) -> np.ndarray:
     (u0, v0, u1, v1), (rows, columns), (u, v, _) = frame, shape, axes
     at: list[Any] = [offset] * 3
-    at[u], at[v] = _positions(u0, u1, columns), _positions(v0, v1, rows)[:, None]
+    at[u], at[v] = positions(u0, u1, columns), positions(v0, v1, rows)[:, None]
     return ~Region.from_wire(polygon).contains(*at)

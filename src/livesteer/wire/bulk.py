@@ -223,7 +223,8 @@ def cell_dtypes(fields: dict[str, Field], columns: list[tuple[int, ...]] | None 
 
 
 def table_dtype(spec: ObjectSpec) -> np.dtype:
-    return np.dtype([(name, dtype, (spec.dim,) if by_axis else ()) for name, dtype, by_axis in spec.traits.columns])
+    shapes = {"": (), "axis": (spec.dim,), "corner": (4,)}
+    return np.dtype([(name, dtype, shapes[along]) for name, dtype, along in spec.traits.columns])
 
 
 def names_within(allowed: str, path: Path) -> tuple[str, ...]:

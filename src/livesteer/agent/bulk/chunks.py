@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.expressions import Source, resolve, stored_inputs
+from livesteer.model.kinds import code_at
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import MeshPieces, PointsPieces
 from livesteer.model.region import Region
@@ -23,11 +24,8 @@ SLAB_BYTES = 512 << 10
 _RUN_BYTES_MIN = 16 << 10  # shorter runs of rows are quicker to copy together than to send one by one
 
 
-def items_in(pieces: MeshPieces | PointsPieces, region: Any) -> np.ndarray:
-    """The patches or rows to gather. It reads only tables, so any thread may call it."""
-    if isinstance(pieces, MeshPieces):
-        return _gathered(pieces, region)
-    return pieces.select(None if region is None else Region.from_wire(region))
+def items_in(pieces: Any, region: Any) -> Any:
+    return code_at(pieces.spec.traits.chunks).items_in(pieces, region)
 
 
 class NodeChunks:
@@ -55,6 +53,11 @@ class NodeChunks:
         self._cells = [0, *accumulate(map(math.prod, self.shapes))]
         self.cells = self._cells[-1]
         self.nbytes = self.cells * cell_bytes
+
+    @staticmethod
+    def items_in(pieces: Any, region: Any) -> Any:
+        """What to gather, as the constructor takes it. It reads only tables, so any thread may call it."""
+        raise NotImplementedError
 
     def portion(self, node: str, ranks: bytes) -> bulk.Portion:
         kinds, columns = {shape[1:] for shape in self.shapes}, [dtype.shape for dtype in self.dtypes.values()]
@@ -95,6 +98,10 @@ class NodeChunks:
 
 
 class MeshChunks(NodeChunks):
+    @staticmethod
+    def items_in(pieces: MeshPieces, region: Any) -> np.ndarray:
+        return _gathered(pieces, region)
+
     def __init__(self, pieces: MeshPieces, fields: dict[str, Source], items: np.ndarray, bytes_max: int) -> None:
         spec, inputs = pieces.spec, stored_inputs(pieces.spec, fields.values())
         (part, patch), groups = items.T, []
@@ -175,6 +182,10 @@ def _gathered(pieces: MeshPieces, region: Any) -> np.ndarray:
 
 
 class PointsChunks(NodeChunks):
+    @staticmethod
+    def items_in(pieces: PointsPieces, region: Any) -> np.ndarray:
+        return pieces.select(None if region is None else Region.from_wire(region))
+
     def __init__(self, pieces: PointsPieces, fields: dict[str, Source], items: np.ndarray, bytes_max: int) -> None:
         self._pieces, self._ranks, self._rows = pieces, pieces.ranks, items
         spec, firsts = pieces.spec, np.unique(self._ranks, return_index=True)[1]

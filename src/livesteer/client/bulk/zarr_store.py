@@ -211,14 +211,14 @@ class ZarrSink(Sink):
                 dimension_names=[item, *within][: len(files.shape)] if stacked else ["cell"],
                 attributes={"units": spec.fields[field].unit, "long_name": field},
             )
-        for name in self.table.dtype.names or ():
+        for name, _, along in spec.traits.columns:
             column = self.table[name]
             group.create_array(
                 name,
                 shape=column.shape,
                 chunks=(max(1, min(len(column), 1 << 20)), *column.shape[1:]),
                 dtype=column.dtype,
-                dimension_names=[item, "axis"][: column.ndim],
+                dimension_names=[item, along][: column.ndim],
                 config={"write_empty_chunks": True},
             )[...] = column
 

@@ -1,0 +1,9 @@
+/* The functions of cells.c, for module.c. */
+#include "kernels.h"
+
+#define CELL_FUNCTIONS(each)                                                                                           \
+    each(blend) each(centre_cells) each(index_cells) each(key_cells) each(locate) each(round_values)                   \
+        each(share_corners) each(survey_cells) each(weigh_cells)
+
+#define DECLARED(name) PyObject *py_##name(PyObject *module, PyObject *args);
+CELL_FUNCTIONS(DECLARED)

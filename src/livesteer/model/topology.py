@@ -1,0 +1,209 @@
+"""A rank's triangles and quadrilaterals, and all that is worked out from them when a question first needs it.
+
+A point on an edge or a vertex belongs to one cell, however the mesh is cut up. It is nudged a hair towards greater x
+and y, and the cell that it then lies in has a *firm* claim, as the cell that starts there has among boxes. On the
+mesh's rim there may be no such cell. Those that it touches then have *near* claims, and the one whose centre has the
+greatest y, and then x, wins. Only a firm claim proves that no other rank has a better one.
+"""
+
+from __future__ import annotations
+
+import struct
+import threading
+from collections.abc import Callable, Hashable
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+
+from livesteer import _native
+from livesteer.model.errors import BadRequest
+from livesteer.model.region import Region
+
+OVERLAP = "cells of the mesh overlap, so a point has two values; the solver must mark every copy of a cell as a ghost"
+KEPT_BYTES, KEPT_BYTES_A_CELL = 16 << 20, 64  # Together they limit what is kept for questions that may come again.
+
+_ENTRY_BYTES = 1024
+_FAN, _FIRM, _NEAR = 8, 1, 2  # as in native/cells.c
+REACH = 2.0**-38  # No cell claims a point that is further off than this share of the domain's largest coordinate.
+_BLOCK = 256  # Rows that share a bounding box, since solvers tend to keep neighbours together.
+
+Kept = TypeVar("Kept", bound=tuple[Any, ...])
+
+
+class Located(NamedTuple):
+    """The samples that one rank's cells claim: first the firm ones, in rising order, and then the near ones."""
+
+    samples: np.ndarray  # their numbers
+    rows: np.ndarray  # their cells
+    firm: int
+
+
+class Blend(NamedTuple):
+    """How the value at each of some points is made from those at its cell's corners."""
+
+    corners: np.ndarray  # int32 (n, k), beginning with the one that has the greatest share
+    shares: np.ndarray  # (n, k - 1), of the others
+
+    def of(self, values: np.ndarray) -> np.ndarray:
+        """Whole numbers, such as flags, are not interpolated."""
+        if values.dtype.kind != "f":
+            return values[self.corners[:, 0]]
+        blended = np.empty(len(self.corners))
+        _native.blend(values if values.itemsize in (4, 8) else values.astype(np.float64), *self, blended)
+        return blended
+
+
+class Topology:
+    """It never changes, so its identity can key a cache. Any thread may use it."""
+
+    def __init__(
+        self,
+        connectivity: np.ndarray,  # int32 (cells, 3 or 4). A triangle among quadrilaterals repeats its last corner.
+        coordset: np.ndarray,  # float64 (vertices, 2)
+        own_cells: np.ndarray,  # bool
+        own_vertices: np.ndarray,  # bool
+        tiles: np.ndarray,  # uint64 (64,): the cover of what it owns
+        frame: np.ndarray,  # float64 (5,): its cells' bounds, and the domain's largest coordinate
+    ) -> None:
+        self.columns = [connectivity, coordset, own_cells, own_vertices, tiles, frame]
+        self.connectivity, self.coordset = connectivity, coordset
+        self.owned = own_cells, own_vertices  # Index it by `on_vertices`.
+        self.cover = int.from_bytes(tiles.tobytes(), "little")
+        *self.bounds, self._scale = frame.tolist()
+        self.made: dict[Hashable, Any] = {}  # what serves every question
+        self._kept: dict[Hashable, tuple[Any, int]] = {}  # with each one's bytes, and the latest used last
+        self._kept_bytes = 0
+        self._lock = threading.Lock()
+
+    def kept(self, key: tuple[Any, ...], make: Callable[[], Kept]) -> Kept:
+        """What `make` gives, or gave for an equal key not long ago."""
+        with self._lock:
+            if found := self._kept.pop(key, None):
+                self._kept[key] = found
+                return found[0]
+        made = make()
+        size = _ENTRY_BYTES + _bytes_in((key, made))
+        with self._lock:
+            self._kept_bytes += size - self._kept.get(key, (None, 0))[1]
+            self._kept[key] = made, size
+            while self._kept_bytes > KEPT_BYTES + KEPT_BYTES_A_CELL * len(self.connectivity):
+                self._kept_bytes -= self._kept.pop(next(iter(self._kept)))[1]
+        return made
+
+    def centres(self, rows: np.ndarray | slice) -> np.ndarray:
+        """The mean of each one's corners."""
+        corners = self.connectivity[rows]
+        _native.centre_cells(corners, self.coordset, centres := np.empty((len(corners), 2)))
+        return centres
+
+    def positions(self, on_vertices: bool) -> np.ndarray:
+        return self.coordset if on_vertices else self._once("centres", lambda: self.centres(slice(None)))
+
+    def weights(self, on_vertices: bool, globe: tuple[float, ...] | None = None) -> np.ndarray:
+        """The area of this rank's own cells that each cell or vertex stands for. A ghost vertex may have some."""
+
+        def weigh() -> np.ndarray:
+            weights = np.zeros(len(self.owned[on_vertices]))
+            coordset = _equal_area(self.coordset, *globe) if globe else self.coordset
+            _native.weigh_cells(self.connectivity, coordset, self.owned[False], on_vertices, weights)
+            return weights
+
+        return self._once(("weights", on_vertices, globe), weigh)
+
+    def select(self, region: Region, on_vertices: bool) -> np.ndarray:
+        """The rows of the vertices in a region, or of the cells whose centres are. Ghosts are among them."""
+        low, high = region.bounds[:2], region.bounds[2:]
+        if not self.meets(*low, *high):
+            return np.empty(0, np.int64)
+        positions = self.positions(on_vertices)
+        lows, highs = self._once(("blocks", on_vertices), lambda: _blocks(positions))
+        blocks = np.flatnonzero(((lows < high) & (highs >= low)).all(1))
+        rows = (blocks[:, None] * _BLOCK + np.arange(_BLOCK)).ravel()
+        rows = rows[: rows.searchsorted(len(positions))]
+        inside, bounds = np.ones(len(rows), bool), struct.pack("4d", *region.bounds)
+        _native.match_points(rows, positions.take(rows, 0), inside, bounds, region.edges.tobytes())
+        return rows[inside]
+
+    def meets(self, x0: float, y0: float, x1: float, y1: float) -> bool:
+        """Whether any cell may claim a point of this box."""
+        (left, bottom, right, top), reach = self.bounds, REACH * self._scale
+        across, up = x0 <= right + reach and x1 >= left - reach, y0 <= top + reach and y1 >= bottom - reach
+        return across and up and len(self.connectivity) > 0
+
+    def locate(self, xs: np.ndarray, ys: np.ndarray, is_grid: bool) -> Located:
+        """The samples are each x with its y, or a grid, row by row, whose axes rise evenly. Raises BadRequest."""
+        columns, reach = len(xs), REACH * self._scale
+        if is_grid:
+            left, right = xs.searchsorted((self.bounds[0] - reach, self.bounds[2] + reach)).tolist()
+            bottom, top = ys.searchsorted((self.bounds[1] - reach, self.bounds[3] + reach)).tolist()
+            xs, ys = xs[left:right], ys[bottom:top]
+        count = len(xs) * len(ys) if is_grid else len(xs)
+        rows, claims = np.empty(count, np.int32), np.zeros(count, np.uint8)
+        index = self._once("index", self._make_index) if count else None
+        if index and _native.locate(index, xs, ys, is_grid, rows, claims):
+            raise BadRequest(OVERLAP)
+        firm = (claims == _FIRM).nonzero()[0]
+        samples = firm if len(firm) == count else np.concatenate([firm, (claims == _NEAR).nonzero()[0]])
+        found = (rows if len(firm) == count else rows[samples]).astype(np.intp)
+        if is_grid:
+            if len(xs) < columns:
+                samples += samples // (len(xs) or 1) * (columns - len(xs))
+            samples += bottom * columns + left
+        return Located(samples, found, len(firm))
+
+    def blend(self, located: Located, xs: np.ndarray, ys: np.ndarray, is_grid: bool) -> Blend:
+        """For the samples that `locate` found among these."""
+        up = located.samples // len(xs) if is_grid else located.samples
+        across = located.samples - up * len(xs) if is_grid else up
+        corners = self.connectivity.take(located.rows, 0)
+        shares = np.empty((len(corners), corners.shape[1] - 1))
+        _native.share_corners(corners, self.coordset, xs[across], ys[up], shares)
+        return Blend(corners, shares)
+
+    def corner_means(self, values: np.ndarray, rows: np.ndarray | slice) -> np.ndarray:
+        """What a field on vertices is taken to be in some cells."""
+        corners = self.connectivity[rows]
+        at = values[corners].astype(np.float64, copy=False)
+        three = at[:, 0] + at[:, 1] + at[:, 2]
+        return np.where(corners[:, -1] == corners[:, 2], three / 3, (three + at[:, -1]) / 4)
+
+    def _once(self, key: Hashable, make: Callable[[], Any]) -> Any:
+        if key not in self.made:
+            self.made[key] = make()
+        return self.made[key]
+
+    def _make_index(self) -> tuple[Any, ...] | None:
+        keys = self.owned[False].nonzero()[0].astype(np.uint64)
+        if not len(keys):
+            return None
+        x0, y0, x1, y1 = self.bounds
+        square = x0, y0, max(x1 - x0, y1 - y0, REACH * self._scale)
+        bits = len(self.connectivity).bit_length()
+        _native.key_cells(self.connectivity, self.coordset, square, bits, keys)
+        keys.sort()
+        keys &= np.uint64((1 << bits) - 1)
+        levels = [-(-len(keys) // _FAN)]
+        while levels[-1] > 1:
+            levels.append(-(-levels[-1] // _FAN))
+        nodes = np.empty((sum(levels), 4, _FAN), np.float32)
+        index = self.connectivity, self.coordset, square, self._scale, keys.astype(np.int32), nodes
+        _native.index_cells(*index)
+        return index
+
+
+def _bytes_in(it: Any) -> int:
+    if isinstance(it, tuple):
+        return sum(map(_bytes_in, it))
+    return len(it) if isinstance(it, bytes) else getattr(it, "nbytes", 0)
+
+
+def _blocks(positions: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    starts = np.arange(0, len(positions), _BLOCK)
+    return np.fmin.reduceat(positions, starts), np.fmax.reduceat(positions, starts)
+
+
+def _equal_area(coordset: np.ndarray, radians: float, radius: float, eccentricity: float) -> np.ndarray:
+    """Longitudes and latitudes in Lambert's cylindrical projection, where areas are the ellipsoid's."""
+    sine, e = np.sin((coordset[:, 1] * radians).clip(-np.pi / 2, np.pi / 2)), eccentricity
+    shape = sine / (1 - (e * sine) ** 2) + (np.arctanh(e * sine) / e if e else sine)
+    return np.column_stack([coordset[:, 0] * radians * radius, radius * (1 - e * e) * shape / 2])
