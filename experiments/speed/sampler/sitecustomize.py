@@ -1,0 +1,13 @@
+"""Makes every Python process of a run start the sampler when it is sent SIGRTMIN + 4. See ../account.py."""
+
+import ctypes
+import os
+import signal
+
+
+def _start(*_: object) -> None:
+    folder = os.environ["SAMPLES"]
+    ctypes.PyDLL(f"{folder}/sampler.so").start(f"{folder}/{os.getpid()}".encode(), int(os.environ["SAMPLES_NS"]))
+
+
+signal.signal(signal.SIGRTMIN + 4, _start)
