@@ -1,6 +1,14 @@
 /* Puts the answers of many ranks or nodes into one buffer, with as few records and parts as will do. */
 #include "kernels.h"
 
+#define LOAN_BYTES_MIN 4096
+#define RECORDS_USUAL 128 /* for which there is room on the stack */
+
+typedef struct {
+    Output *list; /* of Loan, or NULL if all is to be copied */
+    size_t bytes;
+} Loans;
+
 /* The size of the part at `data`, which must lie within `size` bytes. */
 Py_ssize_t part_size(const char *data, size_t size, uint32_t *type) {
     PartHead head = size < sizeof head ? (PartHead){0} : LOAD(PartHead, data);
@@ -8,8 +16,14 @@ Py_ssize_t part_size(const char *data, size_t size, uint32_t *type) {
     return head.size < sizeof head || head.size > size ? malformed() : (Py_ssize_t)head.size;
 }
 
+static int add_or_lend(Output *out, Loans *loans, Span part) {
+    if (!loans->list || part.size < LOAN_BYTES_MIN) return output_add(out, part.data, part.size);
+    loans->bytes += part.size;
+    return output_add(loans->list, &(Loan){out->size, part}, sizeof(Loan));
+}
+
 /* Adds the parts of one question. Tallies become one, as do rows, and of parts that are all the same one is kept. */
-static int condense(const Span *bodies, size_t count, Output *out) {
+static int condense(const Span *bodies, size_t count, Output *out, Loans *loans) {
     Tally tally = tally_blank();
     Output rows = {0};
     size_t tallies = 0, alike = 0;
@@ -26,7 +40,7 @@ static int condense(const Span *bodies, size_t count, Output *out) {
             } else if (type == ROWS) {
                 status = output_add(&rows, &(Span){part, size}, sizeof(Span));
             } else if (type != SAME || !alike++) {
-                status = output_add(out, part, size);
+                status = add_or_lend(out, loans, (Span){part, size});
             }
         }
     const Span *lists = (const Span *)rows.data;
@@ -41,7 +55,7 @@ PyObject *py_condense(PyObject *module, PyObject *bodies) {
     Buffers buffers;
     Output out = {0};
     if (buffers_open(&buffers, bodies)) return NULL;
-    condense(buffers.spans, buffers.count, &out);
+    condense(buffers.spans, buffers.count, &out, &(Loans){0});
     buffers_close(&buffers);
     return output_finish(&out);
 }
@@ -63,9 +77,9 @@ static int read_record(const Span *answers, size_t at, Record *record) {
     return head.size < sizeof head || head.size > answers->size - at ? malformed() : 0;
 }
 
-static int list_records(const Buffers *answers, Output *records) {
+static int list_records(const Span *answers, size_t count, Output *records) {
     Record record;
-    for (const Span *it = answers->spans; it < answers->spans + answers->count; it++)
+    for (const Span *it = answers; it < answers + count; it++)
         for (size_t at = 0; at < it->size; at += record.head.size) {
             if (read_record(it, at, &record)) return -1;
             record.turn = records->size;
@@ -80,7 +94,7 @@ static int add_record(Output *out, RecordHead head, const Span *body) {
 }
 
 /* `bodies` is room for one of each record. */
-static int join_question(const Record *records, size_t count, Span *bodies, Output *out) {
+static int join_question(const Record *records, size_t count, Span *bodies, Output *out, Loans *loans) {
     RecordHead head = {.number = records->head.number};
     size_t parts = 0, values = 0;
     for (const Record *it = records; it < records + count; it++) {
@@ -95,37 +109,38 @@ static int join_question(const Record *records, size_t count, Span *bodies, Outp
         head.area = 0;
     }
     if (values && !parts) return 0;
-    size_t start = out->size;
-    if (!output_extend(out, sizeof head) || condense(bodies, parts, out)) return -1;
-    if (out->size - start > UINT32_MAX) return malformed();
-    head.holds = parts ? PARTS : NOTHING, head.size = out->size - start;
+    size_t start = out->size, before = start + loans->bytes;
+    if (!output_extend(out, sizeof head) || condense(bodies, parts, out, loans)) return -1;
+    size_t size = out->size + loans->bytes - before;
+    if (size > UINT32_MAX) return malformed();
+    head.holds = parts ? PARTS : NOTHING, head.size = size;
     memcpy(out->data + start, &head, sizeof head);
     return 0;
 }
 
-static int join(const Buffers *answers, Output *listed, Scratch **scratch, Output *out) {
-    if (list_records(answers, listed)) return -1;
-    Record *records = (Record *)listed->data;
-    size_t count = listed->size / sizeof *records;
-    Span *bodies = scratch_take(scratch, count, sizeof *bodies);
-    if (!bodies || !output_extend(out, answers->size + 256)) return -1; /* so that it seldom has to move */
-    out->size = 0;
-    if (count) qsort(records, count, sizeof *records, by_number);
-    for (size_t first = 0, end = 0; first < count; first = end) {
+Py_ssize_t join(const Span *answers, size_t sources, Output *out, Output *list) {
+    Record usual[RECORDS_USUAL];
+    Output listed = {(char *)usual, 0, sizeof usual};
+    Loans loans = {list};
+    int status = list_records(answers, sources, &listed);
+    size_t count = listed.size / sizeof(Record);
+    Span *bodies = status ? NULL : (Span *)output_extend(&listed, count * sizeof(Span));
+    Record *records = (Record *)listed.data;
+    if (bodies) qsort(records, count, sizeof *records, by_number);
+    for (size_t first = 0, end = 0; bodies && !status && first < count; first = end) {
         while (end < count && records[end].head.number == records[first].head.number) end++;
-        if (join_question(records + first, end - first, bodies, out)) return -1;
+        status = join_question(records + first, end - first, bodies, out, &loans);
     }
-    return 0;
+    Py_XDECREF(listed.owner);
+    return !bodies || status ? -1 : (Py_ssize_t)loans.bytes;
 }
 
 PyObject *py_join(PyObject *module, PyObject *answers) {
     Buffers buffers;
-    Output listed = {0}, out = {0};
-    Scratch *scratch = NULL;
+    Output out = {0};
     if (buffers_open(&buffers, answers)) return NULL;
-    join(&buffers, &listed, &scratch, &out);
-    scratch_free(&scratch);
-    Py_XDECREF(listed.owner);
+    if (!output_grow(&out, buffers.size + 256)) /* so that it seldom has to move */
+        join(buffers.spans, buffers.count, &out, NULL);
     buffers_close(&buffers);
     return output_finish(&out);
 }

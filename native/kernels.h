@@ -329,8 +329,10 @@ typedef struct {
 int batch_answer(Batch *batch, const char *questions, size_t size);
 void batch_close(Batch *batch);
 
-/* ---- lane.c ---- */
+/* ---- lane.c, courier.c ---- */
 
+int add_courier_type(PyObject *module);
+PyObject *py_stage(PyObject *module, PyObject *args);
 PyObject *py_staged(PyObject *module, PyObject *args);
 PyObject *py_answer_staged(PyObject *module, PyObject *args);
 
@@ -463,6 +465,14 @@ typedef struct {
     size_t count, size;
 } Buffers;
 
+/* Bytes that belong at an offset of an Output, and have been left where they are. */
+typedef struct {
+    size_t at;
+    Span bytes;
+} Loan;
+
+/* With `loans`, large parts are listed there and not copied. Returns how many bytes that leaves out of `out`. */
+Py_ssize_t join(const Span *answers, size_t count, Output *out, Output *loans);
 int buffers_open(Buffers *buffers, PyObject *sequence);
 void buffers_close(Buffers *buffers);
 int merge_rows(const Span *parts, size_t count, Output *out);

@@ -1,47 +1,50 @@
 /* A rank's side of the boundary lane: it takes the questions that are staged on the board, answers them into its
  * outbox, and labels the answers. With cold caches, those steps took Python 50 microseconds a boundary.
- *
- * frames/board.py and frames/outbox.py describe both files, and hold the agent's side.
  */
-#include "kernels.h"
-
-#define BATCHES 1024
-#define QUESTIONS_BYTES (512 << 10)
-#define LABELS 64
-#define OBSERVE(word) __atomic_load_n(&(word), __ATOMIC_ACQUIRE)
-
-/* One gateway's part of the board. */
-typedef struct {
-    int64_t first, last, reserved, ends[BATCHES], admitted_ns;
-    char questions[QUESTIONS_BYTES];
-} Ring;
-
-/* Batches by number. `last` is included. */
-typedef struct {
-    long long first, last;
-} Batches;
-
-typedef struct {
-    long long gateway;
-    Batches asked, answered;
-    long long step;
-    double time;
-    long long index, ordinal;
-    int64_t start, end; /* of the answers, in the outbox */
-} Label;
-
-typedef struct {
-    int64_t taken, agents_words[3], written, ranks_words[3];
-    Label labels[LABELS];
-} Outbox;
+#include "lane.h"
 
 static const Batches NO_BATCHES = {1, 0};
+
+Ring *ring_of(const Py_buffer *rings, uint64_t gateway) {
+    if (gateway >= rings->len / sizeof(Ring) || (uintptr_t)rings->buf % 8) return malformed(), NULL;
+    return (Ring *)rings->buf + gateway;
+}
+
+/* For the agent. Whichever of these stores is its last, no rank misreads the ring, and another agent can carry on. */
+void stage(Ring *ring, int64_t number, Span questions, double cost_s) {
+    ring->admitted_ns += llround(1e9 * cost_s);
+    if (number <= ring->last || questions.size > QUESTIONS_BYTES) return;
+    int64_t start = ring->reserved, *end_before = &ring->ends[(uint64_t)(number - 1) % BATCHES];
+    if (number != ring->last + 1 || start != *end_before) {
+        SHOW(ring->last, 0);
+        SHOW(ring->first, number);
+        SHOW(*end_before, start);
+    }
+    SHOW(ring->reserved, start + questions.size);
+    __atomic_thread_fence(__ATOMIC_SEQ_CST);
+    size_t at = (uint64_t)start % QUESTIONS_BYTES, fits = least(questions.size, QUESTIONS_BYTES - at);
+    memcpy(ring->questions + at, questions.data, fits);
+    memcpy(ring->questions, questions.data + fits, questions.size - fits);
+    SHOW(ring->ends[(uint64_t)number % BATCHES], start + questions.size);
+    SHOW(ring->last, number);
+}
+
+PyObject *py_stage(PyObject *module, PyObject *args) {
+    Py_buffer rings, questions;
+    long long gateway, number;
+    double cost_s;
+    if (!PyArg_ParseTuple(args, "w*LLy*d", &rings, &gateway, &number, &questions, &cost_s)) return NULL;
+    Ring *ring = ring_of(&rings, gateway);
+    if (ring) stage(ring, number, (Span){questions.buf, questions.len}, cost_s);
+    PyBuffer_Release(&rings), PyBuffer_Release(&questions);
+    return ring ? Py_NewRef(Py_None) : NULL;
+}
 
 /* Copies the questions of those batches that are here, and narrows `batches` to them. */
 static int read_staged(const Py_buffer *rings, uint64_t gateway, Batches *batches, Scratch **scratch, Span *questions) {
     *questions = (Span){"", 0};
-    if (gateway >= rings->len / sizeof(Ring) || (uintptr_t)rings->buf % 8) return malformed();
-    const Ring *ring = (const Ring *)rings->buf + gateway;
+    const Ring *ring = ring_of(rings, gateway);
+    if (!ring) return -1;
     int64_t run = OBSERVE(ring->first);
     int64_t newest = OBSERVE(ring->last);
     Batches here = {most(batches->first, run), least(batches->last, newest)};
@@ -108,7 +111,7 @@ static int answer_gateway(Batch *batch, const Py_buffer *rings, PyObject *outbox
     if (status) return -1;
     head = memory->buf;
     head->labels[written % LABELS] = label;
-    __atomic_store_n(&head->written, written + 1, __ATOMIC_RELEASE);
+    SHOW(head->written, written + 1);
     return 0;
 }
 

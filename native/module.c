@@ -74,6 +74,7 @@ static PyMethodDef functions[] = {
     {"select", shielded_select, METH_VARARGS},
     {"spans", py_spans, METH_O},
     {"split", py_split, METH_VARARGS},
+    {"stage", py_stage, METH_VARARGS},
     {"staged", py_staged, METH_VARARGS},
     {"stream", py_stream, METH_VARARGS},
     {"table", py_table, METH_VARARGS},
@@ -85,7 +86,7 @@ static PyMethodDef functions[] = {
     CELL_FUNCTIONS(LISTED){NULL},
 };
 
-static PyModuleDef_Slot slots[] = {{Py_mod_exec, add_ballot_types}, {0}};
+static PyModuleDef_Slot slots[] = {{Py_mod_exec, add_ballot_types}, {Py_mod_exec, add_courier_type}, {0}};
 static struct PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, "livesteer._native", "The hot spots.", 0, functions, slots};
 

@@ -94,6 +94,7 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4") -> None:
             for pid in served.pids[role]:
                 for at, address, *stack in map(str.split, (folder / str(pid)).read_text().splitlines()):
                     ours = [it[1:] for it in reversed(stack) if it[0] == "*"]
+                    ours = ours[ours.index("_run") + 2 :] if "_run" in ours else ours  # from a role's event loop on
                     if span[0] <= float(at) < span[1] and (ours or role != "rank") and "Mpi.minimum" not in ours:
                         counts[role, *ours, native_place(maps[pid], int(address, 16))] += 1
             show(counts, PERIOD_NS / 1e3 / (last - first) / len(served.pids[role]))

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import errno
 import itertools
+import mmap
 import os
+import resource
 import signal
 import time
 from random import Random
@@ -107,19 +109,30 @@ def test_a_rank_never_joins_two_runs_of_batches_if_the_second_begins_while_it_re
     assert not [it for it in found - {NONE} if it != (it[0], it[0], b"%d" % it[0])]
 
 
-@pytest.mark.parametrize("moment", range(2))
-def test_an_agent_that_dies_while_staging_leaves_nothing_that_could_be_misread(sides, monkeypatch, moment):
+def _die_while_copying(agent, folder):
+    """The second page of its questions is past the end of their file."""
+    with (folder / "half").open("w+b") as file:
+        file.truncate(2 * mmap.PAGESIZE)
+        questions = mmap.mmap(file.fileno(), 0)
+        file.truncate(mmap.PAGESIZE)
+    if not (pid := os.fork()):
+        signal.signal(signal.SIGBUS, signal.SIG_DFL)
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        agent.stage(0, 2, questions)
+        os._exit(0)
+    assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == -signal.SIGBUS
+
+
+def _die_before_the_last_store(agent, folder):
+    agent.stage(0, 2, b"half")
+    agent.rings[0][board.LAST] = 1
+
+
+@pytest.mark.parametrize("die", [_die_while_copying, _die_before_the_last_store])
+def test_an_agent_that_dies_while_staging_leaves_nothing_that_could_be_misread(sides, tmp_path, die):
     agent, rank = sides
     agent.stage(0, 1, b"one")
-    fences = iter(range(100))
-
-    def die():
-        if next(fences) == moment:
-            raise SystemExit
-
-    monkeypatch.setattr(board, "fence", die)
-    with pytest.raises(SystemExit):
-        agent.stage(0, 2, b"half")
+    die(agent, tmp_path)
     assert rank.questions(0, 1, 2) == (1, 1, b"one")
     agent.stage(0, 2, b"two")
     assert rank.questions(0, 1, 2) == (2, 2, b"two")

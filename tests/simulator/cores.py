@@ -254,6 +254,7 @@ class CoreWorld(World):
             patch.object(Answerer, "read", staticmethod(read)),
             patch.object(batch, "split", priced),
             patch.object(Worker, "run", in_thread),
+            patch("livesteer.agent.courier.Courier.stage_like", lambda *_: None),  # so that every message costs a wake
             watch(Agent, "_receive", before=lambda *_: self._running().compute(costs.wake_s)),
             watch(Voter, "count", after=lambda *_: self._running().compute(costs.upkeep_s)),
         ]

@@ -122,6 +122,9 @@ class End(asyncio.Transport):
             self.process.call_soon(event)
         return protocol
 
+    def set_protocol(self, protocol: Any) -> None:
+        self._protocol = protocol
+
     def write(self, data: Any) -> None:
         data, random = bytes(data), self.network.random
         while data and not self.closed:

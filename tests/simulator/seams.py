@@ -153,7 +153,7 @@ def installed(world: World) -> Iterator[None]:
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         patch("livesteer.agent.agent.Listener", _NoListener),
-        patch.multiple("livesteer.agent.portions", _PORTION_BYTES=100, _WHOLE_BYTES_MAX=400),  # for toy answers
+        patch.multiple("livesteer.agent.portions", _PORTION_BYTES=100, WHOLE_BYTES_MAX=400),  # for toy answers
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),

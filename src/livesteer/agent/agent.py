@@ -11,6 +11,7 @@ from typing import Any
 
 from livesteer.agent.answers import Answerer, Later
 from livesteer.agent.bulk.port import BulkPort
+from livesteer.agent.courier import Courier
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.listener import Listener
 from livesteer.agent.meter import Meter
@@ -38,6 +39,7 @@ _NOTE_S = 0.05  # on a spare core, batches are charged for this often, or at the
 _SLOW_THREADS = 4
 _WRITE_BYTES = 512 << 10  # So many take many packets anyway.
 _TICK_S_MIN = 0.2
+_EARLY_TICK_S = 0.25  # While the courier sends, a boundary that needs Python anyway takes a tick that is this near.
 _STALLED_TICK_S = 0.1  # ranks that go on again may have nothing to ring for
 logger = logging.getLogger(__name__)
 
@@ -65,6 +67,7 @@ class Agent:
         other_folders = [cluster.node_dir(node) for node in cluster.nodes if node != self.node]
         self.meter = Meter(self._ranks, cluster.shared_cores, other_folders)
         self._standing = NodeStanding(self.folder.path, self._ranks)
+        self._courier = Courier(self._ranks, self.meter, self._rung)
         self._stager = Stager(self._box)
         self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
         self.answerer = Answerer(self.node, self.frames)
@@ -79,8 +82,8 @@ class Agent:
             cluster, self.node, self._parents, self._opened, self._receive, timings=self._reporter.timings
         )
         cluster.followers.append(self._follow_move)
-        self._loop.add_reader(self.folder.doorbell, self._rung)
-        self._listener = Listener(self.folder.path, self._follow_boundary, self._take_file)
+        self._loop.add_reader(self.folder.doorbell, self._courier.hear, self.folder.doorbell)
+        self._listener = Listener(self.folder.path, self._courier.hear, self._take_file)
         self.frames.scan()
         if not self.frames.readers:  # ranks that hang can't hand their files over
             with contextlib.suppress(OSError):
@@ -110,17 +113,14 @@ class Agent:
             leave_for_ranks(self.cluster, self.node)
         self._wanted = None
         self._reporter.forget()
+        self._courier.take_over(link)
         self._look()
-
-    def _rung(self) -> None:
-        if self.folder.answer_doorbell():
-            self.frames.scan()
-        self._follow_boundary()
 
     def _take_file(self, name: str, fd: int) -> None:
         """That rank has moved to a new board and outbox."""
         self.frames.take(name, fd)
         self._ranks.close()
+        self._courier.stop_staging()
         self._look()
 
     def _rebuild_folder(self) -> None:
@@ -129,18 +129,21 @@ class Agent:
         try:
             self.folder.reopen()
         finally:
-            self._loop.add_reader(self.folder.doorbell, self._rung)
+            self._loop.add_reader(self.folder.doorbell, self._courier.hear, self.folder.doorbell)
         self._listener.close()
-        self._listener = Listener(self.folder.path, self._follow_boundary, self._take_file)
+        self._listener = Listener(self.folder.path, self._courier.hear, self._take_file)
         self._box.reopen(self.folder.path)
         self._stager.forget()
         self._wanted = None
         logger.warning("%s had been removed, as by systemd's RemoveIPC, and has been made again", self.folder.path)
 
-    def _follow_boundary(self) -> None:
+    def _rung(self, newcomer: bool) -> None:
+        """After a boundary that the courier could not see to."""
+        if newcomer:
+            self.frames.scan()
         if self._reporter.stall:
             self._reporter.watch(self._loop.time(), self._bulk.problem)
-        if self._loop.time() < self._ticks_from:
+        if self._loop.time() < self._ticks_from - _EARLY_TICK_S * self._courier.is_sending:
             return self._look()
         self._timer.cancel()  # This saves a wake, and a message.
         self._tick()
@@ -168,7 +171,8 @@ class Agent:
 
     def _look(self, in_full: bool = False) -> None:
         """Catch up with the ranks."""
-        frames, ranks = self.frames, self._ranks
+        frames, ranks, courier = self.frames, self._ranks, self._courier
+        courier.stop_sending()
         if not frames.readers:
             return
         if self._unnoted:
@@ -180,20 +184,25 @@ class Agent:
             self._listener.forget_ranks()
             self.meter.place(frames.readers)
             self._show_budget()
+            courier.stop_staging()
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
         answers, link = ranks.take_answers(), self._uplink.link
         reported = True
+        if answers:
+            courier.note_words(frames.readers)
         if link:
             reported = self._speak(link, answers, in_full)
         else:
             self._want()
         if answers and ranks.board:
-            ranks.board.ints[board.WARY] = self._wariness.hear(answers)
+            ranks.board.ints[board.WARY] = self._wariness.hear(answers, courier.take_count())
         if not reported:
             self._look(in_full)
         elif answers:
             self.meter.charge()
+            if not self._reporter.stall:
+                courier.send_until(self._ticks_from)
         else:
             self.meter.charge_reports()
 
@@ -226,8 +235,9 @@ class Agent:
 
     def _receive(self, link: Link, message: Any) -> None:
         if type(message) is tree.Batch:
-            self._take_batch(link, message)
-        elif isinstance(message, tree.Entries):
+            return self._take_batch(link, message)
+        self._courier.stop_sending()
+        if isinstance(message, tree.Entries):
             self._take_entries(message)
         elif isinstance(message, tree.Keep) and message.each_step:
             self._ranks.note_followed()
@@ -276,10 +286,11 @@ class Agent:
             ranks.note_short()
         if batch.serial == tree.BOUNDARY:
             if ranks.board and batch.attempt == ranks.attempt:
-                ranks.board.stage(batch.gateway, batch.number, batch.questions)
-                ranks.board.note_admitted(batch.gateway, batch.cost_s)
+                ranks.board.stage(batch.gateway, batch.number, batch.questions, batch.cost_s)
                 ranks.note_watched()
+                self._courier.stage_like(batch, ranks.board)
             return  # its cost is charged with the boundary's
+        self._courier.stop_sending()
         if batch.pin:
             self.answerer.pin(batch)
         if batch.ask.view in self.answerer.services if batch.ask else not batch.wanted_s:

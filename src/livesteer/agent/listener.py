@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import os
 import socket
 import time
@@ -13,11 +12,16 @@ from pathlib import Path
 from livesteer.frames.folder import AGENTS_SOCKET
 from livesteer.frames.late_bell import TIMER, at_socket
 
+NO_BELL = -1
+
 
 class Listener:
-    """Ranks may use their bells while they can read its `number`, which is 0 once it has lost one."""
+    """Ranks may use their bells while they can read its `number`, which is 0 once it has lost one.
 
-    def __init__(self, folder: Path, rung: Callable[[], None], take_file: Callable[[str, int], None]) -> None:
+    `rung` is given the bell, which it must read.
+    """
+
+    def __init__(self, folder: Path, rung: Callable[[int], None], take_file: Callable[[str, int], None]) -> None:
         self.number = time.monotonic_ns()
         self._rung, self._take_file, self._loop = rung, take_file, asyncio.get_running_loop()
         self._timers: list[int] = []
@@ -45,15 +49,10 @@ class Listener:
         name, fds, *_ = socket.recv_fds(self._socket, 256, 1, socket.MSG_CMSG_CLOEXEC)
         if not fds:  # this process may open no more files
             self.number = 0
-            self._rung()
+            self._rung(NO_BELL)
         elif name.decode() == TIMER:
             self._timers.append(fds[0])
-            self._loop.add_reader(fds[0], self._hear, fds[0])
+            self._loop.add_reader(fds[0], self._rung, fds[0])
         else:
             with open(fds[0], "rb", buffering=0):
                 self._take_file(name.decode(), fds[0])
-
-    def _hear(self, timer: int) -> None:
-        with contextlib.suppress(BlockingIOError):  # it has been set again since
-            os.read(timer, 8)
-        self._rung()

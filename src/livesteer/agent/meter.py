@@ -91,6 +91,11 @@ class Meter:
             shared.cores[kind] += cost_s
         return cost_s
 
+    def terms(self) -> tuple[dict[str, float], float, dict[int, int]]:
+        """For the courier to charge as `charge` does: the calling thread's record, its share, and each core's word."""
+        words = {core: cores.row_of(core) + AGENT for core in self._ranks_cores} if self.shared else {}
+        return vars(self._thread), 0.0 if self.free else 1.0 if self.shared else SPARE_SHARE, words
+
     def charge_reports(self) -> None:
         """For work that no query has caused."""
         self.charge(REPORTS)

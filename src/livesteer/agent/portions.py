@@ -13,12 +13,12 @@ from livesteer.views import batch as batches
 from livesteer.wire import tree
 
 _PORTION_BYTES = 256 << 10
-_WHOLE_BYTES_MAX = 4 * _PORTION_BYTES
+WHOLE_BYTES_MAX = 4 * _PORTION_BYTES
 
 
 def in_portions(messages: list[tree.Answers], board: Board) -> list[tree.Answers]:
     """Each message has one buffer from `join`. Gateways take turns, and standing questions go last."""
-    if all([len(it.records[0]) <= _WHOLE_BYTES_MAX for it in messages]):
+    if all([len(it.records[0]) <= WHOLE_BYTES_MAX for it in messages]):
         return messages
     turns: list[tuple[int, float, tree.Answers]] = []
     for message in messages:

@@ -20,10 +20,10 @@ class Wariness:
         self._wary_until = -_SPELL_MAX
         self._spell = _SPELL_MIN
 
-    def hear(self, answers: list[tree.Answers]) -> bool:
-        """Take what the ranks have just left, and say whether the node is wary."""
+    def hear(self, answers: list[tree.Answers], usual: int) -> bool:
+        """Take what the ranks have just left, after so many `usual` boundaries, and say whether the node is wary."""
         batches = [it for it in answers if it.serial == tree.BOUNDARY]  # Standing questions can't be missed.
-        self._boundaries = now = self._boundaries + bool(batches)
+        self._boundaries = now = self._boundaries + usual + bool(batches)
         missed = any([it.answered[1] < it.asked[1] for it in batches])
         if missed and now >= self._wary_until:
             if now - self._wary_until <= _AGAIN:

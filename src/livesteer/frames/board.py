@@ -3,7 +3,7 @@
 It holds a few words, a mark for each rank that shows how far it has come, the budget's table of cores, and a ring of
 staged questions for each gateway. Batches of questions are numbered, and a ring holds an unbroken run of them end to
 end, so a rank takes all that a boundary answers in one slice. It checks afterwards that the agent has not written over
-that slice meanwhile. native/lane.c does that, and repeats the sizes of a ring.
+that slice meanwhile. native/lane.c does both sides, and lane.h repeats the sizes of a ring.
 """
 
 from __future__ import annotations
@@ -17,10 +17,9 @@ from zlib import crc32
 
 from msgspec.structs import astuple
 
-from livesteer._native import staged
+from livesteer._native import stage, staged
 from livesteer.budget import cores
 from livesteer.budget.allowance import KINDS, Allowance
-from livesteer.frames.fence import fence
 
 RANKS_MAX = 1024  # on one node; any further ranks ring for themselves
 QUESTIONS_BYTES = 512 << 10  # for each gateway
@@ -85,6 +84,7 @@ class Board:
         self._state_bytes = b""
         self.ints, self.floats = parts[0].cast("q"), parts[0].cast("d")
         self.voted, self.finished = parts[1].cast("q"), parts[2].cast("q")  # by place
+        self.state_checksum = parts[0][_STATE_BYTES.stop - _CHECKSUM.size :][:8]
         self.cores = parts[3].cast("d")
         self.rings, self._starts = [it.cast("q") for it in parts[4::2]], starts[5::2]
         self.staging = memoryview(self._memory)[sum(sizes[: len(sizes) - 2 * gateways]) :]  # All of the rings.
@@ -111,9 +111,6 @@ class Board:
         if lapsed:
             self.ints[CALLS] += 1
 
-    def note_admitted(self, gateway: int, work_s: float) -> None:
-        self.rings[gateway][_ADMITTED_NS] += round(1e9 * work_s)
-
     def admitted_s(self) -> list[float]:
         return [ring[_ADMITTED_NS] / 1e9 for ring in self.rings]
 
@@ -121,27 +118,9 @@ class Board:
         """The number of each gateway's newest batch."""
         return [ring[LAST] for ring in self.rings]
 
-    def stage(self, gateway: int, number: int, questions: bytes | memoryview) -> None:
+    def stage(self, gateway: int, number: int, questions: bytes | memoryview, cost_s: float = 0.0) -> None:
         """For the agent. A batch that is out of date or too large is left out, and the ranks will say that it is."""
-        ring, base, size = self.rings[gateway], self._starts[gateway], len(questions)
-        if number <= ring[LAST] or size > QUESTIONS_BYTES:
-            return
-        start = ring[_RESERVED]
-        if number != ring[LAST] + 1 or start != ring[_ENDS + (number - 1) % BATCHES]:
-            ring[LAST] = 0
-            fence()
-            ring[_FIRST] = number
-            fence()
-            ring[_ENDS + (number - 1) % BATCHES] = start
-        ring[_RESERVED] = start + size
-        fence()
-        at = start % QUESTIONS_BYTES
-        fits = min(size, QUESTIONS_BYTES - at)
-        self._memory[base + at : base + at + fits] = questions[:fits]
-        self._memory[base : base + size - fits] = questions[fits:]
-        ring[_ENDS + number % BATCHES] = start + size
-        fence()
-        ring[LAST] = number
+        stage(self.staging, gateway, number, questions, cost_s)
 
     def questions(self, gateway: int, first: int, last: int) -> tuple[int, int, bytes]:
         """The first and last of these batches that are here, and their questions. (1, 0) if none is."""

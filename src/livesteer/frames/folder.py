@@ -14,6 +14,7 @@ from pathlib import Path
 
 AGENTS_SOCKET = "timers"  # there from an agent's start until it ends in good order
 LOCAL_PREFIX = "livesteer-local-"  # of the folder that a local run keeps its nodes' folders in
+NEWCOMER = b"+"  # on the doorbell, from a rank that the agent has yet to find; native/courier.c repeats it
 _ABANDONED_S = 10.0
 
 
@@ -32,16 +33,9 @@ class NodeFolder:
 
     def ring(self, newcomer: bool = False) -> None:
         try:
-            os.write(self.doorbell, b"+" if newcomer else b"!")
+            os.write(self.doorbell, NEWCOMER if newcomer else b"!")
         except BlockingIOError:
             return
-
-    def answer_doorbell(self) -> bool:
-        """Whether a new rank was among those that rang."""
-        try:
-            return b"+" in os.read(self.doorbell, 65536)
-        except BlockingIOError:
-            return False
 
     def leave(self) -> None:
         os.close(self.doorbell)

@@ -226,6 +226,11 @@ class Link(asyncio.BufferedProtocol):
         if at < end:
             self._chunks, self._held, self._wanted = [data[at:]], end - at, wanted
 
+    @property
+    def is_between_messages(self) -> bool:
+        """Whether the next bytes begin a message, which would be delivered at once."""
+        return not (self._held or self._expects_magic or self.receiver or self.closed)
+
     def deliver(self, message: Any, size: int) -> None:
         self.received_messages += 1
         self.message_bytes = size
@@ -271,6 +276,16 @@ class Link(asyncio.BufferedProtocol):
         self.posted_bytes += len(data)
         self.sent_messages += 1
 
+    def send_bytes(self, data: bytes) -> None:
+        """For a caller that frames its own messages, and has led them with any rider."""
+        if self._can_send():
+            self.sent_at = self._loop.time()
+            self.sent_bytes += len(data)
+            self.transport.write(data)
+
+    def take_rider(self, now: float) -> bytearray:
+        return frame(self.rider(now))
+
     def flush(self) -> None:
         pieces, size = self._posted, self.posted_bytes
         if pieces:
@@ -279,7 +294,7 @@ class Link(asyncio.BufferedProtocol):
             if self._can_send():
                 self.sent_at = self._loop.time()
                 if self.sent_at >= self.rider_at:
-                    pieces.insert(0, frame(self.rider(self.sent_at)))
+                    pieces.insert(0, self.take_rider(self.sent_at))
                     size += len(pieces[0])
                 self.sent_bytes += size
                 self.transport.writelines(pieces)
