@@ -309,7 +309,7 @@ static PyObject *hear(Rounds *it, PyObject *given) {
     long bell = PyLong_AsLong(given);
     if (PyErr_Occurred()) return NULL;
     bool newcomer = memchr(rings, NEWCOMER, most(read(bell, rings, sizeof rings), 0));
-    bool is_done = !newcomer && send_answers(it);
+    bool is_done = bell >= 0 && !newcomer && send_answers(it);
     if (PyErr_Occurred()) return NULL;
     return is_done ? Py_NewRef(Py_None) : PyObject_CallOneArg(it->rung, newcomer ? Py_True : Py_False);
 }

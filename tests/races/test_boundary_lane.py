@@ -11,13 +11,14 @@ import numpy as np
 import pytest
 
 import livesteer
+from livesteer.agent import Agent
 from livesteer.frames import outbox
 from livesteer.frames.board import Board
 from livesteer.frames.outbox import Outbox
 from livesteer.model import outlines
 from livesteer.views import batch as batches
 from tests.races.support import answered, outcome
-from tests.simulator.seams import watch_questions
+from tests.simulator.seams import watch, watch_questions
 from tests.simulator.toy import PATCHES, InPlace, Lazy, Toy
 
 
@@ -383,3 +384,18 @@ def test_replies_that_are_waited_for_leave_room_for_requests_on_every_connection
     assert world.user("newcomer").call(lambda run: run.history()) == []
     assert all(user.call(lambda run: run.status()) for user in users)
     thaw()
+
+
+def test_most_steps_need_none_of_an_agents_python(start):
+    world, user = start(step_s=0.025, unevenness=0)
+    calls, first = [], world.job.ranks[0].step
+    with (
+        watch(Agent, "_look", before=lambda *_, **__: calls.append(1)),
+        watch(Agent, "_take_batch", before=lambda *_, **__: calls.append(1)),
+    ):
+        asked = []
+        for _ in range(300):
+            asked.append(user.ask("sum"))
+            world.run(0.01)
+    assert all(answered(world, it).reply.complete for it in asked)
+    assert len(calls) < 0.3 * (world.job.ranks[0].step - first) * world.shape.nodes

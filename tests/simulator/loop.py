@@ -224,8 +224,8 @@ class Process(asyncio.AbstractEventLoop):
                 error.__cause__ = context["exception"]
             self.scheduler.failure = error
 
-    def add_reader(self, fd: int, callback: Callable[[], None]) -> None:
-        self.scheduler.readers[fd] = (self, callback)
+    def add_reader(self, fd: int, callback: Callable[..., None], *args: Any) -> None:
+        self.scheduler.readers[fd] = (self, lambda: callback(*args))
         self.scheduler.poller.register(fd, select.POLLIN)
 
     def remove_reader(self, fd: int) -> None:
