@@ -387,7 +387,7 @@ def test_replies_that_are_waited_for_leave_room_for_requests_on_every_connection
 
 
 def test_most_steps_need_none_of_an_agents_python(start):
-    world, user = start(step_s=0.025, unevenness=0)
+    world, user = start(step_s=0.025, unevenness=0, splitting=0)
     calls, first = [], world.job.ranks[0].step
     with (
         watch(Agent, "_look", before=lambda *_, **__: calls.append(1)),
