@@ -1,10 +1,12 @@
 """ANUGA, unmodified, flooding a closed valley. One operator makes it steerable.
 
 pip install anuga
-livesteer run --ranks 4 -- python examples/anuga/river.py [MODEL SECONDS]
+livesteer run --ranks 2 -- python examples/anuga/river.py [MODEL SECONDS]
 
 livesteer query triangles max speed
-livesteer query triangles sum volume
+livesteer query triangles sum depth
+livesteer query triangles probe stage 30,100
+livesteer command triangles add stage 0.5 --region 100,80,140,120
 livesteer command inlet set flow=80
 """
 
@@ -22,7 +24,7 @@ QUANTITIES = ("stage", "elevation", "xmomentum", "ymomentum")
 
 
 class Steered(anuga.Operator):
-    """ANUGA calls its operators in order, once a step, so make this one last. Triangles are points at centroids.
+    """ANUGA calls its operators in order, once a step, so make this one last.
 
     ANUGA keeps its reduction for dt to itself, so there is no `agree`, and the library runs its own ballot.
     """
@@ -36,14 +38,11 @@ class Steered(anuga.Operator):
             "xmomentum": "m2/s",
             "ymomentum": "m2/s",
             "elevation": Field("m", writable=False),
-            "area": Field("m2", writable=False, static=True),
-            "speed": Field("m/s", derive="river_fields:speed", inputs=QUANTITIES),
-            "volume": Field("m3", derive="river_fields:volume", inputs=("stage", "elevation", "area")),
+            "depth": Field("m", derive="stage - elevation"),
+            "speed": Field("m/s", derive="where(depth > 0.001, hypot(xmomentum, ymomentum) / depth, 0)"),
         }
-        triangles = steering.points("triangles", domain=(0, 0, LENGTH_M, WIDTH_M), fields=fields)
-        ids = domain.tri_l2g if anuga.numprocs > 1 else np.arange(len(domain))
-        triangles.set_rows(ids, domain.get_centroid_coordinates(absolute=True), ghost=domain.tri_full_flag == 0)
-        triangles["area"] = domain.areas
+        triangles = steering.unstructured("triangles", domain=(0, 0, LENGTH_M, WIDTH_M), fields=fields, unit="m")
+        triangles.set_topology(domain.get_nodes(absolute=True), domain.triangles, ghost=domain.tri_full_flag == 0)
         for name in QUANTITIES:
             triangles[name] = lambda name=name: domain.quantities[name].centroid_values
         self.settings = steering.parameters("inlet", effects=("flow",), flow=Param(FLOW_M3_S, "m3/s", low=0, high=500))

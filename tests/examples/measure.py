@@ -26,7 +26,7 @@ def request(run, name, turn):
     if name == "anuga":
         if turn % 10 == 0:
             return run["inlet"].set(flow=20.0)
-        return run["triangles"].max("speed") if turn % 2 else run["triangles"].values("stage", (0, 90, 100, 110))
+        return run["triangles"].max("speed") if turn % 2 else run["triangles"].window("stage", (0, 90, 100, 110))
     if turn % 10 == 0 and name == "drifting-own":
         return run["grid"].note("")
     if turn % 10 == 0:

@@ -26,29 +26,38 @@ def test_stage_speed_and_inflow_are_anugas_own(start_cluster, tmp_path, monkeypa
             changes.append((run["inlet"].set(flow=flow).wait().step, flow))
             for _ in range(2):
                 wait_for_next_frame(triangles)
-                replies.append((triangles.values("stage"), triangles.max("speed"), triangles.sum("volume")))
+                replies.append((triangles.gather("stage"), triangles.max("speed"), triangles.sum("depth")))
+        window, probe = triangles.window("stage", shape=(23, 31)), triangles.probe("stage", (33, 101))
+        poured = triangles.add("stage", 0.5, region=(100, 80, 300, 120)).wait()  # This crosses the ranks' border.
         finish(cluster, run)
-        last = triangles.sum("volume")
+        last = triangles.sum("depth")
 
     saved = [dict(np.load(tmp_path / f"rank{rank}.npz")) for rank in range(ranks)]
     centroids = np.concatenate([it["centroids"] for it in saved])
     states, volumes = np.concatenate([it["states"] for it in saved], axis=2), saved[0]["volumes"]
     assert len(centroids) == 800 and all(bool(it["ghosts"]) == (ranks > 1) for it in saved)
     for stages, fastest, volume in replies:
-        expected = np.column_stack([centroids, states[stages.step - 1, 0]])
-        assert sorted(np.column_stack([stages.positions, stages.value]).tolist()) == sorted(expected.tolist())
+        order = np.lexsort((stages.patches.row, stages.patches.rank))
+        np.testing.assert_array_equal(stages.value[order], states[stages.step - 1, 0])
+        np.testing.assert_allclose(stages.patches.position[order], centroids, rtol=1e-14)
         stage, bed, xmomentum, ymomentum = states[fastest.step - 1]
         wet = stage - bed > 1e-3
         speeds = np.hypot(xmomentum, ymomentum)[wet] / (stage - bed)[wet]
-        assert (fastest.value, fastest.position) == (speeds.max(), centroids[wet][speeds.argmax()].tolist())
+        assert fastest.value == pytest.approx(speeds.max(), rel=1e-14)
+        assert speeds[np.hypot(*(centroids[wet] - fastest.position).T).argmin()] == pytest.approx(fastest.value)
         assert volume.value == pytest.approx(volumes[volume.step], rel=1e-12)
     assert fastest.value > 0.1
+    # ANUGA's own test says which of its triangles touch each sample.
+    touching = np.concatenate([it["touching"] for it in saved], axis=1)
+    for reply, chosen in ((window, touching[1:]), (probe, touching[:1])):
+        assert (chosen & (states[reply.step - 1, 0] == np.reshape(reply.value, (-1, 1)))).any(1).all()
 
     # The valley is closed, so each step gains its length times the flow. A change counts from the step after its own.
     flows = np.full(last.step, 20.0)
     for step, flow in changes:
         flows[step:] = flow
     gains = np.diff(volumes)
+    assert poured.pieces == 80 and 4000 < gains[poured.step - 1] < 4000 + 150 * 0.51
     assert (np.abs(gains[flows == 0]) < 1e-6).all() and (gains[flows > 0] > 1e-3).all()
     assert last.time == pytest.approx(saved[0]["time"]) and last.value == pytest.approx(volumes[-1], rel=1e-12)
     for earlier, later in zip(replies[::2], replies[1::2], strict=True):

@@ -19,6 +19,7 @@ from livesteer.embed.memory import Allocations, array_at, dtype_of
 from livesteer.model.errors import UsageError
 from livesteer.rank.binding import Asked, Binding, Finish, Unusable
 from livesteer.rank.objects import Mesh, Points
+from livesteer.rank.unstructured import Unstructured
 
 AXES_MAX = 4
 ROW = np.dtype(  # as `struct row` in shim.c
@@ -78,7 +79,7 @@ class _Patchwise(Binding):
 class Arrays:
     """The bindings of one object's fields."""
 
-    def __init__(self, owner: Mesh | Points, allocations: Allocations) -> None:
+    def __init__(self, owner: Mesh | Unstructured | Points, allocations: Allocations) -> None:
         self._owner = owner
         self._allocations = allocations
         self._asked: dict[str, _Asked] = {}  # These outlast layouts, so that a binder's writes are proved only once.
@@ -88,7 +89,7 @@ class Arrays:
     def reset(self) -> None:
         """For a new layout or number of points, after which the old arrays may be freed."""
         owner = self._owner
-        self.count = len(owner.layout.level if isinstance(owner, Mesh) else owner.rows.ids)
+        self.count = len(owner.columns()[0])
         self._shapes: list[tuple[int, ...]] | None = None
         self._given.clear()
         for field in owner.stored:
@@ -206,10 +207,12 @@ class Arrays:
 
     def _sizes(self) -> np.ndarray:
         if not isinstance(mesh := self._owner, Mesh):
-            raise Unusable("belongs to a point set, which has no patches")
+            raise Unusable(f"belongs to a {mesh.spec.traits.noun}, which has no patches")
         return (mesh.layout.hi - mesh.layout.lo)[:, ::-1] + 2 * mesh.spec.ghosts
 
     def _split(self, block: np.ndarray) -> Any:
+        if isinstance(self._owner, Unstructured):
+            return block
         if isinstance(self._owner, Points):
             if len(block) == self.count:
                 return block

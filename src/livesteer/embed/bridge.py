@@ -23,9 +23,16 @@ from livesteer.rank.commands import NOTHING
 from livesteer.rank.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.parameters import Parameters
 from livesteer.rank.steering import Steering, attach
+from livesteer.rank.unstructured import Unstructured
 
 FAILED, MISUSE = -1, -2
-_NOUNS = {Mesh: "mesh", Points: "point set", Parameters: "parameters object", Fielded: "mesh or point set"}
+_NOUNS = {
+    Mesh: "mesh",
+    Unstructured: "unstructured mesh",
+    Points: "point set",
+    Parameters: "parameters object",
+    Fielded: "mesh or point set",
+}
 _Object = TypeVar("_Object", bound=Steerable)
 
 
@@ -131,6 +138,33 @@ class Bridge:
         if (count,) != shape:
             raise UsageError(f"{name} needs a bound for each of this rank's {shape[0]} patches, not {count}")
         mesh.set_bounds(field, *[array_at(it, float, shape, "bounds").copy() if it else None for it in (high, low)])
+
+    def unstructured(self, name: str, dim: int, domain: int, fields: str | None, options: str | None) -> None:
+        mesh = self._run.unstructured(_named(name), **_spatial(dim, domain, fields, options))
+        self._objects[name], self._arrays[name] = mesh, Arrays(mesh, self._allocations)
+
+    def set_topology(
+        self,
+        name: str,
+        vertices: int,
+        coordset: int,
+        cells: int,
+        corners: int,
+        connectivity: int,
+        origin: int,
+        ghost: int,
+        vertex_ghost: int,
+    ) -> None:
+        if corners not in (3, 4):
+            raise UsageError(f"the cells of {name} must have 3 or 4 corners, not {corners}")
+        self._find(name, Unstructured).set_topology(
+            array_at(coordset, float, (vertices, 2), "coordset"),
+            array_at(connectivity, np.intc, (cells, corners), "connectivity"),
+            ghost=array_at(ghost, np.uint8, (cells,), "ghost") if ghost else None,
+            vertex_ghost=array_at(vertex_ghost, np.uint8, (vertices,), "vertex_ghost") if vertex_ghost else None,
+            origin=origin,
+        )
+        self._arrays[name].reset()
 
     def points(self, name: str, dim: int, domain: int, fields: str | None, options: str | None) -> None:
         points = self._run.points(_named(name), **_spatial(dim, domain, fields, options))

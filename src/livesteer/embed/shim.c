@@ -293,6 +293,16 @@ int livesteer_set_bounds(const char *mesh, const char *field, size_t count, cons
     return call("set_bounds", "(ssKKK)", mesh, field, SIZE(count), AT(high), AT(low));
 }
 
+int livesteer_unstructured(const char *name, int dim, const double *domain, const char *fields, const char *options) {
+    return call("unstructured", "(siKss)", name, dim, AT(domain), fields, options);
+}
+
+int livesteer_set_topology(const char *mesh, size_t vertices, const double *coordset, size_t cells, int corners,
+                           const int *connectivity, int origin, const bool *ghost, const bool *vertex_ghost) {
+    return call("set_topology", "(sKKKiKiKK)", mesh, SIZE(vertices), AT(coordset), SIZE(cells), corners,
+                AT(connectivity), origin, AT(ghost), AT(vertex_ghost));
+}
+
 int livesteer_points(const char *name, int dim, const double *domain, const char *fields, const char *options) {
     return call("points", "(siKss)", name, dim, AT(domain), fields, options);
 }

@@ -43,9 +43,11 @@ class Unstructured(Fielded):
         try:
             if self.is_shared and np.size(connectivity):
                 if ghost is None:
-                    raise ValueError("give ghost, a flag for each cell that another rank owns, or False if none is")
+                    raise ValueError(
+                        "give ghost, which flags the cells that other ranks own, even if it is false for all"
+                    )
                 if vertex_ghost is None and any(self._on_vertices.values()):
-                    raise ValueError("give vertex_ghost, a flag for each vertex that another rank owns")
+                    raise ValueError("give vertex_ghost, which flags the vertices that other ranks own")
             flags = [False if it is None else it for it in (ghost, vertex_ghost)]
             topology = without_traps(topology_of, (self.spec.domain, coordset, connectivity, sizes, *flags, origin))
         except (ValueError, TypeError) as error:

@@ -35,9 +35,14 @@ for _ in domain.evolve(yieldstep=2, duration=2):  # which has a last step
     pass
 steering.close()
 states, volumes = zip(*recorder.rows, strict=True)
+pixels = np.stack(np.meshgrid(np.arange(0.5, 31) * 400 / 31, np.arange(0.5, 23) * 200 / 23), -1).reshape(-1, 2)
+samples, touching = np.array([(33, 101), *pixels]), np.zeros((len(pixels) + 1, recorder.full.sum()), bool)
+for column, corners in enumerate(domain.get_vertex_coordinates(absolute=True).reshape(-1, 3, 2)[recorder.full]):
+    touching[anuga.inside_polygon(samples, corners, closed=True), column] = True
 np.savez(
     f"{sys.argv[1]}/rank{anuga.myid}.npz",
     states=states,
+    touching=touching,
     volumes=[initial, *volumes],
     centroids=domain.centroid_coordinates[recorder.full],
     ghosts=(~recorder.full).sum(),

@@ -65,7 +65,7 @@ export function readout(scene, camera, pixel, pointer) {
   const mayBeCovered = scene.spec.nested && scene.patches?.listed < scene.patches?.total;
   if (patch && !mayBeCovered) parts.push(`patch level ${patch.level}, rank ${patch.rank}`);
   const value = scene.window ? sample?.value : point?.value;
-  if (value === null) parts.push(scene.window.reply.missing.length ? "missing" : "no patch here");
+  if (value === null) parts.push(sample.isLost ? "missing" : `no ${scene.spec.kind === "mesh" ? "patch" : "cell"} here`);
   else if (value !== undefined && scene.tolerance)
     parts.push(`${scene.field} ≈ ${quantity(value, unit, 5)} ± ${quantity(scene.tolerance, unit, 2)}`);
   else if (value !== undefined)

@@ -13,6 +13,7 @@ export const ACCENT = "#1f5fa8";
 export const QUIET = "#5f6b7a";
 export const RULE = "#dde2e8";
 export const ALARM = "#b3261e";
+export const GROUND = [238, 241, 244];
 export const NOT_FINITE = [255, 0, 255];
 
 const LEVELS = ["#ffffff", "#8fd8ff", "#ffd166", "#ffa45e", "#ff7a7a", "#c59bff", "#7dffb0", "#b0b8c4"];
@@ -49,12 +50,12 @@ export class Scale {
     return this.shades[Math.max(0, Math.min(255, Math.floor(256 * share) || 0))];
   }
 
-  /** A window as a picture, top row first, clear where samples are missing. */
-  picture({ data, shape: [rows, columns] }, mask) {
+  /** A window as a picture, top row first, clear where samples are missing. Known holes hide what is beneath. */
+  picture({ data, shape: [rows, columns] }, mask, unreachable = mask) {
     const image = new ImageData(columns, rows);
     for (let i = 0; i < data.length; i++) {
-      if (mask?.[i]) continue;
-      const rgb = this.rgb(Number(data[i]));
+      if (unreachable?.[i]) continue;
+      const rgb = mask?.[i] ? GROUND : this.rgb(Number(data[i]));
       const pixel = 4 * ((rows - 1 - Math.floor(i / columns)) * columns + (i % columns));
       for (let channel = 0; channel < 3; channel++) image.data[pixel + channel] = rgb[channel];
       image.data[pixel + 3] = 255;

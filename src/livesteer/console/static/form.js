@@ -6,6 +6,7 @@ import { drawButton, inputFor } from "./inputs.js";
 import { dimOf } from "./plane.js";
 import { isStockView, pathOf } from "./results.js";
 import { encode } from "./wire.js";
+import { hasCells } from "./scene.js";
 
 const STOCK_WINDOW = "livesteer.views.window:Window";
 const PATH = ["start", "via", "end"];
@@ -36,7 +37,7 @@ export class Form {
     const context = { spec, map, keeps, writes: declared.stock, isOwn };
     const params = Object.entries(declared.params).filter(([key]) => isCommand || !unasked(spec, name).includes(key));
     this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));
-    this.isLine = spec.kind === "mesh" && !isCommand && name === "line" && "start" in declared.params;
+    this.isLine = hasCells(spec) && !isCommand && name === "line" && "start" in declared.params;
     if (this.isLine) this.#inputs.get("start").extras.push(this.#lineButton(context));
     if (!keeps) for (const [key] of params) this.#share(key, places);
     this.rows = params.flatMap(([key, param], i) => this.#row(key, param, `argument-${i}`));

@@ -9,6 +9,7 @@ import { corners } from "./gestures.js";
 import { dimOf } from "./plane.js";
 import { readNumber, readStructure } from "./typed.js";
 import { asFloats, encode, hadFloats } from "./wire.js";
+import { hasCells } from "./scene.js";
 
 const HINTS = {
   point: "x, y",
@@ -72,7 +73,7 @@ function hint(name, { type, low, high, required }, spec) {
   if (type === "point" && dimOf(spec) === 3) return "x, y, z";
   if (name === "ids") return "7, 9, 12";
   if (name === "via") return "[[x, y], [x, y]], optional";
-  if (type !== "region" || spec.kind === "mesh") return HINTS[type];
+  if (type !== "region" || hasCells(spec)) return HINTS[type];
   return spec.kind === "points" ? "every point" : "";
 }
 

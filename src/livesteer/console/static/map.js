@@ -12,7 +12,7 @@ import { Plane, dimOf, refinement, spacing } from "./plane.js";
 import { poll } from "./poll.js";
 import { tableOf } from "./results.js";
 import { saveButtons, stamped, totalIfCut } from "./save.js";
-import { fetchScene, holds, unseenError } from "./scene.js";
+import { fetchScene, hasCells, holds, unseenError } from "./scene.js";
 import { readNumber } from "./typed.js";
 
 const REST_MS = 200;
@@ -90,8 +90,8 @@ export class MapView {
   }
 
   setObjects(objects) {
-    this.#objects = objects.filter((spec) => spec.kind !== "parameters" && dimOf(spec) >= 2);
-    this.#objects.sort((a, b) => (b.kind === "mesh") - (a.kind === "mesh"));
+    this.#objects = objects.filter((spec) => dimOf(spec) >= 2 && (spec.views.layout || Object.keys(spec.fields).length));
+    this.#objects.sort((a, b) => hasCells(b) - hasCells(a));
     offer(
       byId("object"),
       this.#objects.map((spec) => spec.name),
@@ -110,11 +110,8 @@ export class MapView {
     offer(byId("field"), Object.keys(spec?.fields ?? {}));
     say(byId("map-problem"), spec ? "" : "This simulation has no mesh or point set to draw.");
     byId("slicing").hidden = !spec || dimOf(spec) < 3;
-    byId("offset").hidden =
-      byId("offset-text").hidden =
-      byId("outlining").hidden =
-      byId("profile").hidden =
-        spec?.kind !== "mesh";
+    byId("offset").hidden = byId("offset-text").hidden = byId("outlining").hidden = spec?.kind !== "mesh";
+    byId("profile").hidden = !hasCells(spec);
     byId("marking").hidden = !this.#objects.some((other) => other !== spec && other.kind === "points");
     if (spec?.name !== old?.name || spec?.incarnation !== old?.incarnation) this.#changeField();
     if (spec && gridOf(spec) !== gridOf(old ?? {})) this.#cut();
@@ -199,7 +196,7 @@ export class MapView {
     if (!this.#scene) return;
     const { main, window } = this.#scene;
     const scale = main.values && new Scale(byId("palette").value, ...colourLimits(), main.values, main.mask);
-    this.#colours = { scale, picture: window && scale.picture(window.value, window.mask) };
+    this.#colours = { scale, picture: window && scale.picture(window.value, window.mask, window.unreachable) };
     byId("key").replaceChildren(...caption.key(this.#scene, byId("outlines").value));
     this.redraw();
   }

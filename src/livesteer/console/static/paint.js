@@ -1,13 +1,13 @@
 // Drawing a scene on the map's canvas.
 
-import { ALARM, INK, QUIET, ofLevel, ofRank } from "./colours.js";
+import { GROUND, ALARM, INK, QUIET, ofLevel, ofRank } from "./colours.js";
 import { clip, ticks, withUnit } from "./format.js";
 
 const LABELS_MAX = 40;
 const BAR_PIXELS_MIN = 150;
 
 export function paintScene(pen, camera, scene, scale, picture, outlines) {
-  pen.fillStyle = "#eef1f4";
+  pen.fillStyle = `rgb(${GROUND})`;
   pen.fillRect(...camera.rectangle(camera.visible));
   if (scene.window) {
     const place = camera.rectangle(scene.window.extent);

@@ -7,7 +7,7 @@ import { Plane, dimOf } from "./plane.js";
 
 const PLACES = ["position", "positions", "nonfinite_position", "start", "end", "via", "extent", "offset", "length"];
 const SINGULAR = { ids: "id", positions: "position", steps: "step" };
-const UNSHOWN = ["unit", "units", "mask"];
+const UNSHOWN = ["unit", "units", "mask", "unreachable"];
 
 const isArray = (value) => ArrayBuffer.isView(value?.data);
 const isRecord = (value) => Boolean(value) && typeof value === "object" && !isArray(value) && !Array.isArray(value);

@@ -9,13 +9,16 @@ const PATCHES_MAX = 4000;
 const POINTS_MAX = 10_000;
 const MARKS_MAX = 500; // of each point set that is drawn over another object
 
+/** Whether it is made of cells, be they in boxes or not, and so has windows and lines. */
+export const hasCells = (spec) => ["mesh", "unstructured"].includes(spec?.kind);
+
 /** `wish` is {spec, field, plane, box, pixelsPerUnit, outlines, overlays, tolerance}. */
 export async function fetchScene(link, wish) {
   const { spec, field, outlines, overlays } = wish;
-  const isMesh = spec.kind === "mesh";
+  const isMesh = hasCells(spec);
   const wanted = [
     isMesh && field ? windowLayer(wish) : isMesh ? null : pointsLayer(spec, field, wish, POINTS_MAX),
-    isMesh && (outlines || !field) ? patchesLayer(wish) : null,
+    spec.kind === "mesh" && (outlines || !field) ? patchesLayer(wish) : null,
     ...overlays.map((other) => pointsLayer(other, null, wish, MARKS_MAX)),
   ];
   const replies = await link.queryAll(wanted.filter(Boolean).map((layer) => layer.question));
@@ -42,7 +45,8 @@ export function unseenError({ values, mask }, { low, high }) {
 function lattice({ spec, plane, box, pixelsPerUnit }) {
   const domain = plane.flatBox(spec.domain);
   const size = Math.max(1 / pixelsPerUnit, Math.sqrt(((box[2] - box[0]) * (box[3] - box[1])) / SAMPLES_MAX));
-  const [across, up] = plane.flatPoint(spacing(spec, spec.levels - 1)).map((cell, i) => {
+  const [across, up] = finestCell(spec, plane).map((cell, i) => {
+    if (!cell) return evenSamples(box[i], box[i + 2], Number(size.toPrecision(2)));
     const step = cell * Math.max(1, Math.round(size / cell));
     const first = Math.floor((box[i] - domain[i]) / step);
     const samples = Math.max(1, Math.ceil((box[i + 2] - domain[i]) / step - 1e-6) - first);
@@ -57,6 +61,15 @@ function lattice({ spec, plane, box, pixelsPerUnit }) {
   return { flat: [across.low, up.low, across.high, up.high], shape: [up.samples, across.samples] };
 }
 
+/** Its sides on the map, which are 0 for an unstructured mesh. */
+const finestCell = (spec, plane) => (spec.cells?.length ? plane.flatPoint(spacing(spec, spec.levels - 1)) : [0, 0]);
+
+/** They lie at whole multiples of the step, so that a few digits say exactly where each is. */
+function evenSamples(low, high, step) {
+  const [first, last] = [Math.round(low / step), Math.round(high / step)];
+  return { low: (first - 0.5) * step, high: (last + 0.5) * step, samples: last - first + 1 };
+}
+
 // A layer is {question, read(reply)}.
 
 function windowLayer(wish) {
@@ -66,8 +79,8 @@ function windowLayer(wish) {
   const rounding = tolerance ? { tolerance, dtype: "float32" } : {};
   const args = { field, region: plane.box(spec, flat), shape, ...slice, ...rounding };
   const read = (reply) => {
-    const { value, mask, extent } = reply.result;
-    return { reply, args, value, values: value.data, mask: mask?.data, extent };
+    const { value, mask, unreachable, extent } = reply.result;
+    return { reply, args, value, values: value.data, mask: mask?.data, unreachable: unreachable?.data, extent };
   };
   return { question: { object: spec.name, view: "window", args }, read };
 }
@@ -136,16 +149,21 @@ export const holds = ([u0, v0, u1, v1], [u, v]) => u0 <= u && u < u1 && v0 <= v 
  * The window's sample at a flat point, or null outside it. Its `value` is null if it is missing. A sample may be many
  * cells wide, so its `place` is in the finest cell that was read: the point itself, or else that cell's centre.
  */
-export function sampleAt({ spec, plane, window: { value, mask, extent } }, at) {
+export function sampleAt({ spec, plane, window: { value, mask, unreachable, extent, reply } }, at) {
   if (!holds(extent, at)) return null;
-  const [domain, cells] = [plane.flatBox(spec.domain), plane.flatPoint(spacing(spec, spec.levels - 1))];
+  const [domain, cells] = [plane.flatBox(spec.domain), finestCell(spec, plane)];
   const [across, up] = value.shape.toReversed().map((samples, i) => {
     const step = (extent[i + 2] - extent[i]) / samples;
     const index = Math.min(samples - 1, Math.floor((at[i] - extent[i]) / step));
+    if (!cells[i]) {
+      const even = Number(step.toPrecision(2));
+      return { index, place: Number(((Math.round(extent[i] / even + 0.5) + index) * even).toPrecision(14)) };
+    }
     const centre = domain[i] + (Math.floor((extent[i] + (index + 0.5) * step - domain[i]) / cells[i]) + 0.5) * cells[i];
     const isInside = Math.abs(at[i] - centre) < 0.49 * cells[i];
     return { index, place: isInside ? at[i] : Number(centre.toPrecision(digitsFor(centre, cells[i]))) };
   });
   const i = up.index * value.shape[1] + across.index;
-  return { place: [across.place, up.place], value: mask?.[i] ? null : value.data[i] };
+  const isLost = Boolean(unreachable ? unreachable[i] : reply.missing.length);
+  return { place: [across.place, up.place], value: mask?.[i] ? null : value.data[i], isLost };
 }

@@ -16,7 +16,7 @@ module livesteer
             livesteer_parameters, livesteer_view, livesteer_delete, livesteer_binder, livesteer_bind, livesteer_edit, &
             livesteer_allocate, livesteer_writing, livesteer_release, livesteer_fail, livesteer_command, &
             livesteer_react, livesteer_given, livesteer_get, livesteer_contains, livesteer_set, livesteer_callback, &
-            livesteer_vouch_for_writes
+            livesteer_vouch_for_writes, livesteer_unstructured, livesteer_set_topology
 
   integer, parameter :: dp = c_double, int64 = c_int64_t
   integer, parameter, public :: LIVESTEER_FAILED = -1, LIVESTEER_MISUSE = -2
@@ -207,6 +207,39 @@ contains
       count = size(low)
     end if
     call check(c_set_bounds(c(mesh), c(field), count, highs, lows), stat)
+  end subroutine
+
+  recursive subroutine livesteer_unstructured(name, domain, fields, options, stat)
+    character(*), intent(in) :: name, fields
+    real(dp), intent(in) :: domain(:)
+    character(*), intent(in), optional :: options
+    integer, intent(out), optional :: stat
+    if (misfit(mod(size(domain), 2) == 0, "domain needs a low corner and a high one", stat)) return
+    call check(c_unstructured(c(name), int(size(domain)/2, c_int), domain, c(fields), c(options)), stat)
+  end subroutine
+
+  ! `coordset` is (axis, vertex) and `connectivity` is (corner, cell). Vertices are numbered from 1.
+  recursive subroutine livesteer_set_topology(mesh, coordset, connectivity, ghost, vertex_ghost, stat)
+    character(*), intent(in) :: mesh
+    real(dp), intent(in) :: coordset(:, :)
+    integer, intent(in) :: connectivity(:, :)
+    logical, intent(in), optional :: ghost(:), vertex_ghost(:)
+    integer, intent(out), optional :: stat
+    logical(c_bool), allocatable :: flags(:), vertex_flags(:)
+    integer(c_size_t) :: vertices, cells
+    vertices = size(coordset, 2, c_size_t)
+    cells = size(connectivity, 2, c_size_t)
+    if (misfit(size(coordset, 1) == 2, "coordset must be (2, vertex)", stat)) return
+    if (present(ghost)) then
+      if (misfit(size(ghost) == cells, "ghost needs a flag for each cell", stat)) return
+      allocate (flags(cells), source=logical(ghost, c_bool))
+    end if
+    if (present(vertex_ghost)) then
+      if (misfit(size(vertex_ghost) == vertices, "vertex_ghost needs a flag for each vertex", stat)) return
+      allocate (vertex_flags(vertices), source=logical(vertex_ghost, c_bool))
+    end if
+    call check(c_set_topology(c(mesh), vertices, coordset, cells, size(connectivity, 1, c_int), &
+                              int(connectivity, c_int), 1_c_int, flags, vertex_flags), stat)
   end subroutine
 
   recursive subroutine livesteer_points(name, domain, fields, options, stat)

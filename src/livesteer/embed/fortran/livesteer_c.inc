@@ -79,6 +79,22 @@ interface
     integer(c_size_t), value :: count
     real(dp), intent(in), optional :: high(*), low(*)
   end function
+  integer(c_int) function c_unstructured(name, dim, domain, fields, options) bind(c, name="livesteer_unstructured")
+    import
+    character(kind=c_char), intent(in) :: name(*), fields(*), options(*)
+    integer(c_int), value :: dim
+    real(dp), intent(in) :: domain(*)
+  end function
+  integer(c_int) function c_set_topology(mesh, vertices, coordset, cells, corners, connectivity, origin, ghost, &
+                                         vertex_ghost) bind(c, name="livesteer_set_topology")
+    import
+    character(kind=c_char), intent(in) :: mesh(*)
+    integer(c_size_t), value :: vertices, cells
+    real(dp), intent(in) :: coordset(*)
+    integer(c_int), value :: corners, origin
+    integer(c_int), intent(in) :: connectivity(*)
+    logical(c_bool), intent(in), optional :: ghost(*), vertex_ghost(*)
+  end function
   integer(c_int) function c_points(name, dim, domain, fields, options) bind(c, name="livesteer_points")
     import
     character(kind=c_char), intent(in) :: name(*), fields(*), options(*)

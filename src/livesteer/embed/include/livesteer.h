@@ -100,6 +100,15 @@ int livesteer_set_layout(const char *mesh, size_t count, int dim, const int *lev
 /* True bounds of a field, one for each patch, for the next livesteer_publish. Either may be NULL. */
 int livesteer_set_bounds(const char *mesh, const char *field, size_t count, const double *high, const double *low);
 
+/* A flat mesh of triangles and quadrilaterals. A field with "association = 'vertex'" has a value for each vertex. */
+int livesteer_unstructured(const char *name, int dim, const double *domain, const char *fields, const char *options);
+/* This rank's cells. `coordset` has x and y for each vertex, and `connectivity` has 3 or 4 `corners` for each cell, in
+ * order round it and numbered from `origin`. A triangle among quadrilaterals repeats its last. The flags mark copies
+ * that other ranks own. They may be NULL if there is one rank, and `vertex_ghost` if no field is on vertices.
+ * Static fields must be bound again, unless the binder binds them. */
+int livesteer_set_topology(const char *mesh, size_t vertices, const double *coordset, size_t cells, int corners,
+                           const int *connectivity, int origin, const bool *ghost, const bool *vertex_ghost);
+
 int livesteer_points(const char *name, int dim, const double *domain, const char *fields, const char *options);
 /* This rank's points, with `dim` coordinates for each. `ghost` may be NULL, and so is `ids` for a set with the option
  * "ids = false". If `count` changes, static fields must be bound again. */
@@ -202,6 +211,8 @@ void livesteer_leave_callback(void);
 #define livesteer_mesh(...) LIVESTEER_MUST(livesteer_mesh(__VA_ARGS__))
 #define livesteer_set_layout(...) LIVESTEER_MUST(livesteer_set_layout(__VA_ARGS__))
 #define livesteer_set_bounds(...) LIVESTEER_MUST(livesteer_set_bounds(__VA_ARGS__))
+#define livesteer_unstructured(...) LIVESTEER_MUST(livesteer_unstructured(__VA_ARGS__))
+#define livesteer_set_topology(...) LIVESTEER_MUST(livesteer_set_topology(__VA_ARGS__))
 #define livesteer_points(...) LIVESTEER_MUST(livesteer_points(__VA_ARGS__))
 #define livesteer_set_rows(...) LIVESTEER_MUST(livesteer_set_rows(__VA_ARGS__))
 #define livesteer_parameters(...) LIVESTEER_MUST(livesteer_parameters(__VA_ARGS__))

@@ -1,0 +1,40 @@
+"""The map of an unstructured mesh."""
+
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.console.support import Console
+
+ROOT = Path(__file__).parents[2]
+
+
+def test_triangles_are_drawn_probed_and_written_and_an_island_is_not_missing(start_cluster, page, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=":")
+    cluster = start_cluster(nodes=2, ranks=2, mpi=True, command=[sys.executable, str(ROOT / "tests/cells/bay.py")])
+    console = Console(page, (8, 8)).open(cluster)
+    page.select_option("#object", "bed")
+    page.select_option("#field", "heat")
+    console.hover((1.5, 6.5))
+    console.shows("#readout", "heat = ")
+    x, y, heat = map(float, re.findall(r"[\d.]+", page.locator("#readout").evaluate("it => it.value")))
+    assert (x, y) == pytest.approx((1.5, 6.5), abs=0.05) and heat == pytest.approx(3 + 2 * x - y / 2, abs=1e-4)
+    assert console.colours((1, 7)) != console.colours((7, 1)) != console.colours((4, 4))
+    console.hover((4, 4))
+    console.shows("#readout", "no cell here")
+
+    console.click((1.5, 6.5))
+    console.form("bed", "set", value=42)
+    page.select_option("[name=field]", "heat")
+    console.press("Box")
+    console.drag((0.5, 5.5), (2.5, 7.5))
+    console.send("4 pieces")
+    console.shows("figure output", "42 K")
+
+    cluster.hold(cluster.names("agent")[1])
+    console.hover((7, 1))
+    console.shows("#readout", "missing")
+    console.hover((1.5, 6.5))
+    console.shows("#readout", "heat = 42 K")
