@@ -31,6 +31,7 @@ ROOT = Path(__file__).parents[1]
 # Imported when they are run, so that `versus` can use `table` with an older Livesteer.
 ELSEWHERE = {
     "apart": "apart",
+    "cells": "cells",
     "crowd": "crowd",
     "crowd-plot": "crowd_plot",
     "flood": "flood",

@@ -26,8 +26,8 @@ typedef struct {
 } Topology;
 
 typedef struct {
-    int sides;
     Vertex at[4];
+    int sides;
 } Cell;
 
 /* The boxes of a node's children, in the square that the rank's cells fill. */
@@ -78,10 +78,11 @@ INLINE const int32_t *corners_of(const Topology *topology, int32_t row) {
 
 INLINE Cell cell_of(const Topology *topology, int32_t row) {
     const int32_t *corners = corners_of(topology, row);
-    Cell cell = {topology->width == 4 && corners[3] != corners[2] ? 4 : 3};
-    for (int at = 0; at < 4; at++)
-        cell.at[at] = topology->vertices[within(corners[at < cell.sides ? at : 2], topology->count)];
-    return cell;
+    const Vertex *at = topology->vertices;
+    int64_t count = topology->count, last = corners[topology->width - 1];
+    return (Cell){{at[within(corners[0], count)], at[within(corners[1], count)], at[within(corners[2], count)],
+                   at[within(last, count)]},
+                  last == corners[2] ? 3 : 4};
 }
 
 INLINE double lower(double a, double b) { return a < b ? a : b; }

@@ -35,13 +35,59 @@ INLINE void add_to(Pair *sum, double value, double rest) {
     sum->rest += (sum->value - (after - taken)) + (value - taken) + rest, sum->value = after;
 }
 
+#define RUN 256 /* Rows that are tried together, since most runs hold nothing that needs a look at each row. */
+
+typedef double Two __attribute__((vector_size(16)));
+typedef int64_t TwoFlags __attribute__((vector_size(16)));
+
+/* Adds a run's doubles to the sums. It returns false, having added nothing, if any that counts is not finite. */
+INLINE bool weigh_run(const char *values, const char *weights, const char *keep, Tally *tally) {
+    Two sums[3][2] = {0};
+    int count = keep ? 0 : RUN;
+    for (int at = 0; keep && at < RUN; at++) count += keep[at] == KEPT;
+    for (int row = 0; row < RUN; row += 4)
+        for (int lane = 0, at = row; lane < 2; lane++, at += 2) {
+            TwoFlags kept = keep ? (TwoFlags){-keep[at], -keep[at + 1]} : (TwoFlags){-1, -1};
+            Two value = (Two)(LOAD(TwoFlags, values + 8 * at) & kept);
+            Two weight = (Two)(LOAD(TwoFlags, weights + 8 * at) & kept);
+            sums[0][lane] += value, sums[1][lane] += value * weight, sums[2][lane] += weight;
+        }
+    Pair totals[3];
+    for (int it = 0; it < 3; it++) totals[it] = (Pair){(sums[it][0] + sums[it][1])[0] + (sums[it][0] + sums[it][1])[1]};
+    if (!isfinite(totals[0].value + totals[1].value)) return false;
+    pair_add(&tally->plain, totals[0]), pair_add(&tally->weighted, totals[1]), pair_add(&tally->weight, totals[2]);
+    return tally->count += count, true;
+}
+
+/* Returns whether it has dealt with a run of doubles. If not, it may have raised the least value that can still win. */
+static bool tally_run(const char *values, const char *weights, const char *keep, int sign, Tally *tally, double *bar) {
+    char any = 0, all = KEPT;
+    for (int at = 0; at < RUN; at++) any |= keep[at], all &= keep[at];
+    if (any != KEPT) return any == LEFT_OUT;
+    if (!sign) return all ? weigh_run(values, weights, NULL, tally) : weigh_run(values, weights, keep, tally);
+    Summary found;
+    if (!quick_extreme(&(Rows){values, 0, 0, RUN, 1}, sign, &found)) return false;
+    if (found.value.value < *bar) return true;
+    if (all) *bar = found.value.value;
+    return false;
+}
+
 /* With no `weights`, every point has the weight 1. */
 INLINE Tally tally_as(Kind kind, const Points *points, const Array *values, int sign, const Array *weights) {
     Tally tally = tally_blank();
     int64_t count = 0, rows = values->view.shape[0];
+    double bar = -INFINITY;
+    bool in_runs = kind == F8 && values->view.strides[0] == 8 && points->keep.view.strides[0] == 1 &&
+                   (sign || (weights && weights->view.strides[0] == 8));
     for (int64_t row = 0; row < rows;) {
+        if (in_runs && row + RUN <= rows &&
+            tally_run(row_of(values, row), sign ? NULL : row_of(weights, row), row_of(&points->keep, row), sign, &tally,
+                      &bar)) {
+            row += RUN;
+            continue;
+        }
         Pair sum = {0, 0}, weighted = {0, 0}, weight = {0, 0};
-        for (int64_t end = least(row + TILE_CELLS, rows); row < end; row++) {
+        for (int64_t end = least(row + RUN, rows); row < end; row++) {
             char kept = *row_of(&points->keep, row);
             if (kept == LEFT_OUT) continue;
             Pair value = load_exactly(kind, row_of(values, row));
@@ -56,14 +102,15 @@ INLINE Tally tally_as(Kind kind, const Points *points, const Array *values, int 
             count++;
             if (!sign) {
                 add_to(&sum, value.value, value.rest);
-            } else if (sign * value.value >= tally.best.value) {
+            } else if (sign * value.value >= bar) {
                 Place place = place_of(points, row);
                 tally_offer(&tally, (Pair){sign * value.value, sign * value.rest}, &place);
+                bar = sign * value.value;
             }
         }
         pair_add(&tally.plain, sum), pair_add(&tally.weighted, weighted), pair_add(&tally.weight, weight);
     }
-    tally.count = count;
+    tally.count += count;
     if (!weights) tally.weighted = tally.plain, tally.weight.value = count;
     return tally;
 }

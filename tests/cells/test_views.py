@@ -134,6 +134,21 @@ def test_vertices_on_the_walls_are_in_a_region_that_reaches_them_and_nans_count_
         run.ask("max", field="heat", where="depth > 0")
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_long_runs_of_cells_are_reduced_as_numpy_would(seed):
+    random = np.random.default_rng(seed)
+    run, mesh = Run(make_mesh(1, random), 1, random), make_mesh(48, random, split=0)
+    ghost, values = np.zeros(len(mesh.cells), bool), random.normal(size=len(mesh.cells)).round(seed % 3)
+    ghost[random.integers(700, size=9)] = ghost[1500:1900] = True
+    values[ghost], values[random.integers(len(values), size=seed % 4)] = random.choice([9, np.nan]), np.nan
+    run.parts = [CellsPart(0, topology_of(mesh.domain, mesh.vertices, mesh.cells, ghost=ghost), {"depth": values})]
+    for where, own in ((None, values[~ghost]), ("depth < 1", values[~ghost & ~(values >= 1)])):
+        for view, reduce in (("max", np.nanmax), ("min", np.nanmin), ("mean", np.nanmean)):
+            found = run.ask(view, field="depth", where=where)
+            assert (found["value"], found["nonfinite"]) == (pytest.approx(reduce(own)), np.isnan(own).sum())
+        assert (found["count"], found["plain"]) == (np.isfinite(own).sum(), pytest.approx(np.nansum(own)))
+
+
 def test_areas_in_degrees_are_the_ellipsoids():
     random = np.random.default_rng(2)
     run = Run(make_mesh(8, random, (10, 50, 14, 62), jitter=0.2), 2, random, crs="EPSG:4326")

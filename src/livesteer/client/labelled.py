@@ -50,7 +50,7 @@ def to_xarray(reply: ReplyLike) -> Any:
         attrs["units"] = result["unit"]
     if "mask" in result and np.shape(result["mask"]) == value.shape:
         coords["missing"] = (dims, result["mask"])
-        if np.shape(result.get("unreachable")) == value.shape != ():
+        if "unreachable" in result and np.shape(result["unreachable"]) == value.shape:
             coords["unreachable"] = (dims, result["unreachable"])
         with suppress(BadRequest):  # whole numbers that a float would round have only that coordinate
             value = (

@@ -85,8 +85,8 @@ class _OverCells(reductions.OverCells):
                     keep[unknown] = np.where(keep[unknown] == _KEPT, _UNKNOWN, 0)
             zeros = np.ndarray(len(keep), np.int64, bytes(8), strides=(0,))  # As ids, they leave ties to positions.
             values = pieces.take(part, field, rows, on_vertices) if field else zeros.view(np.float64)
-            if values.dtype.kind == "f" and values.itemsize not in (4, 8):
-                values = values.astype(np.float64)
+            if values.dtype.kind == "f":  # Even with a copy, doubles that lie side by side are the quickest.
+                values = np.ascontiguousarray(values, np.float64)
             tallies.append(_native.tally_points(zeros, positions, keep, values, self.sign, weights))
         return _native.condense(tallies) or None, 0
 
