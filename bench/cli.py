@@ -34,6 +34,7 @@ ELSEWHERE = {
     "cells": "cells",
     "crowd": "crowd",
     "crowd-plot": "crowd_plot",
+    "device": "device",
     "flood": "flood",
     "roofline": "roofline.cli",
     "boundary": "roofline.boundary",

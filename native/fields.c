@@ -1,11 +1,11 @@
 /* Finds a patch's cells in the simulation's arrays. An array is opened when a question first needs it, and closed
  * with the batch, so that nothing here keeps a solver's memory alive.
  *
- * It uses these members of a MeshPieces: `table`, `derived`, `storages`, `bounds` and `memo`.
+ * It uses these members of a MeshPieces: `table`, `derived`, `storages`, `bounds`, `memo` and `summarise`.
  */
 #include "kernels.h"
 
-typedef enum { UNOPENED, STACKED, LISTED, FLAT } Form;
+typedef enum { UNOPENED, STACKED, LISTED, FLAT, REMOTE } Form;
 
 /* One rank's arrays of one field. */
 typedef struct {
@@ -140,6 +140,16 @@ static int open_flat(const Field *field, Storage *storage, PyObject *packed) {
     return -failed;
 }
 
+/* Only a rank has such a field, so there is one part. */
+static int open_remote(const Field *field, Storage *storage) {
+    if (field->mesh->table->parts != 1) return malformed();
+    PyObject *starts = attribute(storage->given, NAME("starts"));
+    PyBuffer_Release(&storage->starts.view);
+    if (starts && !array_open_as(&storage->starts, starts, I8, 1, -1)) storage->form = REMOTE;
+    Py_XDECREF(starts);
+    return storage->form == REMOTE ? 0 : -1;
+}
+
 static int open_storage(Field *field, int part) {
     if (!field->storages) field->storages = ask_pieces(field, NAME("storages"), -1);
     Storage *storage = &field->parts[part];
@@ -147,6 +157,8 @@ static int open_storage(Field *field, int part) {
     if (!given) return -1;
     Py_XSETREF(storage->given, given);
     Form form = PyObject_CheckBuffer(given) ? STACKED : PySequence_Check(given) ? LISTED : FLAT;
+    if (form == LISTED && !PyList_Check(given) && PyObject_HasAttr(given, NAME("take")))
+        return open_remote(field, storage);
     if (form == LISTED) Py_SETREF(storage->given, PySequence_Fast(given, "a list of arrays is needed"));
     if (!storage->given) return -1;
     if (form == STACKED && open_values(field, &storage->array, given)) return -1;
@@ -186,6 +198,7 @@ int field_cells(Field *field, const Patch *patch, Cells *cells) {
     Storage *storage = &field->parts[patch->part];
     if (storage->form == UNOPENED && open_storage(field, patch->part)) return -1;
     if (storage->form == FLAT) return flat_cells(field, storage, patch, cells);
+    if (storage->form == REMOTE) return usage_error("this view can't read a field of %U on a device", table->name);
     if (storage->form == LISTED && open_listed(field, storage, patch)) return -1;
     const Py_buffer *view = &storage->array.view;
     int dim = table->grid->dim, stacked = storage->form == STACKED;
@@ -204,6 +217,44 @@ int field_cells(Field *field, const Patch *patch, Cells *cells) {
         cells->base += table->ghosts * cells->stride[axis];
     }
     return 0;
+}
+
+PyObject *field_name(const Field *field) { return field ? field->name : Py_None; }
+
+/* 1 if a stored field is a Remote (model/remote.py). Its cells are then found by `field_places`, and fetched. */
+int field_is_remote(Field *field, const Patch *patch) {
+    const Storage *storage = &field->parts[patch->part];
+    return storage->form == UNOPENED && open_storage(field, patch->part) ? -1 : storage->form == REMOTE;
+}
+
+/* As `field_cells`, but each address is a place, and so the kind is KINDS. */
+int field_places(Field *field, const Patch *patch, Cells *cells) {
+    const Table *table = field->mesh->table;
+    const Py_buffer *starts = &field->parts->starts.view;
+    if (patch->row + 1 >= starts->shape[0]) return MISFIT(field, "it has no row %d", patch->row);
+    const char *start = (const char *)starts->buf + patch->row * starts->strides[0];
+    int64_t first = LOAD(int64_t, start), size = 1;
+    *cells = (Cells){.kind = KINDS};
+    for (int axis = 0; axis < table->grid->dim; axis++) {
+        cells->stride[axis] = size, first += table->ghosts * size;
+        size *= patch_size(table->grid, patch, axis) + 2 * table->ghosts;
+    }
+    cells->base = (const char *)(intptr_t)first;
+    if (LOAD(int64_t, start + starts->strides[0]) - LOAD(int64_t, start) == size) return 0;
+    return MISFIT(field, "row %d is not of its patch's size, with ghosts", patch->row);
+}
+
+/* `places` is bytes of int64. The values lie side by side, and the caller releases them unless this fails. */
+int field_fetch(Field *field, PyObject *places, Array *values) {
+    PyObject *taken = PyObject_CallMethodOneArg(field->parts->given, NAME("take"), places);
+    *values = (Array){0};
+    int status = open_values(field, values, taken);
+    Py_XDECREF(taken);
+    const Py_buffer *view = &values->view;
+    if (!status && !(PyBuffer_IsContiguous(view, 'C') && view->len == PyBytes_GET_SIZE(places) / 8 * view->itemsize))
+        status = malformed();
+    if (status) PyBuffer_Release(&values->view);
+    return status;
 }
 
 /* Gathers `count` values of each input, and calls the simulation's function. The caller releases `values`. */

@@ -289,6 +289,10 @@ Field *field_named(Mesh *mesh, const char *name, size_t size);
 bool field_has_function(const Field *field);
 Program *field_program(Field *field); /* NULL unless it is an expression */
 int field_cells(Field *field, const Patch *patch, Cells *cells);
+PyObject *field_name(const Field *field);
+int field_is_remote(Field *field, const Patch *patch);
+int field_places(Field *field, const Patch *patch, Cells *cells);
+int field_fetch(Field *field, PyObject *places, Array *values);
 int field_derive(Field *field, Gather *gather, void *task, size_t count, Py_buffer *values);
 int field_bound(Field *field, const Patch *patch, int sign, double *bound);
 char *field_memo(Field *field, int sign, size_t cleared, size_t size);
@@ -447,6 +451,13 @@ Tally tally_blank(void);
 void tally_offer(Tally *tally, Pair value, const Place *place);
 void tally_spoil(Tally *tally, int64_t bad, const Place *place);
 void tally_merge(Tally *tally, const Tally *other);
+
+/* ---- remote.c ---- */
+
+typedef void Fold(void *task, const Job *job, const Summary *summary);
+
+int reduce_remotely(Mesh *mesh, Question *question, Field *const fields[2], const Selection *selection, Fold *fold,
+                    void *task, uint8_t **done);
 
 /* ---- reductions.c, layouts.c, points.c, joining.c ---- */
 

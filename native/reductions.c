@@ -39,6 +39,7 @@ typedef struct {
     Tally tally;
     uint8_t *known; /* whether each tile has a summary; NULL if none are kept */
     Summary *summaries;
+    uint8_t *done; /* whether a device has summarised each tile; NULL if it has done none */
     int32_t queued, cells;
     int64_t chunk; /* counts those that have been read */
     Selection selection;
@@ -84,7 +85,8 @@ static double cell_area(const Scan *scan, const Job *job) {
     return spacing[0] * globe->radians * (zone_area(globe, north) - zone_area(globe, south)) * spacing[2];
 }
 
-static void fold(Scan *scan, const Job *job, const Summary *summary) {
+static void fold(void *task, const Job *job, const Summary *summary) {
+    Scan *scan = task;
     Tally *tally = &scan->tally;
     if (summary->bad) {
         Place place = place_of(scan, job, summary->bad_at);
@@ -161,8 +163,35 @@ static void copy_job(const Job *job, const Cells *cells, int64_t ahead, double *
         }
 }
 
+/* The queued jobs' cells of a remote field, in one transfer. The caller releases them unless this fails. */
+static int fetch_chunk(const Scan *scan, Field *field, Array *fetched) {
+    PyObject *places = PyBytes_FromStringAndSize(NULL, scan->cells * sizeof(int64_t));
+    if (!places) return -1;
+    int64_t *to = (int64_t *)PyBytes_AS_STRING(places);
+    int status = 0;
+    for (int32_t number = 0; number < scan->queued; number++) {
+        const Job *job = &scan->queue[number].job;
+        Cells cells;
+        if ((status = field_places(field, job->patch, &cells))) break;
+        for (int64_t k = job->first[2]; k < job->first[2] + job->size[2]; k++)
+            for (int64_t j = job->first[1]; j < job->first[1] + job->size[1]; j++)
+                for (int64_t i = job->first[0]; i < job->first[0] + job->size[0]; i++)
+                    *to++ = (intptr_t)cells.base + k * cells.stride[2] + j * cells.stride[1] + i;
+    }
+    status = status ? status : field_fetch(field, places, fetched);
+    Py_DECREF(places);
+    return status;
+}
+
 static int gather(void *task, Field *field, char *to) {
     const Scan *scan = task;
+    int remote = field_is_remote(field, scan->queue->job.patch);
+    if (remote) {
+        Array fetched;
+        if (remote < 0 || fetch_chunk(scan, field, &fetched)) return -1;
+        read_run(fetched.kind, fetched.view.buf, 0, fetched.view.itemsize, scan->cells, (double *)to, NULL);
+        return PyBuffer_Release(&fetched.view), 0;
+    }
     Cells cells, next;
     for (int32_t number = 0; number < scan->queued; number++) {
         const Job *job = &scan->queue[number].job;
@@ -210,6 +239,25 @@ static int read_stored(Column *column, Scan *scan, int32_t number) {
     return 0;
 }
 
+static int read_remote(Column *column, Scan *scan, int32_t at) {
+    double *values = column_memory(column, scan, 0, CHUNK_CELLS);
+    Array fetched;
+    if (!values) return -1;
+    if (column->chunk != scan->chunk) {
+        if (fetch_chunk(scan, column->field, &fetched)) return -1;
+        bool has_rests = column->exact && is_wide(fetched.kind);
+        double *rests = has_rests ? column_memory(column, scan, 1, CHUNK_CELLS) : NULL;
+        Kind kind = column->kind == F8 ? fetched.kind : F8;
+        bool fits = column->kind == F8 || fetched.kind == column->kind;
+        if (fits) read_run(kind, fetched.view.buf, 0, fetched.view.itemsize, scan->cells, values, rests);
+        PyBuffer_Release(&fetched.view);
+        if (!fits || (has_rests && !rests)) return fits ? -1 : malformed();
+    }
+    column->chunk = scan->chunk;
+    column->values = values + at, column->rests = column->memory[1] ? column->memory[1] + at : NULL;
+    return 0;
+}
+
 /* The function is called for a whole chunk. Its result is copied, since its next call may write over that. */
 static int read_derived(Column *column, Scan *scan, int32_t at) {
     double *values = column_memory(column, scan, 0, CHUNK_CELLS);
@@ -227,7 +275,10 @@ static int read_derived(Column *column, Scan *scan, int32_t at) {
 /* `at` is the place of the job's first cell in the chunk. */
 static int column_read(Column *column, Scan *scan, int32_t number, int32_t at) {
     if (field_has_function(column->field)) return read_derived(column, scan, at);
-    if (!column->inputs) return read_stored(column, scan, number);
+    if (!column->inputs) {
+        int remote = field_is_remote(column->field, scan->queue[number].job.patch);
+        return remote < 0 ? -1 : remote ? read_remote(column, scan, at) : read_stored(column, scan, number);
+    }
     const Program *program = field_program(column->field);
     double *values = column_memory(column, scan, 0, TILE_CELLS);
     if (!(column->values = values)) return -1;
@@ -269,6 +320,8 @@ static int search_in_place(Scan *scan) {
     Cells cells, next;
     if (!scan->sign || scan->where.field || scan->question->body.flags & ON_GLOBE) return 0;
     if (scan->column.inputs || field_has_function(scan->field)) return 0;
+    int remote = field_is_remote(scan->field, scan->queue->job.patch);
+    if (remote) return remote < 0 ? -1 : 0;
     for (int32_t number = 0; number < scan->queued; number++) {
         const Job *job = &scan->queue[number].job;
         if (open_job(scan, scan->field, number, &cells, &next)) return -1;
@@ -315,6 +368,7 @@ static int flush(Scan *scan) {
 static int enqueue(void *task, const Job *job) {
     Scan *scan = task;
     int32_t count = job_cells(job);
+    if (scan->done && scan->done[job->tile]) return 0;
     const Summary *known = scan->known && scan->known[job->tile] ? &scan->summaries[job->tile] : NULL;
     if (known && scan->sign && !known->bad && pair_above(scan->tally.best, known->value)) return 0;
     if ((scan->queued == CHUNK_JOBS || scan->cells + count > CHUNK_CELLS) && flush(scan)) return -1;
@@ -428,6 +482,8 @@ static int scan_all(Scan *scan, Mesh *mesh, Question *question, Candidate *candi
     const Box *reach = &question->body.reach;
     size_t count = 0, unbounded = 0;
     scan->tally = tally_blank(), scan->searching = scan->disproved = false;
+    Field *fields[] = {scan->field, scan->where.field};
+    if (reduce_remotely(mesh, question, fields, &scan->selection, fold, scan, &scan->done)) return -1;
     /* A bound says nothing of the NaNs in a condition, and those are counted too. */
     bool bounded = candidates && scan->sign && !question->body.where_size;
     FOR_PATCHES(patch, table, reach) {

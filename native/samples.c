@@ -92,6 +92,8 @@ INLINE void take_run(Conveyor *conveyor) {
         copy_as(F8, run.from, run.offsets, run.count, F4, run.to);
     else if (run.kind == F4 && kind == F4)
         copy_as(F4, run.from, run.offsets, run.count, F4, run.to);
+    else if (run.kind == KINDS) /* The places of a remote field are wanted. */
+        for (int32_t at = 0; at < run.count; at++) ((int64_t *)run.to)[at] = (intptr_t)run.from + run.offsets[at];
     else
         copy_as(run.kind, run.from, run.offsets, run.count, kind, run.to);
 }
@@ -124,8 +126,35 @@ INLINE int64_t offset_of(const Grid *grid, const Patch *patch, const Cells *cell
     return coarsen(&grid->level[patch->level], axis, cell - patch->box.lo[axis]) * cells->stride[axis];
 }
 
+static int fetch_items(const Sampling *sampling, Field *field, const Item *items, const Item *end, Kind kind,
+                       char *to) {
+    Conveyor conveyor = {I8, .offsets = sampling->offsets, .offsets_room = 2 * sampling->axes[0].count};
+    size_t count = 0;
+    for (const Item *it = items; it < end; it++)
+        count += (size_t)(it->end[0] - it->first[0]) * (it->end[1] - it->first[1]);
+    PyObject *places = PyBytes_FromStringAndSize(NULL, 8 * count);
+    int status = places ? 0 : -1;
+    Cells cells;
+    for (const Item *it = items; !status && it < end && !(status = field_places(field, it->patch, &cells)); it++)
+        sampling->read(sampling, it, &cells, &conveyor, PyBytes_AS_STRING(places) + 8 * it->offset);
+    take_all(&conveyor);
+    Array values;
+    status = status ? status : field_fetch(field, places, &values);
+    Py_XDECREF(places);
+    if (status) return -1;
+    if (values.kind == kind)
+        memcpy(to, values.view.buf, values.view.len);
+    else
+        for (size_t at = 0; at < count; at++)
+            convert(values.kind, (char *)values.view.buf + at * values.view.itemsize, kind, to + at * width_of(kind));
+    PyBuffer_Release(&values.view);
+    return 0;
+}
+
 static int read_items(const Sampling *sampling, Field *field, Kind kind, char *to) {
     const Item *items = (const Item *)sampling->items.data, *end = items + sampling->items.size / sizeof *items;
+    int remote = field_is_remote(field, items->patch);
+    if (remote) return remote < 0 ? -1 : fetch_items(sampling, field, items, end, kind, to);
     Conveyor conveyor = {kind, .offsets = sampling->offsets, .offsets_room = 2 * sampling->axes[0].count};
     for (const Item *item = items; item < end; item++) {
         Cells cells;

@@ -15,6 +15,7 @@ from livesteer import _native
 from livesteer.model.grid import grid_of
 from livesteer.model.parts import Layout
 from livesteer.model.region import Region
+from livesteer.model.remote import Remote
 from livesteer.model.spec import ObjectSpec
 
 BLOCK_CELLS_MAX = 1 << 14  # unless one patch has more: they stay in a core's cache, and malloc keeps their pages
@@ -63,14 +64,17 @@ class PatchCells:
         self.patches, self.rows = (np.compress(hit, it).tolist() for it in (self.patches, self.rows))
         self.mask = mask[hit]
 
+    def is_copied(self, storage: Any) -> bool:
+        """Whether `read` gives a copy, which `write` puts back, and not a view."""
+        return len(self.rows) > 1 or isinstance(storage, Remote)
+
     def read(self, storage: Any) -> np.ndarray:
-        """One patch's cells are a view, and several patches' a copy that `write` puts back."""
-        if len(self.rows) == 1:
+        if not self.is_copied(storage):
             return storage[self.rows[0]][(None, *self._slices)]
         return storage[(self.rows, *self._slices)]
 
     def write(self, storage: Any, cells: np.ndarray | float) -> None:
-        if len(self.rows) > 1:
+        if self.is_copied(storage):
             storage[(self.rows, *self._slices)] = cells
 
 

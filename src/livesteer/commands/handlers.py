@@ -19,6 +19,7 @@ from livesteer.commands.resampling import EXTREMES, MEAN, SAMPLE, Stretched
 from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
+from livesteer.model.remote import Remote
 from livesteer.model.shortfall import Shortfall
 
 _READ, _SET, _ADD = range(3)  # what `_native.sweep` does
@@ -59,7 +60,7 @@ def _stage_cells(
     def commit() -> None:
         storage = target.edit(field, rows, announced=True)
         for block in found:
-            if change is put and block.mask is True and len(block.rows) > 1:
+            if change is put and block.mask is True and block.is_copied(storage):
                 block.write(storage, values(block))  # with no need to read them
                 continue
             cells = block.read(storage)
@@ -72,13 +73,17 @@ def _stage_cells(
 def _locate(target: Target, field: str) -> tuple[Any, Any, bool]:
     """The layout, the field's storage, and whether that is one array."""
     storage = target.array(field) if len(target.layout.level) else None
-    return target.layout, storage, isinstance(storage, np.ndarray)
+    return (
+        target.layout,
+        storage,
+        not storage.is_listed if isinstance(storage, Remote) else isinstance(storage, np.ndarray),
+    )
 
 
 def _stage_number(target: Target, field: str, change: Change, value: float, region: Region) -> Staged:
     spec = target.spec
-    layout, _, stacked = _locate(target, field)
-    dtype = _SWEPT.get(spec.fields[field].dtype) if region.is_box else None
+    layout, storage, stacked = _locate(target, field)
+    dtype = _SWEPT.get(spec.fields[field].dtype) if region.is_box and not isinstance(storage, Remote) else None
     if dtype is not None:
         if not (inside := cuts(spec, layout, region.bounds)):
             return UNTOUCHED

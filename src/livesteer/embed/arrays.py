@@ -15,6 +15,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.embed.device import Callbacks, Transfer
 from livesteer.embed.memory import Allocations, array_at, dtype_of
 from livesteer.model.errors import UsageError
 from livesteer.rank.binding import Asked, Binding, Finish, Unusable
@@ -84,6 +85,7 @@ class Arrays:
         self._allocations = allocations
         self._asked: dict[str, _Asked] = {}  # These outlast layouts, so that a binder's writes are proved only once.
         self._given: dict[str, Any] = {}  # The static fields' arrays that were bound outside the binder.
+        self._on_device: dict[str, Callbacks] = {}  # These outlast layouts too, and come before the binder.
         self.reset()
 
     def reset(self) -> None:
@@ -91,6 +93,7 @@ class Arrays:
         owner = self._owner
         self.count = len(owner.columns()[0])
         self._shapes: list[tuple[int, ...]] | None = None
+        self._stack_shape: Any = None
         self._given.clear()
         for field in owner.stored:
             self._leave_to_binder(field)
@@ -106,8 +109,7 @@ class Arrays:
     def bind(self, field: str, row: np.ndarray) -> None:
         """One call from outside the binder."""
         owner = self._owner
-        if field not in owner.stored:
-            raise UsageError(f"{owner.spec.name} stores no field {field!r}; it has {', '.join(owner.stored)}")
+        self._check_stored(field)
         if field not in owner.static:
             raise owner.misfit(field, _BARE)
         try:
@@ -117,6 +119,15 @@ class Arrays:
                 self._bind_patch(field, row[0])
         except Unusable as problem:
             raise owner.misfit(field, str(problem)) from None
+
+    def bind_device(self, field: str, read: Transfer, write: Transfer | None, survey: Transfer | None) -> None:
+        owner = self._owner
+        self._check_stored(field)
+        if owner.stored[field].writable and not write:
+            raise owner.misfit(field, "has no write callback; give it one, or declare it with writable = false")
+        self._on_device[field] = Callbacks(owner.dtypes[field], self._shape, read, write, survey)
+        self._given.pop(field, None)
+        self._leave_to_binder(field)
 
     def forget(self, freed: np.ndarray) -> None:
         """Drop every view of an allocation that has been released."""
@@ -148,11 +159,24 @@ class Arrays:
         except UsageError as error:
             raise Unusable(f"can't be bound: {error}") from None
 
+    def _check_stored(self, field: str) -> None:
+        if field not in (owner := self._owner).stored:
+            raise UsageError(f"{owner.spec.name} stores no field {field!r}; it has {', '.join(owner.stored)}")
+
+    def _shape(self) -> Any:
+        """Of a field on a device: a stack's, or a list of each patch's."""
+        if self._stack_shape is None:
+            shapes = self._patch_shapes() if isinstance(self._owner, Mesh) else [()]
+            self._stack_shape = (self.count, *shapes[0]) if len(set(shapes)) == 1 else shapes
+        return self._stack_shape
+
     def _leave_to_binder(self, field: str) -> None:
         owner = self._owner
         if not self.count:
             shape = (0, *[0] * owner.spec.dim * isinstance(owner, Mesh))
             owner.bind_array(field, np.empty(shape, owner.dtypes[field]))
+        elif callbacks := self._on_device.get(field):
+            owner.bind(field, callbacks)
         elif asked := self._asked.get(field):
             asked.forget()
             owner.bind(field, asked)

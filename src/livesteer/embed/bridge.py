@@ -198,6 +198,21 @@ class Bridge:
     def bind(self, name: str, field: str, row: bytes) -> None:
         self._arrays_of(name).bind(field, np.frombuffer(row, ROW))
 
+    def bind_device(self, name: str, field: str, read: int, write: int, survey: int, data: int, relay: int) -> None:
+        """`relay` is the shim's callback that calls one of the three."""
+        owner = self._find(name, Fielded)
+
+        def transfer(function: int, count: int, places: np.ndarray | None, values: np.ndarray) -> None:
+            call = (c_void_p * 5)(
+                function, data, count, None if places is None else places.ctypes.data, values.ctypes.data
+            )
+            if self._call_back(relay, call):
+                why = ctypes.string_at(self._message).decode(errors="replace")
+                raise owner.misfit(field, f"has a callback that failed: {why or 'no cause given'}")
+
+        optional = [partial(transfer, it) if it else None for it in (write, survey)]
+        self._arrays[name].bind_device(field, partial(transfer, present(read, "read")), *optional)
+
     def edit(self, name: str, field: str) -> None:
         owner = self._find(name, Fielded)
         if field not in owner.bound:

@@ -374,6 +374,19 @@ int livesteer_bind_strided(const char *object, const char *field, int patch, liv
     return bind_row(object, field, row);
 }
 
+/* As bridge.py lays it out. */
+struct transfer { livesteer_transfer function; void *data; size_t count; const int64_t *places; void *values; };
+
+static int64_t relay(void *call) {
+    const struct transfer *it = call;
+    return it->function(it->data, it->count, it->places, it->values);
+}
+
+int livesteer_bind_device(const char *object, const char *field, livesteer_transfer read, livesteer_transfer write,
+                          livesteer_transfer survey, void *data) {
+    return call("bind_device", "(ssKKKKK)", object, field, AT(read), AT(write), AT(survey), AT(data), AT(relay));
+}
+
 int livesteer_edit(const char *object, const char *field) { return call("edit", "(ss)", object, field); }
 
 int livesteer_allocate(livesteer_type type, size_t count, void **data) {

@@ -43,6 +43,7 @@ class MeshPieces:
     """`owners` are the ranks of the parts. Kernels use `table`, `derived`, `memo`, `storages` and `bounds`."""
 
     finer = b""  # for a simulation's own view of nested levels: the outline of the patches that cover others
+    summarise: Any = None  # for native/remote.c, in a rank that has fields on a device
 
     def __init__(self, spec: ObjectSpec, parts: list[MeshPart], step: int, time: float, previous: Any) -> None:
         self.parts = parts = [part for part in parts if len(part.layout.level)]

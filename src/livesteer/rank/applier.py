@@ -39,6 +39,7 @@ from livesteer.rank.fates import read_vote, vote_for
 from livesteer.rank.ghosts import follow_owners
 from livesteer.rank.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.parameters import TYPED, Parameters
+from livesteer.rank.storage import is_writable
 from livesteer.rank.undo import Undo
 from livesteer.rank.verdicts import Result, Verdicts, refusal
 from livesteer.wire import codec
@@ -577,10 +578,7 @@ def _check_write(target: Fielded, arguments: dict[str, Any], announced: bool = F
         return
     target.check_writable(field := arguments["field"])
     array = target.array(field)
-    used = [array] if isinstance(array, np.ndarray) else [array[row] for row in target.owned_rows().tolist()]
-    if not (
-        (target.on_edit and not announced) or all([it.flags.writeable for it in used])
-    ):  # `on_edit` may bind a copy
+    if not ((target.on_edit and not announced) or is_writable(array, target.owned_rows)):  # `on_edit` may bind a copy
         raise target.misfit(field, "is bound to a read-only array; declare the field with writable=False")
     if isinstance(target, Points) and arguments.get("ids") is not None:
         target.check_ids()

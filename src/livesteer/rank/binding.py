@@ -26,16 +26,18 @@ class Unusable(Exception):
 
 
 class Binding:
-    """The base suits memory that commands can write to directly.
-
-    For an array on a device, `read` would return a copy on the host, and `begin_write` the call that sends it back.
-    """
+    """The base suits memory that commands can write to directly."""
 
     writes_may_fail = False  # True while a write can still fail after `check_writable` has passed.
+    setter: Callable[[Any], object] | None = None  # If there is one, a write gives it new values and changes no array.
 
     def read(self) -> Any:
-        """The present values: a NumPy array, or a list of them by row."""
+        """The present values: an array, a list of them by row, or a `Remote`."""
         raise NotImplementedError
+
+    def ask(self) -> Any:
+        """The same, as the solver gives them."""
+        return self.read()
 
     def check_writable(self, values: Any) -> None:
         """Raise Unusable if a write to `values`, which `read` has just given, would not reach the solver."""
@@ -69,7 +71,7 @@ class Asked(Binding):
 
     def check_writable(self, values: Any) -> None:
         if not is_same(values, self.read()):
-            raise Unusable(_COPY)
+            raise Unusable(COPY)
 
     def begin_write(self, values: Any, rows: Any) -> Finish | None:
         if not self.writes_may_fail:
@@ -81,7 +83,7 @@ class Asked(Binding):
         if not self.writes_may_fail or _digest(values, rows) == before or not is_same(values, self.read()):
             return
         if _digest(values, rows) == before:
-            raise Unusable(_COPY)
+            raise Unusable(COPY)
         self.writes_may_fail = False
 
 
@@ -98,7 +100,24 @@ class Function(Asked):
             raise Unusable(f"is bound to a function that failed: {error!r}") from error
 
 
-_COPY = (
+class Replaced(Function):
+    """A getter and a setter. Even a NumPy array becomes a `Remote`, so that nothing writes to it."""
+
+    def __init__(
+        self, function: Callable[[], Any], setter: Callable[[Any], object], wrap: Callable[[Any], Any]
+    ) -> None:
+        super().__init__(function)
+        self.setter = setter
+        self._wrap = wrap
+
+    def read(self) -> Any:
+        return self._wrap(self.ask())
+
+    def ask(self) -> Any:
+        return super().read()
+
+
+COPY = (
     "is bound to a function that returns a copy, so a write would not reach the solver. Have it return the solver's "
     "own memory, or declare the field with writable=False"
 )
@@ -113,6 +132,9 @@ class Bindings:
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
         self.writes: dict[Binding, Finish] = {}  # The ones that the running handler has begun.
+        self.any_remote = False  # True once any field has been a `Remote`.
+        self.frames_unpaid = False  # True for a run's first frames, which the budget doesn't pace.
+        self.withheld = False  # True if the last frame was left out, so as not to fetch fields for one of those.
         self.edited: set[str] = set()  # Each "object.field" that has been edited since a command last began.
         self.bounded: list[dict[str, Any]] = []  # The bounds of the meshes that have been given any.
         self._functions: WeakValueDictionary[Hashable, Function] = WeakValueDictionary()

@@ -24,6 +24,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.budget import clock
+from livesteer.budget.rhythm import STARTING_PERIODS
 from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED, SAFE
@@ -77,6 +78,7 @@ class Boundary:
         self._writer = writer
         self._publisher = publisher
         self._bindings = publisher.bindings
+        self._bindings.frames_unpaid = True
         self._commands = commands
         self._ledger = commands.ledger
         self._objects = objects
@@ -93,7 +95,7 @@ class Boundary:
         self._binding_clock: Callable[[], float] | None = None
         self._binding_s = 0.0
         self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
-        self._lane = Lane(objects)
+        self._lane = Lane(objects, publisher.bindings)
         self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties)
 
         # What the solver has been told since the last `apply`.
@@ -553,6 +555,10 @@ class Boundary:
         voter, pool, lasting = self._voter, self._writer.pool if self._writer else None, self._keeping is _LASTING
         allocating_s = pool.allocating_s if pool else 0.0
         voter.published += 1
+        if self._bindings.frames_unpaid and (
+            voter.parted or self.accounts.controller.allowance.period > STARTING_PERIODS
+        ):
+            self._bindings.frames_unpaid = False
         kept = self._publisher.publish(
             voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting, self._ordinal
         )
@@ -570,7 +576,7 @@ class Boundary:
     def _note_frame(self, spent_s: float, aside_s: float) -> None:
         """Learn what frames take. The first ones, and rare ones, find everything changed and cold, so are no guide."""
         sensor, objects = self._sensor, self._objects.own.values()
-        early = self._voter.published <= _FIRST_FRAMES
+        early = self._voter.published <= _FIRST_FRAMES or self._bindings.withheld
         if early or (self._keeping is _LASTING and not self._rhythm.regular):
             sensor.note_frame(self._publisher.estimate_s(objects) + self._bound_s * (not early), afresh=early)
         elif self._keeping is _FRESH:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import Any
 
@@ -11,9 +11,11 @@ import numpy as np
 from livesteer.budget import clock
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
+from livesteer.model.remote import Remote
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.topology import Topology
-from livesteer.rank.binding import Binding, Finish, Fixed, Function, Unusable, is_same
+from livesteer.rank.binding import Binding, Finish, Fixed, Function, Replaced, Unusable, is_same
+from livesteer.rank.device.arrays import DeviceArrays, holds_foreign
 from livesteer.rank.steerable import Frames, Steerable
 from livesteer.rank.storage import checked_patches, checked_stack, read_only
 
@@ -26,6 +28,11 @@ _LOOPED = (
     "is given a function that can only return the same array as {}'s, as one made in a loop does. Write "
     "lambda name=name: q[name]. If the two are meant to be one array, bind one function to both"
 )
+_NO_SETTER = (
+    "is in an array that can't be written to. Bind a getter and a setter, {} = get, set, or declare the field with "
+    "writable=False"
+)
+_UNPAID_BYTES_MAX = 1 << 20
 _SAMPLED_ROWS = 64
 _NO_FLAGS = np.zeros(0, bool)
 
@@ -68,6 +75,7 @@ class Fielded(Steerable):
         self.table_watchers: list[Callable[[], None]] = []  # They are called whenever the table is set.
         self.static_values: dict[str, Any] = {}  # Where each static field was when it was last read.
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
+        self.has_remote = False  # True once any field has been a `Remote`.
         self.old_rules = False  # True while a command runs that was logged before format 3.
         self._fitting: set[tuple[Any, ...]] = set()  # The shapes of arrays that have fitted this table.
         self._owned = _NO_FLAGS
@@ -86,20 +94,26 @@ class Fielded(Steerable):
 
     def __getitem__(self, field: str) -> Any:
         """The field's present array. A command's handler gets it read-only, and writes through `edit`."""
-        if not self._bindings.handling:
-            return self._read(field)
-        if finish := self._bindings.writes.get(self._binding(field)):
+        handling = self._bindings.handling
+        if handling and (finish := self._bindings.writes.get(self._binding(field))):
             finish()
-        return read_only(self._read(field))
+        if isinstance(values := self._read(field), Remote):
+            values = values.as_given()
+        return read_only(values) if handling else values
 
-    def __setitem__(self, field: str, given: Callable[[], Any] | np.ndarray | Sequence[np.ndarray]) -> None:
-        """A rank with one patch may give its array as it is. It is then a stack of one, and still not a copy."""
+    def __setitem__(self, field: str, given: Any) -> None:
+        """Bind a function, a getter and a setter, or a static field's array.
+
+        A rank with one patch may give its array as it is. It is then a stack of one, and still not a copy.
+        """
         if field not in self.stored:
             raise UsageError(f"{self.spec.name} stores no field {field!r}; it has {', '.join(self.stored)}")
         if self._bindings.handling and field in self.bound:
             raise self.misfit(field, _ASSIGNED.format(field))
         if callable(given):
             self._bind_function(field, Function(given))
+        elif type(given) is tuple and len(given) == 2 and all(map(callable, given)):
+            self._bind_function(field, Replaced(given[0], given[1], partial(self._as_remote, field)))
         elif self._is_functions_array(field, given):  # Python ends `mesh[field] += 1` with such an assignment.
             self.unchanged.discard(field)
         elif field in self.static:
@@ -136,6 +150,19 @@ class Fielded(Steerable):
         if isinstance(values, UsageError):
             raise values
         return values
+
+    def host_array(self, field: str) -> Any:
+        """The same, but a `Remote` is fetched whole."""
+        if isinstance(values := self.array(field), Remote):
+            began_s = clock.now_s()
+            values = values.fetch()
+            self._publisher.fetching_s += clock.now_s() - began_s
+        return values
+
+    def may_fetch(self, size: int) -> bool:
+        """Whether the frame that is being made may take so many bytes from a device. If not, it is withheld."""
+        self._bindings.withheld |= self._bindings.frames_unpaid and size > _UNPAID_BYTES_MAX
+        return not self._bindings.withheld
 
     def arrays(self, fields: Iterable[str] | None = None) -> dict[str, Any]:
         """The same for several, or for every stored field, with its UsageError in place of any that can't be read.
@@ -183,7 +210,10 @@ class Fielded(Steerable):
                     bindings.handling = handling
 
     def edit(self, field: str, rows: Any = None, *, announced: bool = False) -> Any:
-        """The field's array, made safe to write to. `rows` promises that no others will change."""
+        """The field's array, made safe to write to. `rows` promises that no others will change.
+
+        Stock writes, which have `announced` themselves, get a `Remote` as it is.
+        """
         bindings = self._bindings
         if bindings.handling:
             if finish := bindings.writes.pop(self._binding(field), None):
@@ -192,9 +222,16 @@ class Fielded(Steerable):
         if not announced:
             self.announce(field, rows)
         values = self._read(field)
-        self._publisher.withdraw(self, field, values, rows)
+        finish = None
+        if not isinstance(values, Remote):
+            self._publisher.withdraw(self, field, values, rows)
+            finish = self.bound[field].begin_write(values, rows) if bindings.handling else None
+        else:
+            bindings.forget()  # What has been fetched of other fields may be of the same cells.
+            if not announced:
+                values, finish = values.open_edit() if bindings.handling else (values.as_given(), None)
         bindings.edited.add(f"{self.spec.name}.{field}")
-        if bindings.handling and (finish := self.bound[field].begin_write(values, rows)):
+        if finish:
             bindings.writes[self.bound[field]] = partial(self._finish_write, field, self.table, finish)
         self.unchanged.discard(field)
         if bindings.bounded:
@@ -207,7 +244,10 @@ class Fielded(Steerable):
         if binding in bindings.writable or self.old_rules or self.is_empty:
             return
         try:
-            binding.check_writable(self._read(field))
+            if isinstance(values := self._read(field), Remote):
+                values.check_writable()
+            else:
+                binding.check_writable(values)
         except Unusable as problem:
             raise self.misfit(field, str(problem)) from problem.__cause__
         if bindings.holding:
@@ -216,7 +256,7 @@ class Fielded(Steerable):
     def part(self) -> Part:
         """Each field is read when it is used, and raises UsageError then if it can't be."""
         fields = () if self.is_empty else self.stored
-        return self._part(_OnDemand(fields, self.array), _OnDemand(self.bounds, self._sides))
+        return self._part(_OnDemand(fields, self.host_array), _OnDemand(self.bounds, self._sides))
 
     @property
     def is_empty(self) -> bool:
@@ -305,21 +345,36 @@ class Fielded(Steerable):
             if not self._is_plain_list(field, values):
                 self._check_fit(field, values)
         elif values.shape not in self._fitting:
-            self._check_fit(field, values)
+            self._check_fit(field, values.outline() if isinstance(values, Remote) else values)
             self._fitting.add(values.shape)
         return values
 
     def _as_declared(self, field: str, values: Any, used_rows: Callable[[], np.ndarray] | None) -> Any:
         dtype = self.dtypes[field]
         if not isinstance(values, np.ndarray):
+            if isinstance(values, Remote) or holds_foreign(values):
+                return self._as_remote(field, values, is_bound=used_rows is not None)
             return checked_patches(values, dtype, self.stored[field].unit, used_rows() if used_rows else None)
         if type(values) is not np.ndarray or values.dtype is not dtype:
             values = checked_stack(values, dtype, self.stored[field].unit)
         return values[None] if values.ndim == self._lone_ndim else values
 
+    def _as_remote(self, field: str, values: Any, is_bound: bool = True) -> Remote:
+        """Gateways know only the declaration, so that must say if a write is to be refused before its ack."""
+        self.has_remote = self._bindings.any_remote = True
+        if not isinstance(values, Remote):
+            binding = self.bound[field] if is_bound else Fixed(values)
+            values = DeviceArrays(values, self.dtypes[field], binding, self._lone_ndim, partial(self.misfit, field))
+        if self.stored[field].writable and not values.is_writable:
+            raise Unusable(_NO_SETTER.format(f"{self.spec.name}[{field!r}]"))
+        return values
+
     def _is_functions_array(self, field: str, given: Any) -> bool:
         try:
-            return isinstance(self.bound.get(field), Function) and is_same(given, self._read(field))
+            if not isinstance(self.bound.get(field), Function):
+                return False
+            values = self._read(field)
+            return values.is_at(given) if isinstance(values, DeviceArrays) else is_same(given, values)
         except UsageError:
             return False
 

@@ -15,16 +15,19 @@ from __future__ import annotations
 from typing import Any
 
 from livesteer.model.pieces import make_pieces
+from livesteer.rank.binding import Bindings
 from livesteer.rank.catalogue import Objects
+from livesteer.rank.device.asking import foresee
 from livesteer.rank.node import Node
 from livesteer.rank.orders import Duties
 from livesteer.views.batch import answer_staged
 
 
 class Lane:
-    __slots__ = ("_holding", "_mark", "_objects", "_previous")
+    __slots__ = ("_bindings", "_holding", "_mark", "_objects", "_previous")
 
-    def __init__(self, objects: Objects) -> None:
+    def __init__(self, objects: Objects, bindings: Bindings) -> None:
+        self._bindings = bindings
         self._objects = objects
         self._mark = (0, 0.0, 0, 0)
         self._previous: dict[str, Any] = {}  # The last pieces of objects other than meshes, whose tables may last.
@@ -34,6 +37,8 @@ class Lane:
         """`mark` is the step, time, index and ordinal."""
         self._mark = mark
         asked = batches + node.standing.batches(mark[3]) if node.standing else batches
+        if self._bindings.any_remote:
+            foresee(node.board, asked, self._objects.live_meshes)
         answer_staged(node.board, node.outbox, asked, mark, self._pieces_of)
         if self._holding:
             self._let_go()

@@ -6,6 +6,7 @@ has found a patch that it must read. Between boundaries they refer to none of th
 
 from __future__ import annotations
 
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -13,11 +14,13 @@ import numpy as np
 from livesteer.model.parts import Layout, MeshPart, Storage
 from livesteer.model.pieces import MeshPieces
 from livesteer.model.stacks import deriving_alone, recipes
+from livesteer.rank.device.asking import Foreseen, for_kernels, summarise
 from livesteer.rank.objects import Mesh
 
 
 class LiveMesh(MeshPieces):
     table: Any = None
+    foreseen: Foreseen | None = None  # while kernels only say which cells they will want from a device
 
     def __init__(self, mesh: Mesh, rank: int) -> None:
         self._mesh = mesh
@@ -30,6 +33,8 @@ class LiveMesh(MeshPieces):
         """Call it before each boundary's questions."""
         self.step, self.time = step, time
         self.memo = {}
+        if self._mesh.has_remote:
+            self.summarise = partial(summarise, self._mesh)
         if (layout := self._mesh.layout) is not self._layout:
             count = len(layout.level)
             self.layouts, self.owners = ([layout], [self._rank]) if count else ([], [])
@@ -42,7 +47,8 @@ class LiveMesh(MeshPieces):
         return [part] * len(self.layouts)
 
     def storages(self, field: str) -> list[Storage]:
-        return [self._mesh.array(field)]
+        values = self._mesh.array(field)
+        return [for_kernels(values, self.foreseen) if self._mesh.has_remote else values]
 
     def bounds(self, field: str, side: int) -> list[np.ndarray | None]:
         return [self._mesh.audited_bounds(field, side)]

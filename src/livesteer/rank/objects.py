@@ -113,8 +113,8 @@ class Mesh(Fielded):
             self.bounds[field] = low, high
 
     def audited_bounds(self, field: str, side: int) -> np.ndarray | None:
-        """The low or the high ones, unless they are untrue."""
-        if (given := self.bounds.get(field, (None, None))[side]) is None or field in self._unbounded:
+        """The low or the high ones, unless they are untrue, or checking them would fetch cells from a device."""
+        if (given := self.bounds.get(field, (None, None))[side]) is None or field in self._unbounded or self.has_remote:
             return None
         bounds = self._checked_bounds(field, given)
         if not (audit := self._audits.get((field, side))):

@@ -17,6 +17,7 @@ from livesteer.frames.head import Block, ContentsIndex, Head, Share
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
+from livesteer.model.remote import Remote
 from livesteer.rank.binding import Bindings
 from livesteer.rank.editor import Editor
 from livesteer.rank.objects import Fielded, Steerable
@@ -192,9 +193,9 @@ class Publisher:
                         continue
                     buffer = self._pool.find(array) if isinstance(array, np.ndarray) else None
                     spared = not (buffer.in_place and lasting) if buffer else field in it.static
-                    if spared and field not in showing.distrusted:
+                    if spared and field not in showing.distrusted and not isinstance(array, Remote):
                         continue
-                    if isinstance(array, np.ndarray):
+                    if isinstance(array, np.ndarray | Remote):
                         cost_s += array.nbytes / _BYTES_PER_S
                     else:
                         cost_s += sum([_PATCH_S + getattr(patch, "nbytes", 0) / _BYTES_PER_S for patch in array])
@@ -224,7 +225,11 @@ class Publisher:
             with self._lock, self.bindings:
                 self.may_name_lent = True
                 writer.begin(serial)
+                self.bindings.withheld = False
                 self.fleeting = fleeting = self._update(serial, objects, lasting)
+                if self.bindings.withheld:
+                    writer.sit_out(serial)
+                    return False
                 head = _encode(self._head)
                 writer.publish(serial, step, time, index, fleeting, self._revision, head, lasting, ordinal)
         except BaseException as error:

@@ -28,6 +28,7 @@ from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
 from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
 from livesteer.model.errors import UsageError
+from livesteer.model.remote import Remote
 from livesteer.rank.objects import Fielded, Mesh
 from livesteer.rank.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
 from livesteer.rank.tripwire import Tripwires
@@ -88,6 +89,9 @@ class Showing:
         self._unreadable: set[str] = set()  # The fields that have an error in `share`.
         self._wires = Tripwires()
         self._edits = 0
+        self._was_read = (
+            False  # True once fields on a device have been checked, which may be before any frame has them.
+        )
 
     def update(self, serial: int, lasting: bool) -> None:
         """Bring it up to date for a frame. Raises OSError if there is no room.
@@ -100,6 +104,8 @@ class Showing:
         arrays = owner.arrays() if owner.table is self.shown_table or not owner.is_empty else {}
         if self._unreadable or UsageError in map(type, arrays.values()):
             self._note_unreadable(arrays)
+        if owner.has_remote and not self._fetch(arrays):
+            return
         self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
             self.verify(None, self._thorough)
@@ -197,11 +203,21 @@ class Showing:
             for verb in ("reads", "writes", "bounds"):
                 self._report(f"{self._owner.key} {verb} {field}", "")
 
+    def _fetch(self, arrays: dict[str, Any]) -> bool:
+        """Bring each `Remote` to the host, if the frame may. So is a static one, since it can't be audited."""
+        remote = {field: it for field, it in arrays.items() if isinstance(it, Remote)}
+        self._was_read = True
+        if not self._owner.may_fetch(sum([it.nbytes for it in remote.values() if it.whole is None])):
+            return False
+        self.distrusted.update(remote)
+        arrays.update({field: it.fetch() for field, it in remote.items()})
+        return True
+
     def _note_unreadable(self, arrays: dict[str, Any]) -> None:
         """Move the errors from `arrays` into `share`, and report those that have come or gone."""
         owner = self._owner
         errors = {field: it for field, it in arrays.items() if type(it) is UsageError}
-        if errors and not self._frames:
+        if errors and not (self._frames or self._was_read):
             raise next(iter(errors.values()))
         for field in self._unreadable - errors.keys():
             self._report(f"{owner.key} reads {field}", "")

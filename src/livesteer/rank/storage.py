@@ -3,18 +3,19 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from operator import attrgetter, countOf
 from types import NoneType
 from typing import Any
 
 import numpy as np
 
+from livesteer.model.remote import Remote
 from livesteer.rank.binding import Unusable
 
 _NOT_NUMPY = (
-    "must be a NumPy array or a list of them. For another kind, bind a function that converts it, such as "
-    "lambda: np.asarray(u), and declare the field with writable=False"
+    "must be a NumPy array, one that offers DLPack or __cuda_array_interface__, or a list of them. For another kind, "
+    "bind a function that converts it, such as lambda: np.asarray(u)"
 )
 _SPELLING = re.compile(r"\s*(\*\*|\^)\s*|\s+(?=[/*])|(?<=[/*])\s+")
 _dtype_of = attrgetter("dtype")
@@ -56,10 +57,18 @@ def checked_patches(patches: Any, dtype: np.dtype, unit: str, rows: np.ndarray |
     return patches
 
 
+def is_writable(values: Any, used_rows: Callable[[], np.ndarray]) -> bool:
+    if isinstance(values, np.ndarray):
+        return values.flags.writeable
+    if isinstance(values, Remote):
+        return values.is_writable
+    return all([values[row].flags.writeable for row in used_rows().tolist()])
+
+
 def read_only(values: Any) -> Any:
     if isinstance(values, np.ndarray):
         return np.broadcast_to(values, values.shape)
-    return values and [read_only(patch) for patch in values]
+    return [read_only(patch) for patch in values] if isinstance(values, list) else values
 
 
 def _spelling(unit: str) -> str:

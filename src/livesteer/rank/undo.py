@@ -16,8 +16,10 @@ import numpy as np
 
 from livesteer.model.entries import Command
 from livesteer.model.errors import UsageError
+from livesteer.model.remote import Remote
 from livesteer.rank.objects import Fielded, Steerable
 from livesteer.rank.parameters import TYPED, Parameters
+from livesteer.rank.storage import is_writable
 from livesteer.wire import codec
 
 _OnEdit = Callable[[str, Any], object]
@@ -72,12 +74,15 @@ class Undo:
         """Whatever can fail, so that all ranks may know of it before any has put a value back."""
         for owner, field, rows, _, _ in self._writes:
             owner.edit(field, rows)
-        return all([_stands(it) and _is_writable(it) for it in self._writes])
+        return all([_stands(it) and is_writable(it.owner.array(it.field), it.rows.view) for it in self._writes])
 
     def run(self) -> None:
         for owner, field, rows, _, before in reversed(self._writes):
             if isinstance(storage := owner.array(field), np.ndarray):
                 storage[rows] = before[0]
+            elif isinstance(storage, Remote):
+                for some, cells in zip(storage.alike(rows), before, strict=True):
+                    storage[some] = cells
             else:
                 for row, cells in zip(rows.tolist(), before, strict=True):
                     storage[row][...] = cells
@@ -114,14 +119,10 @@ def _stands(write: _Write) -> bool:
     return True
 
 
-def _is_writable(write: _Write) -> bool:
-    storage = write.owner.array(write.field)
-    used = [storage] if isinstance(storage, np.ndarray) else [storage[row] for row in write.rows.tolist()]
-    return all([it.flags.writeable for it in used])
-
-
 def _read(owner: Fielded, field: str, rows: np.ndarray) -> list[np.ndarray]:
     storage = owner.array(field)
+    if isinstance(storage, Remote):
+        return [storage[some] for some in storage.alike(rows)]
     return [storage[rows]] if isinstance(storage, np.ndarray) else [storage[row].copy() for row in rows.tolist()]
 
 

@@ -37,7 +37,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import quietly
 from livesteer.model.view import VIEW_ERRORS, Abort, Again, Plan, Result, blame, load_view
 from livesteer.views.common import PartsView
-from livesteer.views.formats import ERROR, IN_PYTHON, NOTHING, PARTS, QUESTION, RECORD, VALUE, Buffer
+from livesteer.views.formats import ERROR, IN_PYTHON, NOTHING, PARTS, QUESTION, RECORD, VALUE, Buffer, samples_of
 from livesteer.wire import codec
 
 __all__ = [
@@ -55,6 +55,7 @@ __all__ = [
     "offsets",
     "pack",
     "record",
+    "samplings",
     "split",
     "too_large",
 ]
@@ -103,6 +104,15 @@ def numbers(questions: Buffer) -> list[int]:
 
 def keys(questions: Buffer) -> set[str]:
     return {str(key, "utf-8") for _, key, *_ in _questions(questions)}
+
+
+def samplings(questions: Buffer, samples_max: int) -> list[bytes]:
+    """The probes, lines and windows that have no more samples than that."""
+    return [
+        b"".join((QUESTION.pack(QUESTION.size + len(key) + len(body), number, len(key), kernel), key, body))
+        for number, key, kernel, body in _questions(questions)
+        if 0 < samples_of(kernel, body) <= samples_max
+    ]
 
 
 @overload

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import struct
 from collections.abc import Iterable, Sequence
 from enum import IntEnum
@@ -84,6 +85,11 @@ def question(
         flags |= ROUNDING
     body = _BODY.pack(*reach, *box, flags, sign, kind, *samples, limit, *counts, len(field), exponent or 0)
     return body + data + field + where
+
+
+def samples_of(kernel: int, body: Buffer) -> int:
+    """How many a probe, a line or a window asks for. Any other question has none."""
+    return math.prod(_BODY.unpack_from(body)[15:17]) if kernel in (PROBE, LINE, WINDOW) else 0
 
 
 def part(kind: int, body: bytes) -> bytes:

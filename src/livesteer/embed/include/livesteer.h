@@ -143,6 +143,18 @@ int livesteer_bind_strided(const char *object, const char *field, int patch, liv
 /* Call it before writing to a static field. */
 int livesteer_edit(const char *object, const char *field);
 
+/* A field on a GPU, or anywhere else that only the solver can reach. It needs no binder, and outlasts layouts.
+ * A cell's place is its index in livesteer_bind's one block. A point has one value. All pointers are on the host.
+ * - `read` copies the cells at `count` places into `values`, in the field's declared type. With `places` NULL, all.
+ * - `write` copies `values` to those places. It is NULL for a field that is declared with writable = false.
+ * - `survey` may be NULL. With it, maxima and sums fetch few cells. `places` has six numbers for each of `count` boxes:
+ *   its first place, its size along x, y and z, and the steps in place to the next y and the next z. For each, it puts
+ *   three doubles in `values`: the least cell, the greatest and the sum. A NaN cell must make the sum NaN.
+ * Each waits for the solver's work on the field and then for its own, never communicates, and returns 0 for success. */
+typedef int (*livesteer_transfer)(void *data, size_t count, const int64_t *places, void *values);
+int livesteer_bind_device(const char *object, const char *field, livesteer_transfer read, livesteer_transfer write,
+                          livesteer_transfer survey, void *data);
+
 /* Memory that other processes read in place, with no copy. The solver must call livesteer_writing before its first
  * write to it after each livesteer_publish. Without shared memory it is ordinary memory. */
 int livesteer_allocate(livesteer_type type, size_t count, void **data);
@@ -222,6 +234,7 @@ void livesteer_leave_callback(void);
 #define livesteer_bind(...) LIVESTEER_MUST(livesteer_bind(__VA_ARGS__))
 #define livesteer_bind_patches(...) LIVESTEER_MUST(livesteer_bind_patches(__VA_ARGS__))
 #define livesteer_bind_strided(...) LIVESTEER_MUST(livesteer_bind_strided(__VA_ARGS__))
+#define livesteer_bind_device(...) LIVESTEER_MUST(livesteer_bind_device(__VA_ARGS__))
 #define livesteer_edit(...) LIVESTEER_MUST(livesteer_edit(__VA_ARGS__))
 #define livesteer_allocate(...) LIVESTEER_MUST(livesteer_allocate(__VA_ARGS__))
 #define livesteer_writing(...) LIVESTEER_MUST(livesteer_writing(__VA_ARGS__))

@@ -1,0 +1,1 @@
+"""Fields in the arrays of CuPy, PyTorch, JAX and others. None of those is imported unless the solver uses it."""
