@@ -143,7 +143,7 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     const Words *words = it->at[WORDS];
     Sums *sensor = it->sensor;
     double times[TIMES];
-    if (in_step == Py_True && sums_now(sensor, &sensor->left_at)) return NULL;
+    if (in_step == Py_True && sums_leave(sensor)) return NULL;
     bool apart = differs(words->ending) || differs(words->place) || differs(words->shown);
     for (int at = 0; at < TIMES; at++) times[at] = -words->times[at];
     if ((apart && tell(it, NAME("_refuse"), NULL)) || sums_count(sensor, times)) return NULL;

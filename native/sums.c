@@ -4,7 +4,8 @@
 /* As in budget/cores.py and sensor.py. */
 #define ROW_WORDS 8
 #define CORES 512
-enum { RANKS, AGENT, ELSEWHERE = 0 };
+enum { RANKS, AGENT };
+enum { ELSEWHERE, LEFT_AT = 4, LONGEST_CALLS };
 enum { COMMANDS = 1, OWN_KINDS = 6 };
 
 static int read_clock(Sums *it, PyObject *name, double *reading) {
@@ -58,10 +59,25 @@ int sums_cast(Sums *it, double now, double times[TIMES]) {
     it->seen = totals(it, table);
     it->period_s += now - it->cast_at;
     times[SINCE] = (now - it->cast_at) * it->first; /* one rank's times add up to the clock */
-    times[BUSY] = it->busy_s = now - it->left_at;
-    times[TAKEN] = own_s + it->felt * (mates_s + agent_s) + elsewhere_s;
-    times[UNSTEERED] = times[BUSY] - times[TAKEN];
+    times[BUSY] = it->busy_s = now - it->busy_from;
+    times[IN_CALLS] = own_s + it->felt * mates_s + elsewhere_s;
+    times[TAKEN] = times[IN_CALLS] + it->felt * agent_s;
+    table[LONGEST_CALLS] = fmax(table[LONGEST_CALLS], times[IN_CALLS]);
+    times[BUSY_AND_AGENT] = times[BUSY] + it->felt * agent_s;
+    times[BUSY_AND_CALLS] = times[BUSY] + table[LONGEST_CALLS];
     it->cast_at = now;
+    return 0;
+}
+
+/* A node's step begins as its first rank leaves the solver's reduction, since the others may wait for cores. */
+int sums_leave(Sums *it) {
+    double *table = table_at(it);
+    if (!table || sums_now(it, &it->left_at)) return -1;
+    it->busy_from = table[LEFT_AT];
+    if (it->busy_from < it->cast_at || it->busy_from > it->left_at) {
+        table[LEFT_AT] = it->busy_from = it->left_at;
+        table[LONGEST_CALLS] = 0;
+    }
     return 0;
 }
 
@@ -71,7 +87,8 @@ int sums_count(Sums *it, const double times[TIMES]) {
     if (!table) return -1;
     it->ballots++;
     it->elapsed_s += times[SINCE];
-    it->delay_s += times[BUSY] - times[UNSTEERED];
+    double by_agents_s = times[BUSY_AND_AGENT] - times[BUSY]; /* so much of any wait is no slack */
+    it->delay_s += by_agents_s + fmin(times[IN_CALLS], by_agents_s + times[BUSY_AND_CALLS] - times[BUSY]);
     it->most_s += times[TAKEN];
     double used_s = excess(own_row(it, table)[AGENT], it->seen.agent_s), idle_s = excess(times[BUSY], it->busy_s);
     it->seen.agent_s += used_s < idle_s ? used_s : idle_s;
@@ -121,13 +138,13 @@ static PyObject *add_quick(Sums *it, PyObject *given) {
 static PyObject *cast(Sums *it, PyObject *args) {
     double now, times[TIMES];
     if (!PyArg_ParseTuple(args, "d", &now) || sums_cast(it, now, times)) return NULL;
-    return Py_BuildValue("ddd", times[SINCE], times[BUSY], times[TAKEN]);
+    return Py_BuildValue("dddddd", times[0], times[1], times[2], times[3], times[4], times[5]);
 }
 
 static PyObject *count(Sums *it, PyObject *args) {
     double times[TIMES];
-    if (!PyArg_ParseTuple(args, "dddd", times, times + 1, times + 2, times + 3) || sums_count(it, times)) return NULL;
-    Py_RETURN_NONE;
+    if (!PyArg_ParseTuple(args, "dddddd", times, times + 1, times + 2, times + 3, times + 4, times + 5)) return NULL;
+    return sums_leave(it) || sums_count(it, times) ? NULL : Py_NewRef(Py_None);
 }
 
 static void release(Sums *it) {
@@ -159,7 +176,7 @@ static PyMemberDef members[] = {
     OWN(first), OWN(felt), OWN(began_s), OWN(began_cpu_s), OWN(waited_s), OWN(spun_s), OWN(aside_until),
     OWN(period_s), OWN(upkeep_s), OWN(mates_s), OWN(agent_s), OWN(elsewhere_s), OWN(slack_s), OWN(commanded_s),
     OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
-    SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
+    OPEN(busy_from), SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
 };
 /* clang-format on */
 

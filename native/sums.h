@@ -14,7 +14,7 @@ typedef struct {
     double first, felt;
     double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
     double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
-    double cast_at, left_at, busy_s;                            /* of that ballot */
+    double cast_at, left_at, busy_from, busy_s;                 /* of that ballot */
     long core;
     Totals seen;
     double period_s, upkeep_s, mates_s, agent_s, elsewhere_s, slack_s, commanded_s, drift_s; /* in this period */
@@ -22,13 +22,15 @@ typedef struct {
     long ballots;
 } Sums;
 
-enum { SINCE, BUSY, UNSTEERED, TAKEN, TIMES }; /* what a ballot finds the greatest of */
+/* What a ballot finds the greatest of. Less BUSY, the last two are the most that was taken beyond a remaining wait. */
+enum { SINCE, BUSY, TAKEN, IN_CALLS, BUSY_AND_AGENT, BUSY_AND_CALLS, TIMES };
 
 extern PyTypeObject sums_type;
 
 int sums_now(Sums *sums, double *now);
 int sums_add_quick(Sums *sums, double began);
 int sums_cast(Sums *sums, double now, double times[TIMES]);
+int sums_leave(Sums *sums);
 int sums_count(Sums *sums, const double times[TIMES]);
 
 #define METHOD(name, flags) {#name, (PyCFunction)(void (*)(void))name, flags}

@@ -152,6 +152,7 @@ class Sums:
     table: Any
     cast_at: float
     left_at: float
+    busy_from: float
     elapsed_s: float
     most_s: float
     def __getattr__(self, name: str) -> Any: ...
@@ -162,9 +163,9 @@ class Sums:
     def add(self, kind: int, cpu_s: float, /) -> float: ...
     def add_quick(self, began: float, /) -> None:
         """For a call that began then, and is timed by the wall clock alone."""
-    def cast(self, now: float, /) -> tuple[float, float, float]:
-        """As a rank enters a ballot: the time since the last, its busy time in that, and what steering took of it."""
-    def count(self, since_s: float, busy_s: float, unsteered_s: float, taken_s: float, /) -> None:
+    def cast(self, now: float, /) -> tuple[float, ...]:
+        """As a rank enters a ballot: the times that native/sums.h lists."""
+    def count(self, *times: float) -> None:
         """After a ballot, with the greatest of each that any rank has voted."""
 
 BALLOT_WORDS: int  # that `Votes` casts, before two for each gateway

@@ -12,7 +12,7 @@ import pytest
 
 from livesteer.budget import clock, cores
 from livesteer.budget.reading import Signals, Spent
-from livesteer.budget.sensor import ANSWERS, COMMANDS, NEIGHBOURS, Sensor
+from livesteer.budget.sensor import ANSWERS, COMMANDS, Sensor
 
 MS = 1e-3
 
@@ -29,6 +29,7 @@ class Rank:
     agent: float = 0.0  # that the agent uses on its core
     queued: float = 0.0  # that it waits for its core, for whatever reason
     kind: int = ANSWERS
+    node: int = 0
 
 
 @dataclass
@@ -39,21 +40,20 @@ class Clocks:
     queued_s: float = 0.0
 
 
-def measure(monkeypatch, ranks: list[Rank], size: int | None = None, in_step: bool = True) -> Spent:
+def measure(monkeypatch, ranks: list[Rank], in_step: bool = True) -> Spent:
     """Returns the milliseconds that each step is found to have lost, in the third period of ten steps."""
     own = [Clocks(rank.core) for rank in ranks]
     running = own[0]
     for name in vars(running):
         monkeypatch.setattr(clock, name, lambda name=name: getattr(running, name))
     monkeypatch.setattr(clock, "held_s", lambda: running.now_s - running.queued_s)
-    table, sensors = memoryview(bytearray(cores.BYTES)).cast("d"), []
+    tables, sensors = {rank.node: memoryview(bytearray(cores.BYTES)).cast("d") for rank in ranks}, []
     for number, running in enumerate(own):  # noqa: B007
-        sensors.append(Sensor(number, size or len(ranks)))
-        sensors[-1].table = table
+        sensors.append(Sensor(number))
+        sensors[-1].table = tables[ranks[number].node]
     for _ in range(3):
         for _ in range(10):
             for rank, running, sensor in zip(ranks, own, sensors, strict=True):
-                sensor.left_at = running.now_s
                 sensor.begin()
                 running.now_s += (rank.cpu + rank.blocked + rank.collective + rank.queued) * MS
                 running.cpu_s += (rank.cpu + rank.collective) * MS
@@ -61,12 +61,11 @@ def measure(monkeypatch, ranks: list[Rank], size: int | None = None, in_step: bo
                 sensor.note_wait(rank.collective * MS, rank.collective * MS)
                 sensor.end(rank.kind)
                 running.now_s += rank.solver * MS
-                table[cores.row_of(rank.core) + cores.AGENT] += rank.agent * MS
-                table[cores.QUERIES] += rank.agent * MS
+                sensor.table[cores.row_of(rank.core) + cores.AGENT] += rank.agent * MS
+                sensor.table[cores.QUERIES] += rank.agent * MS
             votes = []
-            for running, sensor in zip(own, sensors, strict=True):
-                since_s, busy_s, taken_s = sensor.cast(running.now_s)
-                votes.append((since_s, busy_s, busy_s - taken_s, taken_s))
+            for running, sensor in sorted(zip(own, sensors, strict=True), key=lambda it: it[0].now_s):
+                votes.append(sensor.cast(running.now_s))
             ended = max([it.now_s for it in own])
             for running, sensor in zip(own, sensors, strict=True):
                 running.now_s = ended
@@ -95,6 +94,14 @@ CASES = {
         [Rank(core, cpu=1, collective=2, kind=COMMANDS) for core in range(2)],
         Spent(commands=3),
     ),
+    "calls within a node's slack": ([Rank(0, solver=70, cpu=10), Rank(0, node=1)], Spent()),
+    "calls beside a slower rank of the node": ([Rank(0, solver=70, cpu=10), Rank(1)], Spent(answers=10)),
+    "calls that another node has waited for": ([Rank(0, cpu=10), Rank(0, solver=110, node=1)], Spent(answers=10)),
+    "an agent within a rank's slack": ([Rank(0, solver=70, agent=10, queued=10), Rank(1)], Spent()),
+    "an agent on a rank that has waited for another's calls": (
+        [Rank(0, cpu=3), Rank(0, solver=103, agent=2, queued=2, node=1)],
+        Spent(answers=3, agents=2),
+    ),
 }
 
 
@@ -104,17 +111,22 @@ def test_the_time_that_a_step_has_lost(monkeypatch, case):
     assert measure(monkeypatch, ranks) == pytest.approx(lost, abs=1e-6)
 
 
-@pytest.mark.parametrize(
-    ("size", "in_step", "lost"),
-    [(NEIGHBOURS, True, 10), (4 * NEIGHBOURS, True, 2.5), (1 << 30, True, 0), (1 << 30, False, 10)],
-)
-def test_work_within_a_ranks_slack_counts_only_as_far_as_it_may_hold_up_the_slowest(monkeypatch, size, in_step, lost):
-    ranks = [Rank(0, solver=80, cpu=10), Rank(1)]
-    assert measure(monkeypatch, ranks, size, in_step).answers == pytest.approx(lost, abs=1e-6)
+def test_with_no_reduction_nothing_is_slack(monkeypatch):
+    ranks = [Rank(0, solver=80, cpu=10), Rank(0, node=1)]
+    assert measure(monkeypatch, ranks, in_step=False).answers == pytest.approx(10)
 
 
-def test_work_beyond_the_slack_counts_in_any_run(monkeypatch):
-    assert measure(monkeypatch, [Rank(0, solver=97, cpu=10), Rank(1)], 1 << 30).answers == pytest.approx(7, abs=1e-6)
+@pytest.mark.parametrize("seed", range(20))
+def test_delays_are_never_read_low_where_halos_pass_them_on_within_nodes(monkeypatch, seed):
+    draw = np.random.default_rng(seed)
+    calls, agent = draw.exponential(2, (2, 4, 8)) * (draw.random((2, 4, 8)) < 0.2)
+    work = draw.normal(100, draw.choice([0, 1, 5]), (4, 8))
+    solver = work + calls.max(axis=1, keepdims=True) - calls
+    ranks = [
+        Rank(at[1], solver[at], calls[at], agent=agent[at], queued=agent[at], node=at[0]) for at in np.ndindex(4, 8)
+    ]
+    lost = (solver + calls + agent).max() - work.max()
+    assert lost - 1e-6 < sum(measure(monkeypatch, ranks)) < calls.max() + agent.max() + 1e-6
 
 
 def test_the_real_clocks_count_a_sleep_as_held_and_leave_no_descriptor_behind_a_thread():

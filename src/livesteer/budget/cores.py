@@ -11,6 +11,7 @@ RANKS, AGENT = range(2)
 # The first row is the node's. It has the agent's time that slows the ranks although it is on none of their cores, and
 # all of the agent's time once more, by what it was for: quick queries, work in threads, and reports and staging.
 ELSEWHERE, QUERIES, THREADS, REPORTS = range(4)
+# native/sums.c adds when the first rank left the last reduction, and the longest that any has been in calls since.
 
 _ROW_WORDS = 8  # a cache line
 _CORES = 512

@@ -6,10 +6,10 @@ library call, has it. That part is the CPU time that steering has used on the co
 than the kernel's count of how long the rank has waited for the core. So neither another rank's solver nor unrelated
 load is counted, and nor is an agent that works while the solver sleeps.
 
-A step ends when its slowest rank does. So at each ballot the ranks vote how long they were busy, and how long they
-would have been without steering. The difference of the two maxima is what steering added, if ranks wait for each other
-only in that reduction. But a late rank also holds up its neighbours, so a part of the greatest time that was taken from
-any rank counts whatever its slack. With no reduction, all of that time counts.
+A step ends when its slowest rank does, and halo exchanges pass a rank's delay on to its neighbours. So the step loses
+the longest calls of any rank, and then the most that an agent has taken from any. Only the time for which a rank still
+waits in the reduction comes off its agent's, and only that for which its whole node does comes off its calls'. With no
+reduction there is no such wait, and the most that was taken from any rank counts.
 
 Once a period they also vote what the time went on, which only divides that total.
 """
@@ -29,7 +29,6 @@ from livesteer.budget.reading import Reading, Signals, Spent
 
 # The kinds of a rank's own work, as they are placed in `Spent`.
 UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, ORDERS = _OWN_KINDS = range(6)
-NEIGHBOURS = 8  # that a late rank holds up; the slowest rank is among them by chance
 # Short calls are timed by the wall clock alone. One that seems to take longer than this has lost its core.
 QUICK_S_MAX = 3e-4
 
@@ -43,7 +42,7 @@ class Sensor(Sums):
     WIDTH = 7 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
-        *("_neighbourly", "_period_seen", "_queued_s", "_recent", "_stopped"),
+        *("_period_seen", "_queued_s", "_recent", "_stopped"),
         *("copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
@@ -64,16 +63,16 @@ class Sensor(Sums):
     # The same on all ranks, in this period.
     _ballots: int
     elapsed_s: float
-    _delay_s: float  # that steering would have added if ranks waited for each other only in ballots
+    _delay_s: float  # that steering has added, if every step had a ballot in its reduction
     most_s: float  # the sum, over ballots, of the most that was taken from any rank
 
-    def __init__(self, rank: int, size: int) -> None:
+    def __init__(self, rank: int) -> None:
         self.table = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
         self._clocks = vars(clock)
         self._first = float(rank == 0)
-        self._neighbourly = min(NEIGHBOURS / size, 1.0)
         self._stopped: tuple[float, tuple[float, ...]] | None = None  # when, and the table's words then
         self.cast_at = self.left_at = clock.now_s()  # when it entered its last ballot's reduction, and left it
+        self.busy_from = self.left_at  # when its node did
         self._core = clock.core()
         self._period_seen = [0.0] * 3  # the agent's totals by what they were for, as the period began
         self._queued_s = 0.0  # the kernel's count, as it began
@@ -143,7 +142,7 @@ class Sensor(Sums):
             (stopped_at, then), self._stopped = self._stopped, None
             stopped_s = clock.now_s() - stopped_at
             self.cast_at += stopped_s
-            self.left_at += stopped_s
+            self.busy_from += stopped_s
             ranks_s, agent_s, elsewhere_s = [now - it for now, it in zip(self._look(), then, strict=True)]
             self._seen_ranks_s += ranks_s
             self._seen_agent_s += agent_s
@@ -169,8 +168,7 @@ class Sensor(Sums):
         commanded_s, drift, ballot_s = votes[:3]
         frame_s, copy_s, fetch_s, drift_s_max, *most = [-it for it in votes[3:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
-        unslackened = self._neighbourly if in_step else 1.0
-        added_s = unslackened * self.most_s + (1 - unslackened) * self._delay_s
+        added_s = self._delay_s if in_step else self.most_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
         # Where ranks must meet, the run loses the time of the one that is held for least.
         spent_s[COMMANDS] = max(spent_s[COMMANDS], commanded_s)

@@ -118,7 +118,7 @@ class Timed:
     def __init__(self, comm: Communicator) -> None:
         self.rank, self.size = comm.rank, comm.size
         self.untimed = comm
-        self.sensor = Sensor(comm.rank, comm.size)
+        self.sensor = Sensor(comm.rank)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.untimed, name)

@@ -271,7 +271,7 @@ class Voter(Votes):
 
     def _cast_alone(self, step: int) -> None:
         """Ranks that drift have left no reduction together, so they compare the times of day at which they vote."""
-        self._sensor.left_at = clock.now_s() - clock.unix_s()
+        self._sensor.busy_from = clock.now_s() - clock.unix_s()
         self.cast(0.0, step, self._commands.habits, self._objects.changed)
 
     def _cast_news(self) -> None:
