@@ -10,6 +10,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from hashlib import blake2b
 from typing import Any
 from unittest.mock import patch
 
@@ -26,7 +27,6 @@ from tests.simulator.toy import Toy
 from tests.simulator.world import Shape, World
 
 SLICE_S = 0.003
-RANKS_PER_CORE = 4
 
 
 @dataclass(frozen=True)
@@ -37,6 +37,10 @@ class Costs:
     imbalance: float = 0.0  # The ranks of each further node have this much less of the step to compute.
     reduces: bool = True  # False for a solver that never calls `agree`.
     sway: float = 0.0  # Each node's steps are longer by this part for five, and then shorter for five, at other times.
+    jitter: float = 0.0  # Each rank's step is longer by a random part, of this much on average.
+    moods: float = 0.0  # The same, but the part is drawn anew only every twenty steps.
+    halos: bool = False  # A rank begins a step once the ranks on either side of it have come to that step.
+    hot_spot: bool = False  # A step's queries cost time on only one node, which is drawn anew for each.
     upkeep_s: float = 4e-5  # of a ballot
     binding_s: float = 3e-5  # whenever the field is asked for
     fetch_s: float = 0.0  # for which that also blocks, as in a copy from an accelerator
@@ -45,6 +49,16 @@ class Costs:
     wake_s: float = 5e-5  # of an agent, for each message from above
     command_s: float = 2e-4
     regrid_s: float = 0.004
+
+    def work_s(self, rank: int, node: int, step: int) -> float:
+        sway = self.sway * (-1) ** ((step + 3 * node) // 5)
+        noise = self.jitter * _drawn(rank, step) + self.moods * _drawn(-1 - rank, (step + 7 * rank) // 20)
+        return self.step_s * (1 - node * self.imbalance + sway + noise)
+
+
+def _drawn(*key: int) -> float:
+    """From 0 to 2, and always the same for one key."""
+    return blake2b(repr(key).encode()).digest()[0] / 127.5
 
 
 class Core:
@@ -131,6 +145,8 @@ class Costly(Toy):
     """It computes where the toy sleeps. `churn` is a plain command, and `refine` makes it regrid."""
 
     process: Pinned
+    _halo_step = -1  # for which it has sent its own
+    _wake: Callable[[], None] | None = None  # while it waits for another's
 
     def declare(self) -> None:
         super().declare()
@@ -146,10 +162,21 @@ class Costly(Toy):
             self.process.sleep(self.costs.fetch_s)
         return self._level
 
+    def _swap_halos(self) -> None:
+        self._halo_step = self.step
+        beside: Any = self.job.ranks[max(self.rank - 1, 0) : self.rank + 2]
+        for it in beside:
+            if it._wake:
+                it._wake()
+        while any([it._halo_step < self.step for it in beside]):
+            self._wake = self.process.waker()
+            Process.block(self.process)  # It spins, as MPI does, so give each rank a core.
+            self._wake = None
+
     def _advance(self) -> None:
-        node = self.rank % self.shape.nodes
-        sway = self.costs.sway * (-1) ** ((self.step + 3 * node) // 5)
-        self.process.compute(self.costs.step_s * (1 - node * self.costs.imbalance + sway))
+        if self.costs.halos:
+            self._swap_halos()
+        self.process.compute(self.costs.work_s(self.rank, self.rank % self.shape.nodes, self.step))
         if self.costs.reduces:
             self.steering.agree(1.0)
         self.steering.apply(self.step, self.step / 10)
@@ -170,13 +197,22 @@ class _PerProcess:
 class CoreWorld(World):
     """`lane` is as in `Shape`. With `spare`, each agent has a core to itself."""
 
-    def __init__(self, costs: Costs, lane: str = "boundary", spare: bool = False, gateways: int = 1, seed: int = 0):
-        nodes, never = 3, 10**6
+    def __init__(
+        self,
+        costs: Costs,
+        lane: str = "boundary",
+        spare: bool = False,
+        gateways: int = 1,
+        seed: int = 0,
+        nodes: int = 3,
+        ranks_per_core: int = 4,
+    ):
+        never = 10**6
         shape = Shape(
             gateways=gateways,
             stations=1,
             nodes=nodes,
-            ranks=nodes * RANKS_PER_CORE,
+            ranks=nodes * ranks_per_core,
             move_every=never,
             checkpoint_every=never,
             shared_cores=not spare,
@@ -187,7 +223,7 @@ class CoreWorld(World):
         )
         super().__init__(shape, seed)
         self.costs = costs
-        self.bare_step_s = RANKS_PER_CORE * costs.step_s + shape.collective_s
+        self._ranks_per_core = ranks_per_core
         self._cores: dict[str, Core] = {}
         self._answer_costs_s: dict[int, float] = {}  # by question
 
@@ -196,6 +232,21 @@ class CoreWorld(World):
         for it in (*self._clocks(), *self._work()):
             self.enter_context(it)
         return self
+
+    def bare_s(self, first: int, last: int) -> float:
+        """With no steering, the time from when all ranks have come to one step until they have come to another."""
+        costs, ranks, nodes = self.costs, self.shape.ranks, self.shape.nodes
+        ended, came_at = [0.0] * nodes, {}
+        for step in range(1, last + 1):
+            came_at[step] = max(ended)
+            reach = nodes if costs.reduces else int(costs.halos)
+            ended = [
+                max(ended[max(node - reach, 0) : node + reach + 1])
+                + costs.reduces * self.shape.collective_s
+                + sum([costs.work_s(rank, node, step) for rank in range(node, ranks, nodes)])
+                for node in range(nodes)
+            ]
+        return came_at[last] - came_at[first]
 
     def new_process(self, name: str, host: str) -> Process:
         process = self.processes[name] = Pinned(self.scheduler, self.network, name, host)
@@ -230,13 +281,15 @@ class CoreWorld(World):
             known.update(dict.fromkeys(numbers, each_s))
             self._running().compute(each_s * len(numbers))
 
-        def answer(board: Any, outbox: Any, asked: list[Any], *args: Any) -> None:
+        def answer(board: Any, outbox: Any, asked: list[Any], mark: Any, *args: Any) -> None:
+            hot = self.cluster.nodes[int(_drawn(mark[0]) * 127.5) % self.shape.nodes]
+            each_s = costs.query_s * (not costs.hot_spot or self._running().host == hot)
             for batches in asked:
-                work_on(batches[3] if batches[3:] else board.questions(*batches)[2], costs.query_s)
-                in_ranks(board, outbox, [batches], *args)
+                work_on(batches[3] if batches[3:] else board.questions(*batches)[2], each_s)
+                in_ranks(board, outbox, [batches], mark, *args)
 
         def read(asked: Any, *args: Any) -> Any:
-            work_on(asked.questions, costs.view_s if asked.ask else RANKS_PER_CORE * costs.query_s)
+            work_on(asked.questions, costs.view_s if asked.ask else self._ranks_per_core * costs.query_s)
             return in_agents(asked, *args)
 
         def priced(answers: Any) -> dict[int, batch.Answer]:

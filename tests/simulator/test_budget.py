@@ -172,3 +172,43 @@ def test_a_solver_with_no_reduction_is_charged_what_an_overload_adds(imbalance, 
         stretch = measure(world, LASTING_S)
     assert BUDGET / 2 < stretch.added < BUDGET
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
+
+
+CHAINS = {"even": {}, "uneven": {"imbalance": 0.02, "jitter": 0.02}, "moody": {"moods": 0.15, "jitter": 0.05}}
+
+
+@contextmanager
+def chain(kind: str, **costs: float) -> Iterator[CoreWorld]:
+    """Like examples/stencil.py: a row of ranks that swap halos, and have no reduction."""
+    solver = Costs(step_s=0.035, wake_s=1e-4, halos=True, **{"reduces": False} | CHAINS[kind] | costs)
+    with CoreWorld(solver, nodes=10, ranks_per_core=1) as world:
+        world.boot()
+        world.run(2)
+        yield world
+
+
+@pytest.mark.parametrize("kind", CHAINS)
+def test_a_chain_of_halo_exchanges_serves_a_load_that_fits_and_says_what_it_adds(kind):
+    with chain(kind, query_s=1.6e-4) as world:
+        team = Team(world, "team", 10)
+        queries, commands = Stream(team, probe, 60), Stream(team, churn, 2)
+        world.run(ONSET_S)
+        stretch = measure(world, 10)
+    assert queries.served == commands.served == 1
+    assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
+
+
+def test_bursts_that_hit_a_chain_at_different_ranks_are_held_to_the_budget():
+    with chain("even", query_s=4e-4, hot_spot=True) as world:
+        Stream(Team(world, "greedy", 10), probe, 200)
+        world.run(ONSET_S)
+        assert BUDGET / 3 < measure(world, 10).added < BUDGET
+
+
+def test_bursts_that_neighbours_inherit_before_a_reduction_are_held_to_the_budget():
+    with chain("even", query_s=4e-4, hot_spot=True, reduces=True, jitter=0.005) as world:
+        Stream(Team(world, "greedy", 10), probe, 200)
+        world.run(ONSET_S)
+        stretch = measure(world, 15)
+    assert BUDGET / 2 < stretch.added < BUDGET
+    assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)

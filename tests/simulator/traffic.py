@@ -109,10 +109,13 @@ class Stretch:
 def measure(world: CoreWorld, seconds: float) -> Stretch:
     """Run for about so long, from one step's end to another's."""
 
+    def last_step() -> int:
+        return min([it.step for it in world.job.ranks])
+
     def finish_step() -> tuple[float, int]:
-        step = world.job.step
-        world.until(lambda: world.job.step > step, "the step has not ended")
-        return world.now, world.job.step
+        step = last_step()
+        world.until(lambda: last_step() > step, "the step has not ended")
+        return world.now, last_step()
 
     began, first = finish_step()
     shown = []
@@ -120,4 +123,4 @@ def measure(world: CoreWorld, seconds: float) -> Stretch:
         world.run(0.25)
         shown.append(world.roles["gateway0"].run_state.allowance.share)
     ended, last = finish_step()
-    return Stretch((ended - began) / (last - first) / world.bare_step_s - 1, sum(shown) / len(shown))
+    return Stretch((ended - began) / world.bare_s(first, last) - 1, sum(shown) / len(shown))

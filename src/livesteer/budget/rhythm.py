@@ -33,6 +33,7 @@ _OVERDRAWN_S = 10.0
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
+_TRIALS_SHARE = 0.02  # of the budget, for finding out whether ballots that block have become cheap again
 
 
 class Rhythm:
@@ -47,6 +48,7 @@ class Rhythm:
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.overdrawn = False  # commands have taken far more than their rate
         self._lane = LaneChoice()
+        self._blocking_owes_s = 0.0  # what the last ballots that blocked have cost
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
         self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
         self._uncopied_s = 0.0
@@ -89,9 +91,13 @@ class Rhythm:
         gap_s = min(reading.ballot_s / share, _BALLOT_GAP_S_MAX)
         self.skipped_steps = min(max(int(gap_s / step_s) - 1, 0), _SKIPPED_MAX)
         span = self.span_steps
+        self._blocking_owes_s -= _TRIALS_SHARE * budget * reading.elapsed_s
+        may_block = self._blocking_owes_s <= 0 and not reading.signals.short
         if reading.drift > share and reading.drift_s_max > share * reading.elapsed_s:
+            if not span:
+                self._blocking_owes_s = min(reading.drift, 4 * budget) * min(reading.elapsed_s, 2 * PERIOD_S)
             span += 1 + span // 4
-        elif reading.drift < share / 8 and (span > 1 or not reading.signals.short):  # trying no span takes spare budget
+        elif reading.drift < share / 8 and (span > 1 or may_block):
             span -= 1 + span // 8
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
         if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:

@@ -132,6 +132,10 @@ class Sensor(Sums):
         """What it has taken to get at the solver's arrays for one boundary's answers."""
         self.fetch_s += (min(fetch_s, 3 * self.fetch_s + QUICK_S_MAX) - self.fetch_s) / 2
 
+    def forget_drift(self) -> None:
+        """The waits for ballots that blocked say nothing about those that have a span."""
+        self._recent = (0.0, 0.0)
+
     def stop(self) -> None:
         if not self._stopped:
             self._stopped = clock.now_s(), self._look()

@@ -81,7 +81,10 @@ class Accounts:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands))
         controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget)
         controller.allowance = replace(controller.allowance, commands_step=self._voted_step, crowding=-votes[2])
+        blocked = not rhythm.span_steps
         rhythm.settle(reading, controller)
+        if blocked != (not rhythm.span_steps):
+            self.sensor.forget_drift()
         ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1))
         # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
         period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
