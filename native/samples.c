@@ -273,6 +273,7 @@ static void read_probe(const Sampling *sampling, const Item *item, const Cells *
 }
 
 int answer_probe(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
+    if (question->body.segments) return answer_line(mesh, question, out, area); /* a list of points */
     Item item = {.end = {1, 1}};
     Sampling sampling = {mesh, question, read_probe, .items = {(char *)&item}};
     bool twice = false;

@@ -1,7 +1,7 @@
 """Everything that the simulator replaces in the product, and the marks that show which branches a run reached.
 
 Replaced: clocks, the kernels' times, sleep, rank 0's blocking socket and its nonce, links' proofs,
-CPU affinity, ranks' processes, and the threads for slow views.
+CPU affinity, ranks' processes, and the threads for slow views and for records.
 Left out: bulk data, which uses threads, and late bells, which use the kernel's timers.
 """
 
@@ -35,6 +35,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.log.rules import Draft
 from livesteer.model.cluster import split_address
+from livesteer.past.store import Store
 from livesteer.rank import lane
 from livesteer.rank.ballot import Ballot
 from livesteer.tree.uplink import Uplink
@@ -53,6 +54,7 @@ _SIMULATED = (
     "gateway",
     "log",
     "model",
+    "past",
     "rank",
     "station",
     "tree",
@@ -77,6 +79,18 @@ class _NoBulk:
 
     def close(self) -> None:
         pass
+
+
+class _Disk:
+    """In place of the thread of the past's store."""
+
+    def __init__(self) -> None:
+        self.end = lambda: None
+
+    async def run(self, work: Callable[[], Any]) -> Any:
+        result = work()
+        await asyncio.sleep(1e-3)
+        return result
 
 
 class _NoListener:
@@ -154,6 +168,9 @@ def installed(world: World) -> Iterator[None]:
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),
         patch("livesteer.agent.agent.Listener", _NoListener),
         patch.multiple("livesteer.agent.portions", _PORTION_BYTES=100, WHOLE_BYTES_MAX=400),  # for toy answers
+        patch("livesteer.past.peers.DiskThread", _Disk),
+        patch.multiple("livesteer.past.store", FREE_BYTES_MIN=0, SEGMENT_TURNS_MAX=25),
+        watch(Store, "__init__", after=lambda store, _: world.scheduler.running.on_death.append(store.close)),
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),

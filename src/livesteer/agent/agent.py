@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any
 
 from livesteer.agent.answers import Answerer, Later
+from livesteer.agent.backlog import Backlog
 from livesteer.agent.bulk.port import BulkPort
 from livesteer.agent.courier import Courier
 from livesteer.agent.frames import NodeFrames
@@ -53,6 +54,7 @@ class Agent:
         self._placed: tuple[int, bytes] = (0, b"")
         self._budget = 0.0
         self._wariness = Wariness()
+        self._backlog = Backlog()
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
         self._noted_at, self._unnoted = -math.inf, False
         self._survey_at, self._survey_s = 0.0, _SURVEY_S_MIN
@@ -188,6 +190,9 @@ class Agent:
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
         answers, link = ranks.take_answers(), self._uplink.link
+        for message in answers:
+            if message.serial == tree.TURN:
+                self._backlog.keep(message)
         reported = True
         if answers:
             courier.note_words(frames.readers)
@@ -250,6 +255,8 @@ class Agent:
                 self._ranks.note_watched()
         elif isinstance(message, tree.Stand):
             self._standing.take(message)
+        elif isinstance(message, tree.Recall):
+            self._recall(link, message)
         elif isinstance(message, Rewind):
             self._reporter.receipts.rewind(message)
             self._look()
@@ -258,6 +265,12 @@ class Agent:
             self._show_budget()
             self._box.serve(message.attempt)
             self.frames.outlive(message.attempt)
+
+    def _recall(self, link: Link, recall: tree.Recall) -> None:
+        for message in self._backlog.recall(recall, self.frames.ranks):
+            link.post(message)
+        link.flush()
+        self.meter.charge_reports()
 
     def _show_budget(self) -> None:
         if self._ranks.board:

@@ -23,13 +23,15 @@ def in_portions(messages: list[tree.Answers], board: Board) -> list[tree.Answers
     turns: list[tuple[int, float, tree.Answers]] = []
     for message in messages:
         portions, step = _cut(message, board), message.mark.step if message.mark else 0
-        turns += [(step, at / len(portions) + (it.serial == tree.STANDING), it) for at, it in enumerate(portions)]
+        turns += [(step, at / len(portions) + (it.serial != tree.BOUNDARY), it) for at, it in enumerate(portions)]
     return [it for *_, it in sorted(turns, key=lambda turn: turn[:2])]
 
 
 def _cut(message: tree.Answers, board: Board) -> list[tree.Answers]:
     (first, last), records = message.answered, message.records[0]
     if len(records) <= _PORTION_BYTES or not 0 < last - first < BATCHES or message.asked != message.answered:
+        return [message]
+    if message.serial != tree.BOUNDARY:
         return [message]
     asked = [batches.numbers(board.questions(message.gateway, it, it)[2]) for it in range(first, last + 1)]
     numbers = [number for batch in asked for number in batch]

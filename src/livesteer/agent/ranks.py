@@ -119,7 +119,7 @@ class NodeRanks:
             asked, answered = (numbers[0], numbers[1]), (numbers[2], numbers[3])
             mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), _packed(ranks)
             records = [memoryview(batches.join(batches.fit(buffers)))]
-            serial = tree.STANDING if asked[0] < 0 else tree.BOUNDARY
+            serial = tree.TURN if gateway == tree.EVERY_GATEWAY else tree.STANDING if asked[0] < 0 else tree.BOUNDARY
             messages.append(
                 tree.Answers(gateway, self.attempt, serial, asked, answered, members, records, mark, allowance)
             )

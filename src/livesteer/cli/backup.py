@@ -24,13 +24,14 @@ _data = click.option(
 @options.folder
 @_data
 def backup(file: Path, folder: Path, data: Path | None) -> None:
-    """Copy the run's log and large arrays to FILE, for `init --resume --from`.
+    """Copy the run's log, large arrays, records and tracks to FILE, for `init --resume --from`.
 
     The run may be live or stopped. FILE appears whole or not at all, and replaces only an earlier backup.
     """
     from livesteer.log import export_run
+    from livesteer.past.backups import add_past
 
-    asyncio.run(export_run(folder, file, data))
+    asyncio.run(export_run(folder, file, data, add_past=add_past))
     click.echo(f"Wrote {file}")
 
 
@@ -79,7 +80,7 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
     note_attempt(folder, seed.run_id, seed.attempt)
     kept = {
         name: getattr(old, name)
-        for name in ("budget", "shared_cores", "gather_dir")
+        for name in ("budget", "shared_cores", "gather_dir", "store_bytes")
         if old and not options.is_given(name)
     }
     if old:

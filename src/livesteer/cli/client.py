@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from livesteer.cli import client_schedules
+from livesteer.cli import client_past, client_schedules
 from livesteer.cli.client_commands import command_arguments, follow, wait_option
 from livesteer.cli.client_options import connected, connection_options, last_kept_option, open_run, split_line
 from livesteer.cli.client_tokens import token
@@ -262,4 +262,16 @@ def _export(target: str | None, path: Path, data: str | None) -> None:
     click.echo(f"Wrote {path}")
 
 
-COMMANDS = [status, objects, query, query_all, watch, command, *client_schedules.COMMANDS, history, budget, token]
+COMMANDS = [
+    status,
+    objects,
+    query,
+    query_all,
+    watch,
+    command,
+    *client_schedules.COMMANDS,
+    *client_past.COMMANDS,
+    history,
+    budget,
+    token,
+]

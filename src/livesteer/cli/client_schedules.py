@@ -25,7 +25,7 @@ def command_all(run: Run, as_json: bool, lines: tuple[str, ...], wait: bool) -> 
     \b
     livesteer command-all 'breach set inflow=900' 'water add level 0.5 region=town'
     """
-    calls = [_read_line(run, line) for line in lines]
+    calls = [read_line(run, line) for line in lines]
     follow(run, lambda: run.command_all(calls), wait, as_json)
 
 
@@ -42,7 +42,7 @@ def schedule(run: Run, as_json: bool, words: tuple[str, ...], together: bool, wa
     \b
     livesteer schedule breach set inflow=0 --at-time 3600
     """
-    action: Any = [[_read_line(run, line) for line in typed(words)]] if together else _read_words(run, list(words))
+    action: Any = [[read_line(run, line) for line in typed(words)]] if together else _read_words(run, list(words))
     follow(run, lambda: run.schedule(*action, **moment), wait, as_json)
 
 
@@ -65,7 +65,7 @@ def cancel(run: Run, as_json: bool, index: int, wait: bool) -> None:
     follow(run, lambda: run.cancel(index), wait, as_json)
 
 
-def _read_line(run: Run, line: str) -> tuple[str, str, dict[str, Any]]:
+def read_line(run: Run, line: str) -> tuple[str, str, dict[str, Any]]:
     return _read_words(run, split_line(line))
 
 

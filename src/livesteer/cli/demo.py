@@ -122,6 +122,7 @@ _run_id = click.option("--run", "run_id", metavar="ID", help="Resume this earlie
     "--checkpoints/--no-checkpoints", "keep_checkpoints", default=True, help="Whether Saltmarsh writes checkpoints."
 )
 @options.budget
+@options.store_size
 @click.option("--mpi", is_flag=True, help="Run the ranks under mpiexec.")
 @_pin("ranks", "One core for each rank, such as 0-15.")
 @_pin("agents", "One core for each agent, or 'ranks' for those of its node's ranks.")
@@ -155,6 +156,7 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
     "--restarts", type=click.IntRange(min=0), metavar="N", help="After a rank dies, end the others and start again."
 )
 @options.budget
+@options.store_size
 @options.shm_dir
 @options.gather_dir
 @click.argument("command", nargs=-1, required=True)
@@ -285,6 +287,7 @@ def _as_last_time(folder: Path, run_id: str | None, saltmarsh: tuple[str, ...]) 
         "nodes": len(saved.cluster.nodes),
         "gateways": len(saved.cluster.gateways),
         "budget": saved.cluster.budget,
+        "store_bytes": saved.cluster.store_bytes,
         "ranks": saved.ranks,
         "cell_size": saved.cell_size,
     }

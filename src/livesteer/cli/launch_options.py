@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import re
 import secrets
 from collections.abc import Callable
 from functools import wraps
@@ -14,7 +15,7 @@ import click
 from click.core import ParameterSource
 
 from livesteer.launch.hosts import expand_hosts
-from livesteer.model.cluster import Cluster, LogPlace
+from livesteer.model.cluster import STORE_BYTES, Cluster, LogPlace
 from livesteer.model.errors import UsageError
 
 COUNT = click.IntRange(min=1)
@@ -66,6 +67,14 @@ def one_host(ctx: click.Context, param: click.Parameter, text: str | None) -> st
     return text
 
 
+def _size(ctx: click.Context, param: click.Parameter, text: str) -> int:
+    found = re.fullmatch(r"([0-9]{1,15}(?:\.[0-9]*)?) ?(?:([kmgt])(i?))?b?", text.lower())
+    size = found and float(found[1]) * (1024 if found[3] else 1000) ** " kmgt".index(found[2] or " ")
+    if not size or not 1e4 <= size <= 1e15:
+        raise click.BadParameter(f"{text!r} is not a size from 10kB to 1000TB, such as 500MB or 20GB")
+    return int(size)
+
+
 def is_given(name: str) -> bool:
     return click.get_current_context().get_parameter_source(name) not in (None, ParameterSource.DEFAULT)
 
@@ -91,5 +100,13 @@ gather_dir = click.option(
     type=click.Path(exists=True, file_okay=False, resolve_path=True),
     callback=lambda context, option, path: path or "",
     help="A shared folder within which clients may have the nodes write gathers.",
+)
+store_size = click.option(
+    "--store-size",
+    "store_bytes",
+    metavar="SIZE",
+    default=f"{STORE_BYTES // 10**9}GB",
+    callback=_size,
+    help="How much of records each gateway keeps, such as 500MB. The oldest go first.",
 )
 shm_dir = click.option("--shm-dir", type=FOLDER, default="/dev/shm", help="Each node's shared memory.")

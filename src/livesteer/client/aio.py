@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.client import arguments, compound
+from livesteer.client import arguments, compound, past
 from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import PendingCommand
@@ -22,7 +22,7 @@ from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
 from livesteer.client.topology import FileWatch
-from livesteer.model.entries import CANCEL, DEFINE, ENTRY_BYTES_MAX, FORGET, GROUP, SCHEDULE, Outcome
+from livesteer.model.entries import ALARM, CANCEL, DEFINE, ENTRY_BYTES_MAX, FORGET, GROUP, RECORD, SCHEDULE, Outcome
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
@@ -200,6 +200,53 @@ class Run:
         """As an object's `define`."""
         args = {"object": object, "name": name, "expression": expression, "unit": unit}
         return self._send(api.Call("", DEFINE, args), {}, timeout)
+
+    def record(
+        self,
+        name: str,
+        object: str,
+        view: str,
+        args: Mapping[str, Any] | None = None,
+        *,
+        every: int | None = None,
+        every_time: float | None = None,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Ticket]:
+        """Keep a view's replies, with no client connected: at every step, or so many steps or so much time apart."""
+        given = past.record(self.__getitem__, name, (object, view, args), every, every_time)
+        return self._send(api.Call("", RECORD, given), {}, timeout)
+
+    def alarm(
+        self,
+        name: str,
+        object: str,
+        view: str,
+        args: Mapping[str, Any] | None = None,
+        *,
+        above: float | None = None,
+        below: float | None = None,
+        then: Iterable[Any] | None = None,
+        timeout: float | None = None,
+    ) -> asyncio.Future[Ticket]:
+        """Test a view at every step, and fire once it is beyond a limit. `then` is a list as for `command_all`."""
+        given = past.alarm(self.__getitem__, name, (object, view, args), above, below, then)
+        return self._send(api.Call("", ALARM, given), {}, timeout)
+
+    async def series(
+        self, name: str, since_step: int | None = None, until_step: int | None = None, *, timeout: float | None = None
+    ) -> past.Series:
+        """A record's values over time. Both steps are included."""
+        return await past.series(partial(self._ask, timeout=timeout), name, since_step, until_step)
+
+    async def recorded(
+        self, name: str, *, at_step: int | None = None, at_time: float | None = None, timeout: float | None = None
+    ) -> Reply:
+        """A record's newest reply at or before a step or a model time, or its newest of all."""
+        return await past.recorded(partial(self._ask, timeout=timeout), name, at_step, at_time)
+
+    async def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
+        """The alarms that have not been forgotten, whether they have fired or not."""
+        return (await self._ask(api.ListAlarms(0), timeout)).alarms
 
     async def orders(self, timeout: float | None = None) -> list[Order]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""

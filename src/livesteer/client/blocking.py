@@ -19,7 +19,7 @@ from typing import Any
 
 import uvloop
 
-from livesteer.client import aio, compound, ticket
+from livesteer.client import aio, compound, past, ticket
 from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.places import Target
 from livesteer.client.reply import Reply, whole
@@ -283,6 +283,56 @@ class Run:
     def define(self, object: str, name: str, expression: str, unit: str = "", timeout: float | None = None) -> Ticket:
         """As an object's `define`."""
         return Ticket(self._worker, self._worker.call(self._inner.define, object, name, expression, unit, timeout))
+
+    def record(
+        self,
+        name: str,
+        object: str,
+        view: str,
+        args: Mapping[str, Any] | None = None,
+        *,
+        every: int | None = None,
+        every_time: float | None = None,
+        timeout: float | None = None,
+    ) -> Ticket:
+        """Keep a view's replies, with no client connected: at every step, or so many steps or so much time apart."""
+        past.record(find := _Finder(self, timeout), name, (object, view, args), every, every_time)  # to find new ones
+        named = {"every": every, "every_time": every_time, "timeout": find.left()}
+        return Ticket(self._worker, self._worker.call(self._inner.record, name, object, view, args, **named))
+
+    def alarm(
+        self,
+        name: str,
+        object: str,
+        view: str,
+        args: Mapping[str, Any] | None = None,
+        *,
+        above: float | None = None,
+        below: float | None = None,
+        then: Iterable[Any] | None = None,
+        timeout: float | None = None,
+    ) -> Ticket:
+        """Test a view at every step, and fire once it is beyond a limit. `then` is a list as for `command_all`."""
+        then = list(then) if isinstance(then, Iterator) else then
+        past.alarm(find := _Finder(self, timeout), name, (object, view, args), above, below, then)  # to find new ones
+        named = {"above": above, "below": below, "then": then, "timeout": find.left()}
+        return Ticket(self._worker, self._worker.call(self._inner.alarm, name, object, view, args, **named))
+
+    def series(
+        self, name: str, since_step: int | None = None, until_step: int | None = None, *, timeout: float | None = None
+    ) -> past.Series:
+        """A record's values over time. Both steps are included."""
+        return self._worker.call(self._inner.series, name, since_step, until_step, timeout=timeout)
+
+    def recorded(
+        self, name: str, *, at_step: int | None = None, at_time: float | None = None, timeout: float | None = None
+    ) -> Reply:
+        """A record's newest reply at or before a step or a model time, or its newest of all."""
+        return self._worker.call(self._inner.recorded, name, at_step=at_step, at_time=at_time, timeout=timeout)
+
+    def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
+        """The alarms that have not been forgotten, whether they have fired or not."""
+        return self._worker.call(self._inner.alarms, timeout)
 
     def orders(self, timeout: float | None = None) -> list[Order]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""

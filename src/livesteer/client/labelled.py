@@ -60,6 +60,22 @@ def to_xarray(reply: ReplyLike) -> Any:
     return netcdf.placed(xarray.DataArray(value, coords | when, dims, name, attrs), reply.spec, _spacing(result))
 
 
+def series_to_xarray(series: Any, newest: ReplyLike | None) -> Any:
+    """Of a `past.Series`. The newest reply gives the coordinates, except those that may differ from step to step."""
+    xarray, values, mask = library("xarray", "xarray"), np.ma.getdata(series.values), np.ma.getmaskarray(series.values)
+    dims, coords = _coordinates(newest, values[-1]) if newest and values.ndim > 1 else ([], {})
+    if series.columns:
+        dims, coords = ["column"], {"column": list(series.columns)}
+    elif "id" in dims:
+        dims, coords = ["row", *dims[1:]], {}
+    coords |= {"time": ("time", series.times, time_unit_of(newest.spec, "units") if newest else {})}
+    coords |= {"step": ("time", series.steps)}
+    attrs = ({"units": series.unit} if series.unit else {}) | {"attempt": series.attempt, "gaps": len(series.gaps)}
+    values = with_gaps(series.name, values, mask) if mask.any() else values
+    array = xarray.DataArray(values, coords, ["time", *dims], series.name, attrs)
+    return netcdf.placed(array, newest.spec, _spacing(newest.result)) if newest else array
+
+
 def save(reply: ReplyLike, path: PathLike, overwrite: bool) -> None:
     suffix = Path(path).suffix.lower()
     if suffix not in SUFFIXES:
@@ -116,6 +132,8 @@ def _coordinates(reply: ReplyLike, value: np.ndarray) -> tuple[list[str], dict[s
         distance = np.linspace(0, reached[-1], len(value))
         points = np.column_stack([np.interp(distance, reached, axis) for axis in vertices.T])
         return ["distance"], {"distance": distance} | _positions("distance", points)
+    if reply.view == "probe" and value.ndim == 1 and np.ndim(reply.args.get("at", 0)) == 2:
+        return ["point"], _positions("point", reply.args["at"])
     if "ids" in result and value.ndim:
         dims = ["id", *(f"dim_{axis}" for axis in range(1, value.ndim))]
         return dims, {"id": result["ids"]} | _positions("id", result.get("positions", ()))

@@ -26,9 +26,12 @@ class Numbered(Struct):
 
 _DECODER, _NUMBERED = codec.decoder(api.Request | AskTicket), codec.decoder(Numbered)
 _DECODED_BYTES_MAX = 32 << 20
-_READS = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
+_READS: frozenset[type] = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
+_READS |= {api.ReadSeries, api.ReadRecorded, api.ListAlarms}
 _OF_COMMANDS = frozenset((api.Submit, api.Await))
-_ASKED_AGAIN_FREELY = frozenset((api.Reply, api.Replies, api.Records, api.Status, api.Catalogue))
+_ASKED_AGAIN_FREELY = frozenset(
+    (api.Reply, api.Replies, api.Records, api.Status, api.Catalogue, api.Series, api.Recorded)
+)
 _REQUEST_BYTES = 2048  # what the gateway keeps for any request
 _QUERY_BYTES_MAX = 12 << 20  # so that the largest query leaves room for its own reply
 _ID = struct.Struct(">Bq")  # MessagePack's widest form of an integer

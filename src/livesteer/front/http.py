@@ -114,6 +114,17 @@ class CommandOptions(SeenOptions):
     void: bool = False
 
 
+class SeriesOptions(Options):
+    since_step: api.Step | None = None
+    until_step: api.Step | None = None
+    values: bool = True
+
+
+class RecordedOptions(Options):
+    at_step: api.Step | None = None
+    at_time: float | None = None
+
+
 class Budget(Struct, forbid_unknown_fields=True):
     budget: float
 
@@ -143,6 +154,10 @@ def make_app(connections: Connections) -> web.Application:
             web.get("/api/schedules", _schedules),
             web.delete("/api/schedules/{index:[0-9]{1,18}}", _cancel),
             web.get("/api/commands/{index:[0-9]{1,18}}", _outcome),
+            web.post("/api/{kind:record|alarm}s", _kept_view),
+            web.get("/api/records/{name:[^/]+}", _recorded),
+            web.get("/api/records/{name:[^/]+}/series", _series),
+            web.get("/api/alarms", _alarms),
             web.put("/api/budget", _budget),
             web.get("/api/ws", _websocket),
             web.get("/metrics", _metrics),
@@ -312,6 +327,10 @@ async def _replies(request: web.Request, answer: Any, options: ViewOptions) -> w
     if not options.allow_partial and (partial := next((reply for reply in replies if reply.missing), None)):
         failure = api.Failure(0, Incomplete.code, f"{shortfall(partial)}; allow_partial=1 accepts what arrived")
         return await _stream_json(request, text.fields(failure) | {"reply": body}, 503, {"Retry-After": "1"})
+    return await _with_arrays(request, body)
+
+
+async def _with_arrays(request: web.Request, body: dict[str, Any]) -> web.StreamResponse:
     if request.headers.get(hdrs.ACCEPT) != BINARY:
         return await _stream_json(request, body)
     pieces, binary = text.to_frame(body)
@@ -372,6 +391,32 @@ async def _schedules(request: web.Request) -> web.StreamResponse:
 async def _cancel(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), CommandOptions)
     return await _submit(request, options, "", CANCEL, {"index": int(request.match_info["index"])})
+
+
+async def _kept_view(request: web.Request) -> web.StreamResponse:
+    options, args = await _call(request, CommandOptions, {})
+    return await _submit(request, options, "", request.match_info["kind"], args)
+
+
+async def _recorded(request: web.Request) -> web.StreamResponse:
+    it = _options(dict(request.query), RecordedOptions)
+    answer = await _ask(
+        request, api.ReadRecorded(0, request.match_info["name"], it.at_step, it.at_time, it.timeout), it
+    )
+    return _failure(answer) if isinstance(answer, api.Failure) else await _replies(request, answer.reply, ViewOptions())
+
+
+async def _series(request: web.Request) -> web.StreamResponse:
+    it, name = _options(dict(request.query), SeriesOptions), request.match_info["name"]
+    answer = await _ask(request, api.ReadSeries(0, name, it.since_step, it.until_step, it.values, it.timeout), it)
+    if isinstance(answer, api.Failure):
+        return _failure(answer)
+    return await _with_arrays(request, {key: item for key, item in text.fields(answer).items() if key != "newest"})
+
+
+async def _alarms(request: web.Request) -> web.StreamResponse:
+    options = _options(dict(request.query), Options)
+    return await _json(request, await _ask(request, api.ListAlarms(0, options.timeout), options))
 
 
 async def _submit(

@@ -16,11 +16,13 @@ from livesteer.gateway import orders
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.command_kinds import guess
+from livesteer.gateway.past import defining
 from livesteer.gateway.placing import with_regions_placed
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
 from livesteer.model.definitions import define, with_definitions
 from livesteer.model.entries import (
+    ALARM,
     CANCEL,
     DEFINE,
     ENTRY_BYTES_MAX,
@@ -29,6 +31,7 @@ from livesteer.model.entries import (
     GROUP,
     KINDS,
     ORDER_KINDS,
+    RECORD,
     SCHEDULE,
     Blob,
     Command,
@@ -78,6 +81,8 @@ class BodyEncoder:
             asked = _read(call, api.Define)
             spec = with_definitions(self._run_state.spec(asked.object), self._run_state.expected_orders().of(DEFINE))
             return define(spec, asked.name, asked.expression, asked.unit)
+        if call.command in (RECORD, ALARM):
+            return self._kept_view(call)
         if call.command == FORGET:
             return Command("", FORGET, {"name": _read(call, api.Forget).name})
         raise BadRequest(f"the run has no command {brief(call.command)}; its own are {', '.join(sorted(KINDS))}")
@@ -110,6 +115,14 @@ class BodyEncoder:
         if len(command.uploads) != len(uploads):
             raise BadRequest("an upload belongs to none of the commands")
         return command
+
+    def _kept_view(self, call: api.Call) -> Command:
+        if len(self._log.with_orders) >= defining.LOGGED_MAX:
+            raise BadRequest(f"a run may log {defining.LOGGED_MAX} commands about records and alarms in all")
+        if call.command == RECORD:
+            return defining.record(self._run_state, _read(call, api.NewRecord))
+        asked = _read(call, api.NewAlarm)
+        return defining.alarm(self._run_state, asked, self._group([_within(call, it) for it in asked.then], []).parts)
 
     def _schedule(self, schedule: api.Schedule) -> Command:
         """Only the ranks can say for certain that its moment has passed, so that is left to them."""

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -21,6 +21,8 @@ from livesteer.gateway.feed import LogFeed
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.history import read_history
 from livesteer.gateway.log_server import LogServer
+from livesteer.gateway.past import defining
+from livesteer.gateway.past.service import Past
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
@@ -49,6 +51,7 @@ class Gateway:
         self.cluster, self.index, self.log, self.folder, self.listen = cluster, index, log, folder, listen
         self.counters: Counter[str] = Counter()
         self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}  # for callers, by request
+        self.seed: Path | None = None  # the backup that the run has been restored from
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings, self._log_unread = tree.Settings(0, None), log.is_unread
         self._histories = asyncio.Semaphore(2)  # each loads megabytes before its front can count them
@@ -73,6 +76,9 @@ class Gateway:
         self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
         self._log_server = LogServer(cluster, log, self.recorder, self.tallies)
         self._feed = LogFeed(log, self.recorder, self.spawn)
+        self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder)
+        self.past.copies.seed = self.seed
+        self.services[tree.Trade] = self.past.copies.serve
         mover = Mover(cluster, log, self.children)
         self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
         self.spawn(mover.keep_up())
@@ -82,6 +88,7 @@ class Gateway:
         await self.children.listen(cluster.gateways[self.index].tree, self.listen)
 
     async def close(self) -> None:
+        await self.past.close()
         self.children.close()
         self.subscriptions.shut()
         self._convoy.close()
@@ -109,7 +116,14 @@ class Gateway:
                     and run_state.heard
                     and not (request.void or self.log.sealed)
                 ):
-                    self.spawn(self._submit_once_heard(caller, request, respond))
+                    self.spawn(
+                        self._submit_after(
+                            claims.hear_out(run_state, self.tallies, request.seen), caller, request, respond
+                        )
+                    )
+                elif caller.can_steer and defining.wants_trial(run_state, request):
+                    trial = defining.time_view(run_state, self.queries.submit, caller, request)
+                    self.spawn(self._submit_after(trial, caller, request, respond))
                 else:
                     self.commands.submit(caller, request, respond)
             else:
@@ -172,6 +186,8 @@ class Gateway:
             self.tallies.renew(renewed)
         self._run_state_changed()
         self.recorder.roster_changed()
+        self.past.collector.roster_changed()
+        self.past.follow()
 
     def reported(self, child: Child) -> None:
         before, shown = self.run_state.vitals, self.run_state.published
@@ -184,7 +200,9 @@ class Gateway:
             self.recorder.poke()
 
     def received(self, child: Child, message: Any) -> None:
-        if type(message) is tree.Answers:
+        if type(message) is tree.Answers and message.serial == tree.TURN:
+            self.past.collector.take(message)
+        elif type(message) is tree.Answers:
             mark, allowance, run_state = message.mark, message.allowance, self.run_state
             if not run_state.has_stations:
                 self._convoy.hear(message)
@@ -202,6 +220,8 @@ class Gateway:
             self._feed.want(child.link, message.after)
         elif isinstance(message, Receipts):
             self.recorder.take(message)
+        elif isinstance(message, tree.Lacking):
+            self.past.collector.give_up(message)
 
     def _run_state_changed(self) -> None:
         self.queries.run_state_changed()
@@ -224,6 +244,7 @@ class Gateway:
             self._log_unread = False
             self.recorder.roster_changed()
         self._feed.log_changed()
+        self.past.follow()
         self.recorder.poke()
         settings = tree.Settings(self.log.attempt, self._budgets.chosen, self.log.budget_changes)
         if settings != self._settings:
@@ -231,9 +252,11 @@ class Gateway:
             for child in self.children.by_name.values():
                 child.link.send(settings)
 
-    async def _submit_once_heard(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
+    async def _submit_after(
+        self, first: Awaitable[None], caller: Caller, request: api.Submit, respond: Respond
+    ) -> None:
         try:
-            await claims.hear_out(self.run_state, self.tallies, request.seen)
+            await first
             self.commands.submit(caller, request, respond)
         except SteeringError as error:
             respond(api.Failure.of(request.id, error))
@@ -267,6 +290,8 @@ class Gateway:
             case api.ListOrders():
                 await self.recorder.until(lambda: run_state.published and run_state.applied >= request.seen.index)
                 return api.OrderList(request.id, list(run_state.orders.live.values()))
+            case api.ReadSeries() | api.ReadRecorded() | api.ListAlarms():
+                return await self.past.answer(request)
             case api.History():
                 await self.recorder.hear_the_nodes()
                 if self.recorder.broken:  # a command that it lacks would seem safe to send again

@@ -59,17 +59,19 @@ class Queries:
 
     def submit(
         self, caller: Caller, request: api.Query | api.QueryAll, respond: Respond, path: str | None = None
-    ) -> None:
+    ) -> Flight:
         """`path` names a view that isn't declared, for the gateway's own use."""
         now, timeout_s = self._loop.time(), request.timeout_s
         deadline = now + (timeout_s - 0.25 if timeout_s > 2.5 else 0.9 * timeout_s)
         flight = Flight(caller, request, respond, now, deadline, path)
         if not (mark := self._place(flight, now, False)):
-            return
+            return flight
         if self._flights.open or mark is NEXT_BOUNDARY or not self.boarding.is_prompt:
-            return self._board(flight, mark)
-        self._flights.launch([flight], mark)
-        self._keep_sweeping()
+            self._board(flight, mark)
+        else:
+            self._flights.launch([flight], mark)
+            self._keep_sweeping()
+        return flight
 
     def run_state_changed(self) -> None:
         run_state, now = self._run_state, self._loop.time()

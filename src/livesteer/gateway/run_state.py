@@ -46,6 +46,7 @@ class RunState:
         self.specs: dict[str, ObjectSpec] = {}  # by name
         self.keys: dict[str, str] = {}  # their query keys
         self.disputed: set[str] = set()
+        self.timed_views: dict[bytes, float] = {}  # what a rank takes for those that are about to be recorded
         self.orders = Orders()  # in force. It is replaced at each change.
         self.orders_sent: list[SentOrder] = []  # through this gateway, and perhaps not applied yet
         self.undefinings = 0  # Counts the times that a definition has gone, so that its name may mean something else.
@@ -68,6 +69,7 @@ class RunState:
         self.lasting: tree.Mark | None = None  # the newest that the solver's writes don't spoil
         self.safe: tree.Mark | None = None  # the newest of those that no rank will drop if the run hangs
         self.step, self.time, self.applied = -1, 0.0, 0
+        self.step_time = 0.0  # the model time that a step has lately taken
         self.allowance = Allowance()
         self.overlapping: set[str] = set()  # the keys of meshes whose patches had more area than the domain
         self._weighed_step = -1  # The last at which every node reported its meshes' areas.
@@ -384,6 +386,7 @@ class RunState:
         if self.mark and self.mark.step > step:
             step, time = self.mark.step, self.mark.time
         if step > self.step:
+            self.step_time = (time - self.time) / (step - self.step) if self.step >= 0 else 0.0
             self.step, self.time, self.stepped_at = step, time, now
         self.watch(now)
 

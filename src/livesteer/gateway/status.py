@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 from livesteer.budget.allowance import KINDS
 from livesteer.gateway.blob_store import BlobStore
+from livesteer.gateway.past.service import Past
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.slow_parts import Survey
@@ -49,6 +50,7 @@ class Source(Protocol):
     children: Children
     recorder: Recorder
     blobs: BlobStore
+    past: Past
     counters: Counter[str]
 
     def budget(self) -> float: ...
@@ -81,6 +83,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     faults = [it for it in problems if it and it not in slow.values()] + run_state.problems()
     applied = min(log.saved, run_state.applied) if run_state.published else log.saved
     logged = log.head
+    problems += gateway.past.problems()
     if log.is_unread:
         logged, applied = max(vitals.held, run_state.applied), run_state.applied
         problems.append("the log has not been read yet, so the budget and the counts of commands are the nodes'")

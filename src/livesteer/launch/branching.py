@@ -35,6 +35,7 @@ from livesteer.log.opening import with_credentials_in
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import Branch, Cluster, LogPlace, load_cluster, split_address
 from livesteer.model.errors import UsageError
+from livesteer.past.backups import add_past
 from livesteer.rank.takeover import note_attempt
 
 
@@ -72,7 +73,7 @@ def _fill(
     port: int | None,
 ) -> Branched:
     found = list(checkpoints.find(checkpoint)) if checkpoint else []  # first, so that the log's copy is no older
-    asyncio.run(export_run(parent, backup := folder / "backup", data))
+    asyncio.run(export_run(parent, backup := folder / "backup", data, add_past=add_past))
     chosen = _first_that_fits(found, backup, skip)
     copy = chosen.copy_into(folder / checkpoints.FOLDER) if chosen else None
     cluster = _laid_out_like(with_credentials_in(parent, old), port)

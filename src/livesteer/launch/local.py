@@ -42,7 +42,7 @@ from livesteer.launch.simulation import SALTMARSH, Simulation, Streams
 from livesteer.launch.supervisor import GRACE_S, Job, JobState, describe_exit
 from livesteer.launch.supervisor_process import Supervision, tail
 from livesteer.launch.system import ONE_THREAD, raise_descriptor_limit
-from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
+from livesteer.model.cluster import FILE_NAME, STORE_BYTES, Cluster, LogPlace
 from livesteer.model.errors import SteeringError, UsageError
 
 if TYPE_CHECKING:
@@ -103,6 +103,7 @@ class LocalCluster:
     budget: float = 0.05
     pins: Pins = field(default_factory=Pins)
     held: Sequence[str] = ()  # not started until released
+    store_bytes: int = STORE_BYTES
     settings: Mapping[str, Any] = field(default_factory=dict)  # fields of Cluster
     route: Route | None = None
     wait: bool = True  # whether starting waits until queries work
@@ -197,7 +198,7 @@ class LocalCluster:
         direct = not self.cell_size and self.gateways == 1 and self.nodes <= DIRECT_NODES_MAX
         stations = [] if direct else [HOST] * len(cell_leaders(nodes, self.cell_size or CELL_SIZE_DEFAULT))
         crowd = crowd_settings(self.ranks + self.nodes + len(stations), len(os.sched_getaffinity(0)))
-        settings = {**crowd, "budget": self.budget, **self.settings}
+        settings = {**crowd, "budget": self.budget, "store_bytes": self.store_bytes, **self.settings}
         if old:
             if len(old.gateways) != self.gateways:
                 raise UsageError(f"the run has {len(old.gateways)} gateways, and resumes only with as many")

@@ -257,6 +257,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     from livesteer.front.server import Front
     from livesteer.gateway import Gateway
     from livesteer.log.opening import open_for_gateway
+    from livesteer.log.restoring import seed_path
     from livesteer.wire import secure, tree
 
     tls, data = server_tls(role), private_folder(role.data_folder(cluster))
@@ -266,6 +267,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     log = await open_for_gateway(cluster, Path(role.folder), data, role.index)
     stack.push_async_callback(log.close)
     gateway = Gateway(cluster, role.index, log, data, role.listen)
+    gateway.seed = seed_path(Path(role.folder), cluster) if cluster.restore else None
     address = _bound(role, place.public)
     front = Front(gateway, Path(role.folder), place.public, tls, listen=role.listen)
     front.connections.keyring.is_original = cluster.home == Path(role.folder).stat().st_ino

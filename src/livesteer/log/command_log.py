@@ -271,6 +271,20 @@ class CommandLog:
         return self._state.with_arrays
 
     @property
+    def with_orders(self) -> list[int]:
+        """The entries that may begin or end a record or an alarm, in order."""
+        return self._state.with_orders
+
+    @property
+    def origins(self) -> tuple[tuple[int, int, int], ...]:
+        return self._state.control.origins
+
+    @property
+    def last_step(self) -> int | None:
+        """At which the attempt closed."""
+        return self._state.control.last_step
+
+    @property
     def skipping(self) -> dict[int, int]:
         return self._state.control.skipping
 

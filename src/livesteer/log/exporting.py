@@ -6,10 +6,12 @@ import asyncio
 import glob
 import hashlib
 import os
+import re
 import sqlite3
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 
 from livesteer.log import chain, marks
@@ -23,11 +25,14 @@ from livesteer.log.sqlite_files import check_not_parted
 from livesteer.log.state import BLOB_KEY, State
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster, load_cluster
-from livesteer.model.entries import Blob
+from livesteer.model.entries import ALARM, RECORD, TRACK, Blob
 from livesteer.model.errors import Unavailable, UsageError
 from livesteer.wire import blobs, packed
 
 _GATEWAYS_S = 3.0
+_TELLING = re.compile(b"skipped|record|alarm|track")
+
+AddPast = Callable[[Cluster, list[Path], Path, list[Path]], Awaitable[str]]  # as `past.backups.add_past`
 
 
 async def export(log: CommandLog, path: str | Path) -> None:
@@ -35,7 +40,13 @@ async def export(log: CommandLog, path: str | Path) -> None:
     await _copy(log.store, log.run_id, Path(path), [], None)
 
 
-async def export_run(folder: str | Path, path: str | Path, data: str | Path | None = None, arrays: bool = True) -> None:
+async def export_run(
+    folder: str | Path,
+    path: str | Path,
+    data: str | Path | None = None,
+    arrays: bool = True,
+    add_past: AddPast | None = None,
+) -> None:
     """Exports the log of the run in `folder`. It needs no running role.
 
     `data` is the gateway's --data, or the folder that holds a SQLite log. If a large array is neither there nor on a
@@ -60,7 +71,9 @@ async def export_run(folder: str | Path, path: str | Path, data: str | Path | No
             raise UsageError(f"{error}. If no gateway has run since the restore, {seed} is a backup") from None
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
-        await _copy(store, cluster.origin, Path(path), folders, cluster, arrays)
+        await _copy(
+            store, cluster.origin, Path(path), folders, cluster, arrays, add_past and partial(add_past, cluster, homes)
+        )
 
 
 def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded: list[Path]) -> Store:
@@ -121,7 +134,13 @@ def _check_replaceable(path: Path, run_id: str) -> tuple[int, bytes] | None:
 
 
 async def _copy(
-    source: Store, run_id: str, path: Path, folders: Sequence[Path], cluster: Cluster | None, with_arrays: bool = True
+    source: Store,
+    run_id: str,
+    path: Path,
+    folders: Sequence[Path],
+    cluster: Cluster | None,
+    with_arrays: bool = True,
+    add_past: Callable[[Path, list[Path]], Awaitable[str]] | None = None,
 ) -> None:
     path = Path(os.path.realpath(path))
     logs = [source.path.resolve()] if isinstance(source, SqliteStore) else []
@@ -133,7 +152,7 @@ async def _copy(
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
             copy = SqliteStore(Path(scratch) / "log", run_id)
             try:
-                await _copy_records(source, copy, run_id, arrays)
+                has_past = await _copy_records(source, copy, run_id, arrays)
                 if earlier and await copy.record_at(earlier[0]) != earlier[1]:
                     raise UsageError(f"{path} holds records that the log lacks; keep it, and name a new file")
             finally:
@@ -141,10 +160,13 @@ async def _copy(
             if Path(f"{copy.path}-wal").exists():
                 raise OSError("there was no room to finish the file")
             lacking = await asyncio.to_thread(arrays.pack_into, copy.path) if with_arrays else []
+            lacking_past = await add_past(copy.path, [path] if earlier else []) if add_past and has_past else ""
             os.replace(copy.path, path)
         sync_folder(path.parent)
     except (OSError, sqlite3.Error) as error:
         raise UsageError(f"cannot write {path}: {error}") from error
+    if lacking_past and not lacking:
+        raise UsageError(f"{path} has every command, but {lacking_past}")
     if lacking:
         raise UsageError(
             f"{path} has every command, but can't be replayed: it lacks the large arrays of {len(lacking)} of them, "
@@ -153,8 +175,9 @@ async def _copy(
         )
 
 
-async def _copy_records(source: Store, copy: SqliteStore, run_id: str, arrays: _Arrays) -> None:
-    link = first_link(run_id)
+async def _copy_records(source: Store, copy: SqliteStore, run_id: str, arrays: _Arrays) -> bool:
+    """Returns whether the run has had a record, an alarm or a track."""
+    link, kinds = first_link(run_id), set[str]()
     await copy.extend(1, [], link)  # an empty log is a file too
     with suppress(Unavailable):  # It only saves time. Read first, it can't be ahead of the records.
         if snapshot := await source.load_snapshot():
@@ -163,11 +186,13 @@ async def _copy_records(source: Store, copy: SqliteStore, run_id: str, arrays: _
         await copy.extend(position, found, link)
         link = tag_of(found[-1])
         for offset, stored in enumerate(found):
-            if BLOB_KEY not in stored and b"skipped" not in stored:  # Looking is quicker than decoding.
+            if BLOB_KEY not in stored and not _TELLING.search(stored):  # Looking is quicker than decoding.
                 continue
             record = decode_record(stored, position + offset)
             arrays.named.update(blobs.blobs_in(list(record.entries())))
             arrays.skipped = record.control.skipped if record.control else arrays.skipped
+            kinds.update(record.kinds)
+    return not kinds.isdisjoint((RECORD, ALARM, TRACK))
 
 
 class _Arrays:

@@ -15,7 +15,19 @@ from msgspec.structs import replace
 
 from livesteer.log.records import Control, Gap
 from livesteer.log.rules import Draft
-from livesteer.model.entries import BACKLOG_MAX, CANCEL, RAN, Command, Entry, Hold, Outcome, Progress, times_differ
+from livesteer.model.entries import (
+    ALARM,
+    BACKLOG_MAX,
+    CANCEL,
+    RAN,
+    RECORD,
+    Command,
+    Entry,
+    Hold,
+    Outcome,
+    Progress,
+    times_differ,
+)
 from livesteer.model.errors import BadRequest
 from livesteer.wire import codec
 
@@ -149,6 +161,9 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
         control = replace(control, passed=_joined(control.passed, first, draft.state.last_closing))
     if len(skipped) > SKIPPED_MAX or len(control.rewrites) > MOVES_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
+    if {RECORD, ALARM} & draft.state.kinds.union(progress.kinds if progress else ()):
+        origin = (attempt, max(progress.attempt, 1), progress.step) if progress else (attempt, 0, -1)
+        control = replace(control, origins=(*control.origins, origin)[-MOVES_MAX:])
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
     draft.save_skips(progress.index if progress else 0)
     draft.save(attempt, _fitted(news))

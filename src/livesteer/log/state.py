@@ -7,6 +7,7 @@ table's answers take too much room, the least recent clients shed theirs, which 
 
 from __future__ import annotations
 
+import re
 import struct
 from collections import OrderedDict
 from collections.abc import Iterable
@@ -17,7 +18,7 @@ from msgspec import Struct
 
 from livesteer.log import forgotten, records
 from livesteer.log.records import TAG_BYTES, Control, Damaged, Decision, Record, Refusal
-from livesteer.model.entries import Entry, Outcome, genesis, unknown_kind
+from livesteer.model.entries import ALARM, RECORD, Entry, Outcome, genesis, unknown_kind
 from livesteer.wire.api import PIPELINE_MAX
 
 CLIENTS_MAX = 16_384
@@ -27,6 +28,8 @@ SNAPSHOT_EVERY_BYTES = 4 << 20
 RECORD_WEIGHT = 1024  # what a record counts for beyond its bytes: a snapshot at least every 4,096 records
 
 BLOB_KEY = msgspec.msgpack.encode("blob")
+# How the body of a record, an alarm, a `forget` or an alarm's firing begins.
+_ORDER = re.compile(rb".{1,3}\xa3key\xa0\xa4name(\xa6record|\xa5alarm|\xa6forget|\xa3all\xa4args.\xa5alarm)", re.DOTALL)
 _RECEIPT = struct.Struct(f"<{TAG_BYTES}sQ")  # digest, index (0 for a refusal)
 StoredAnswer = tuple[bytes, int | Refusal]
 
@@ -97,6 +100,7 @@ class State(Struct):
     # Snapshots before format 4 have neither of these.
     crc: int | None = None  # the CRC-32C of all records
     with_arrays: list[int] = []  # the entries that may name large arrays
+    with_orders: list[int] = []  # the entries that may begin or end a record or an alarm
 
     def __post_init__(self) -> None:
         self.clients = OrderedDict(self.clients)  # finding a plain dict's first key slows down as keys are dropped
@@ -126,6 +130,8 @@ class State(Struct):
         self.crc = google_crc32c.extend(self.crc or 0, stored)
         if BLOB_KEY in stored:
             self.with_arrays += [it.index for it in entries if BLOB_KEY in it.body]
+        if not self.kinds.union(record.kinds).isdisjoint((RECORD, ALARM)):
+            self.with_orders += [it.index for it in entries if _ORDER.match(it.body)]
         for decision in record.decisions:
             accepted = isinstance(decision.result, bytes)
             self.head += accepted

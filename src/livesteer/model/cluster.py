@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from livesteer.model.errors import UsageError
 
 FILE_NAME = "cluster.json"
+STORE_BYTES = 10_000_000_000
 
 Address = Annotated[str, Meta(pattern=r"^\S+:[0-9]{1,5}$")]  # HOST:PORT
 Seconds = Annotated[float, Meta(gt=0)]
@@ -97,6 +98,7 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     silence_s: Seconds = 0.7
     shm_dir: str = "/dev/shm"
     gather_dir: str = ""  # a shared folder within which clients may have nodes write gathers
+    store_bytes: Annotated[int, Meta(gt=0)] = STORE_BYTES  # of records, on each gateway's disk
     budget_id: str = ""  # new whenever a resume is given a budget, which then replaces one that a client had set
     home: int = 0  # the inode of the folder that the file was written in, by which a copy knows that it is one
     standbys: list[Address] = []  # stations with no cell, numbered after the others, for agents that lose theirs

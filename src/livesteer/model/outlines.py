@@ -45,6 +45,12 @@ def of_layouts(grid: Grid, layouts: list[Layout]) -> bytes:
     return _coalesce(boxes).tobytes()
 
 
+def finer_boxes(outline: bytes) -> np.ndarray:
+    """Those that may cover others."""
+    boxes = np.frombuffer(outline, np.int64).reshape(-1, _COLUMNS)
+    return boxes[boxes[:, _LEVEL] > 0]
+
+
 def revise(spec: ObjectSpec, guess: Guess | None, outlines: Sequence[Any], silent: int) -> Guess | None:
     """None if a round's guess was right, going by the outlines that came back. Otherwise the next one to try.
 

@@ -8,6 +8,7 @@ from pkgutil import resolve_name
 from typing import Any, ClassVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.model import outlines
 from livesteer.model.outlines import is_nested
@@ -16,6 +17,7 @@ from livesteer.model.spec import ObjectSpec, Param
 
 # A view is the simulation's own code, and must not end the role that runs it. Rust's panics are no Exceptions.
 VIEW_ERRORS = BaseException
+KNOWN = "finer levels are known"  # in the arguments of a plan from `View.in_one_round`
 _GUESS = "guess of the finer levels"  # no parameter has such a name
 
 
@@ -65,6 +67,10 @@ class View:
         """The plan for a run in which so many ranks may each answer, before anything merges what they send."""
         return plan
 
+    def in_one_round(self, spec: ObjectSpec, plan: Plan, covering: bytes) -> Plan:
+        """The plan for a record, which can have no second round. `covering` is the outline of any finer levels."""
+        return plan
+
     def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
         """A node's partial answer, and the area that it accounts for towards `Plan.needed`."""
         return self.evaluate(pieces, bind(pieces.spec, self.params, args)), 0
@@ -99,6 +105,11 @@ class _Uncovered(View):
         plan = self._view.plan(spec, args, nodes)
         return _guessing(plan, None) if is_nested(spec) else plan
 
+    def in_one_round(self, spec: ObjectSpec, plan: Plan, covering: bytes) -> Plan:
+        return (
+            replace(plan, args=plan.args | {_GUESS: {"covering": covering}, KNOWN: True}) if is_nested(spec) else plan
+        )
+
     def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
         if _GUESS not in args:
             return self._view.answer(pieces, args)
@@ -118,7 +129,8 @@ class _Uncovered(View):
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         if _GUESS not in args:
             return self._view.finish(spec, partials, args, whole)
-        if guess := outlines.revise(spec, args[_GUESS], [outline for outline, _ in partials], silent):
+        boxes = [outline for outline, _ in partials]
+        if KNOWN not in args and (guess := outlines.revise(spec, args[_GUESS], boxes, silent)):
             return Again(_guessing(Plan(args["own"]), guess))
         result = self._view.finish(
             spec, [partial for _, partial in partials if partial is not None], args["own"], whole

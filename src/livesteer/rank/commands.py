@@ -471,6 +471,8 @@ class Commands:
             result = self._cancel(command.args["index"])
         elif not command.key and command.name in ORDER_KINDS:
             result = self._order(index, command, saved)
+        elif not command.key and "alarm" in command.args and (ending := self._fire(index, command)):
+            result = ending
         else:
             arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
@@ -647,6 +649,14 @@ class Commands:
                 return refusal(Cause.ORDER, "other tracks, records and alarms have left the budget no room for it")
         orders.apply(index, command, self.step)
         return Result("applied", True)
+
+    def _fire(self, index: int, group: Command) -> Result | None:
+        """End the alarm that has caused this group. None if its commands are to run."""
+        alarm = self.orders.live.get(group.args["alarm"])
+        if not alarm or alarm.index != group.args["order"] or alarm.state:
+            return refusal(Cause.ORDER, "the alarm had been forgotten")
+        self.orders.amend(alarm.name, group.args | {"index": index})
+        return None if group.parts else Result("applied", True)
 
     def _due_actions(self) -> Sequence[int]:
         return self._schedules.due(self._now) if self._schedules.waiting else ()

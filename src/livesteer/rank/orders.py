@@ -7,8 +7,11 @@ from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
 from livesteer.rank.duties import Duty, Mark, PiecesOf
 from livesteer.rank.node import Node
+from livesteer.rank.recording import Recording
 
-DUTIES: list[type[Duty]] = []
+DUTIES: list[type[Duty]] = [
+    Recording,
+]
 
 
 class Duties:

@@ -36,9 +36,12 @@ class Collection:
 
 
 class Relay:
-    """`before_answers` is called before any go up."""
+    """`before_answers` is called before any go up. `links` gives those to all the gateways."""
 
-    def __init__(self, children: Children, convoy: Convoy, before_answers: Callable[[], None]) -> None:
+    def __init__(
+        self, children: Children, convoy: Convoy, before_answers: Callable[[], None], links: Callable[[], list[Link]]
+    ) -> None:
+        self._links = links
         self._children, self._before_answers = children, before_answers
         self._loop = asyncio.get_running_loop()
         self._convoy = convoy
@@ -64,13 +67,14 @@ class Relay:
         else:
             self._send(collection)
 
-    def stand(self, gateway: Link, stand: tree.Stand) -> None:
+    def stand(self, gateway: Link, stand: tree.Stand | tree.Recall) -> None:
         self._gateways[stand.gateway] = gateway
         for child in self._children.current:
             self._convoy.take_along(child.link, stand)
 
     def take(self, child: Child, answers: tree.Answers) -> None:
-        self._convoy.hear(answers)
+        if answers.serial != tree.TURN:
+            self._convoy.hear(answers)
         key = (answers.gateway, answers.serial, answers.asked[1])
         collection = self._open.get(key)
         if collection is None:
@@ -123,13 +127,15 @@ class Relay:
 
     def _send(self, collection: Collection) -> None:
         held, collection.held, collection.size = collection.held, [], 0
-        if not held or not (gateway := self._gateways.get(held[0].gateway)):
+        if not held:
             return
+        gateways = self._links() if held[0].gateway == tree.EVERY_GATEWAY else [self._gateways.get(held[0].gateway)]
         self._before_answers()
         for answers in _combine(held) if len(held) > 1 else held:
             if len(answers.records) > UNMERGED_MAX:
                 answers.records = [memoryview(batches.merge(answers.records, collection.questions))]
-            fanout.send_up(gateway, answers)
+            for gateway in filter(None, gateways):
+                fanout.send_up(gateway, answers)
 
 
 def _combine(held: list[tree.Answers]) -> list[tree.Answers]:

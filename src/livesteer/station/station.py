@@ -45,7 +45,7 @@ class Station:
         self._linked_at = self._loop.time() + cluster.silence_s
         convoy = Convoy(self._children, self._tell)
         self._feed = Feed(convoy.take_along)
-        self._relay = Relay(self._children, convoy, self._speak_first)
+        self._relay = Relay(self._children, convoy, self._speak_first, self._links)
         await self._children.listen(cluster.all_stations[self._index], self._listen)
         name, hear = f"station{self._index}", (self._opened, self._from_gateway, self._feed.forget)
         self._uplinks = [
@@ -90,6 +90,11 @@ class Station:
             self._feed.want(child.link, message.after)
         elif isinstance(message, Receipts):
             self._receipts.take(message)
+        elif isinstance(message, tree.Lacking):
+            self._tell(message)
+
+    def _links(self) -> list[Link]:
+        return [it.link for it in self._uplinks if it.link]
 
     def _orphaned(self) -> bool:
         """A gateway that restarts is back at once, and all agents shouldn't move for that."""
@@ -118,7 +123,7 @@ class Station:
     def _from_gateway(self, link: Link, message: Any) -> None:
         if type(message) is tree.Batch:
             self._relay.ask(link, message)
-        elif isinstance(message, tree.Stand):
+        elif isinstance(message, tree.Stand | tree.Recall):
             self._relay.stand(link, message)
         elif isinstance(message, tree.Keep):
             for child in [it for it in self._children.current if it.heard][:2]:

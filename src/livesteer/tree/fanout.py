@@ -54,5 +54,4 @@ def send_up(link: Link, answers: tree.Answers) -> None:
     if size + sum([it.transport.get_write_buffer_size() for it in (link, *link.sides)]) > MESSAGE_BYTES_MAX:
         return link.send(replace(answers, answered=(1, 0), records=[]))
     apart: list[Any] = []
-    answers.records = [set_apart(it, apart) for it in answers.records]
-    link.send(answers, apart)
+    link.send(replace(answers, records=[set_apart(it, apart) for it in answers.records]), apart)

@@ -14,7 +14,7 @@ from livesteer import _native
 from livesteer.model import crs, outlines
 from livesteer.model.expressions import resolve
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import Again, Plan, Result
+from livesteer.model.view import KNOWN, Again, Plan, Result
 from livesteer.views import formats
 from livesteer.views.basis import Basis, basis_of
 from livesteer.views.common import FIELD, REGION, SMALL_REPLY_BYTES, WHERE, Selection, condition
@@ -43,18 +43,23 @@ class OverCells(Reduction):
         self._ask(basis, args, formats.NESTED | formats.ONLY_OUTLINE if basis.nested and selection.cover else 0)
         return Plan(args, selection.cover, selection.needed, cost_s, SMALL_REPLY_BYTES)
 
+    def in_one_round(self, spec: ObjectSpec, plan: Plan, covering: bytes) -> Plan:
+        args = plan.args | {KNOWN: True, "lists": plan.args["lists"] | {"boxes": covering}}
+        self._ask(basis_of(spec), args, args["flags"] & formats.NESTED)
+        return Plan(args, plan.cover, plan.needed, plan.cost_s, plan.reply_bytes)
+
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         tally, flags, reach = Totals(partials), args["flags"], args["reach"]
-        if flags:
+        if flags and KNOWN not in args:
             boxes = [memoryview(part)[formats.PART.size :] for part in formats.parts(partials, formats.OUTLINE)]
             if not flags & formats.NESTED:
                 outlines.checked(spec, boxes)
             elif guess := outlines.revise(spec, args.get("guess"), boxes, silent & basis_of(spec).grid.cover(reach)):
                 return self._again(spec, args, formats.NESTED, guess)
-        elif tally.area == args["needed"]:
+        elif not flags and tally.area == args["needed"]:
             if tally.fingerprint != _native.fingerprint(_REACH.pack(*reach, 0)):
                 outlines.refuse_overlap(spec)
-        elif whole and tally.count:
+        elif whole and tally.count and KNOWN not in args:
             return self._again(spec, args, 0, None)
         return self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
 

@@ -23,7 +23,10 @@ from livesteer.views.common import FIELD, PACKED, QUERY_S, SAMPLE_S, SMALL_REPLY
 
 LINE_SAMPLES_MAX = 1 << 16
 VIA_MAX = 4096
+POINTS_MAX = 2048  # of one probe
 
+_POINT_S = 2e-7
+_LISTS = (list, tuple, np.ndarray)
 _POINT = Param(type="point", required=True)
 
 
@@ -54,25 +57,58 @@ def masked(values: np.ndarray, missing: np.ndarray | None) -> dict[str, Any]:
     return {"value": values, "mask": missing}
 
 
+def several_points(spec: ObjectSpec, at: Any) -> list[list[float]] | None:
+    """The checked points, if `at` is a list of them."""
+    if not (at.ndim > 1 if type(at) is np.ndarray else type(at) in _LISTS and at and type(at[0]) in _LISTS):
+        return None
+    if not 0 < len(at) <= POINTS_MAX:
+        raise BadRequest(f"at may have 1 to {POINTS_MAX} points, not {len(at)}")
+    return [coordinates(point, "each point of at", (spec.dim,)) for point in at]
+
+
+def _cell_at(basis: Basis, at: list[float]) -> tuple[int, int, int]:
+    grid = basis.grid
+    x, y, z = grid.index(0, at[0]), grid.index(1, at[1]), grid.index(2, at[2]) if basis.dim == 3 else 0
+    _, _, _, width, height, depth = grid.cells
+    if not (0 <= x < width and 0 <= y < height and 0 <= z < depth):
+        raise BadRequest(f"the point {at} is outside the domain of {basis.spec.name}, {list(basis.spec.domain)}")
+    return x, y, z
+
+
 class Probe(PartsView):
-    """The value at a point."""
+    """The value at a point, or the values at a list of points."""
 
     params: ClassVar = {"field": FIELD, "at": _POINT}
     kernel, needs_tiling = formats.PROBE, True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        if points := several_points(spec, args.get("at")):
+            return self._plan_several(basis_of(spec), args, points)
         basis = basis_of(spec)
         args, grid = basis.check(self, args), basis.grid
-        at, (name, kind, _) = args["at"], basis.fields[args["field"]]
-        x, y, z = grid.index(0, at[0]), grid.index(1, at[1]), grid.index(2, at[2]) if basis.dim == 3 else 0
-        _, _, _, width, height, depth = grid.cells
-        if not (0 <= x < width and 0 <= y < height and 0 <= z < depth):
-            raise BadRequest(f"the point {at} is outside the domain of {spec.name}, {list(spec.domain)}")
+        (x, y, z), (name, kind, _) = _cell_at(basis, args["at"]), basis.fields[args["field"]]
         reach = args["reach"] = (x, y, z, x + 1, y + 1, z + 1)
         args["question"] = formats.question(reach, formats.NO_BOX, name, kind)
         return Plan(args, grid.cover(reach), None if basis.nested else 1, QUERY_S, SMALL_REPLY_BYTES)
 
+    def _plan_several(self, basis: Basis, args: dict[str, Any], points: list[list[float]]) -> Plan:
+        """To the kernel they are a line, each of whose segments is one sample."""
+        args, count, flat = basis.check(self, args | {"at": points[0]}), len(points), (0.0,) * (3 - basis.dim)
+        cells, (name, kind, _) = np.array([_cell_at(basis, it) for it in points]), basis.fields[args["field"]]
+        segments = [formats.SEGMENT.pack(at, at + 1, *it, *flat, *it, *flat, 0.0, 1.0) for at, it in enumerate(points)]
+        reach, lists = [*cells.min(0), *cells.max(0) + 1], formats.lists(segments=b"".join(segments))
+        question = formats.question(reach, formats.NO_BOX, name, kind, basis.nested, (count, 1, 0, 1), lists)
+        tiles = int.from_bytes(_native.trace(basis.grid.native, question)[1], "little")
+        args |= {"question": question, "samples": count}
+        size = SMALL_REPLY_BYTES + 64 * count
+        return Plan(args, tiles, None if basis.nested else count, QUERY_S + _POINT_S * count, size)
+
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
+        if "samples" in args:
+            basis = basis_of(spec)
+            _, kind, unit = basis.fields[args["field"]]
+            samples = picture(basis.geometry, args["question"], partials, doubts(basis, silent), args["samples"], kind)
+            return masked(*samples) | {"unit": unit}
         basis, level, twice = basis_of(spec), -1, False
         grid, (_, kind, unit) = basis.grid, basis.fields[args["field"]]
         for part in formats.parts(partials, formats.SAMPLES):

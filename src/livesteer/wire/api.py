@@ -16,6 +16,8 @@ PIPELINE_MAX = 256  # a client's commands that may be unanswered at once
 QUESTIONS_MAX = 64  # in one QueryAll
 CALLS_MAX = 256  # in one Group
 
+Step = Annotated[int, Meta(ge=-(2**62), le=2**62)]
+
 
 class Message(Struct, tag=True, omit_defaults=True):
     id: int
@@ -225,6 +227,29 @@ class Forget(Struct, forbid_unknown_fields=True):
     name: str  # of a definition, track, record or alarm
 
 
+class NewRecord(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's command `record`. With neither interval, it is of every step."""
+
+    name: str
+    object: str
+    view: str
+    args: dict[str, Any] = {}
+    every: Annotated[int, Meta(ge=1, le=2**62)] | None = None
+    every_time: float | None = None
+
+
+class NewAlarm(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's command `alarm`, with one of the two limits."""
+
+    name: str
+    object: str
+    view: str
+    args: dict[str, Any] = {}
+    above: float | None = None
+    below: float | None = None
+    then: Annotated[list[Call], Meta(max_length=CALLS_MAX)] = []
+
+
 class Submit(Message):
     """Answered by Ack once durably logged, or by Failure. The run's own commands have an empty `object`.
 
@@ -292,6 +317,72 @@ class ListOrders(Message):
 
 class OrderList(Message):
     orders: list[Order]  # in force, oldest first
+
+
+class ReadRecorded(Message):
+    """Answered by Recorded: a record's newest reply at or before a step or a model time, or its newest of all."""
+
+    name: str
+    at_step: Step | None = None
+    at_time: float | None = None
+    timeout_s: float = 10.0
+
+
+class Recorded(Message):
+    reply: Reply
+    question: Question
+    spec: ObjectSpec
+
+
+class ReadSeries(Message):
+    """Answered by Series. Both steps are included. Without `values`, it only lists what there is."""
+
+    name: str
+    since_step: Step | None = None
+    until_step: Step | None = None
+    values: bool = True
+    timeout_s: float = 10.0
+
+
+class Series(Message):
+    """The arrays have a row for each step. A long series is cut short, and `more_from` is then the next step."""
+
+    index: int  # of the command that defined it
+    attempt: int
+    steps: Any
+    times: Any
+    gaps: list[tuple[int, int]]
+    values: Any = None
+    mask: Any = None
+    unit: str = ""
+    columns: tuple[str, ...] = ()
+    dropped_before: int | None = None
+    more_from: int | None = None
+    newest: Recorded | None = None  # the last row's whole reply, which says where the samples are
+
+
+class ListAlarms(Message):
+    """Answered by AlarmList, which has all that have not been forgotten."""
+
+    timeout_s: float = 10.0
+
+
+class Alarm(Struct, frozen=True):
+    name: str
+    object: str
+    view: str
+    args: dict[str, Any]
+    above: float | None
+    below: float | None
+    fired: bool
+    steps_missed: int  # at which it could not be tested
+    step: int | None = None
+    value: float | int | None = None
+    index: int | None = None  # of its action, if it has one
+
+
+class AlarmList(Message):
+    alarms: list[Alarm]
 
 
 class History(Message):
@@ -406,6 +497,7 @@ class Failure(Message):
         return {kind.code: kind for kind in kinds}.get(self.code, errors.Unavailable)(self.message)
 
 
+AboutPast = ReadSeries | ReadRecorded | ListAlarms
 Subscribing = Subscribe | SubscribeAll | Unsubscribe | Echo
 Request = (
     Subscribing
@@ -417,6 +509,7 @@ Request = (
     | Await
     | Describe
     | ListOrders
+    | AboutPast
     | History
     | Inspect
     | SetBudget
@@ -433,6 +526,9 @@ Response = (
     | Done
     | Catalogue
     | OrderList
+    | Series
+    | Recorded
+    | AlarmList
     | Records
     | Status
     | Failure

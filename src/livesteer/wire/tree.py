@@ -16,6 +16,7 @@ from livesteer.budget.allowance import Allowance
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Topology
 from livesteer.model.entries import Entry, Outcome, Progress, Script
+from livesteer.wire.past import Holdings, Parcel
 from livesteer.wire.receipts import Receipts, Rewind
 
 PROTOCOL = 4  # Raise it in a release that changes these messages or the layout of shared memory.
@@ -23,6 +24,8 @@ WATCHED_S = 60.0  # after a query or a command, in which the ranks keep fresh fr
 FOLLOWED_S = 5.0  # after a query that names a step, as a subscription's do, in which they show each if they can
 NODE, BOUNDARY = 0, -1  # in place of a frame's serial: a question for the agent itself, or for the ranks
 STANDING = -2  # the same, for answers to a StandingSet. Their `asked` is its version, negated, and the ordinal
+TURN = -3  # the same, for records and alarms. Their `asked` is the number of a Recall, or 0, and that of the turn
+EVERY_GATEWAY = -1
 STANDS_S = 6.0  # A node drops a gateway's StandingSet unless it is renewed in this long.
 
 
@@ -258,6 +261,31 @@ class Stand(Message):
     short: bool = False  # as in a Batch
 
 
+class Recall(Message):
+    """Asks every node to send its answers to these turns again."""
+
+    gateway: int
+    attempt: int
+    number: int
+    first: int
+    count: int
+
+
+class Lacking(Message):
+    """From a node that can never answer the turns from `first` to just before `end`. It sends later ones instead."""
+
+    attempt: int
+    first: int
+    end: int
+
+
+class Trade(Message):
+    """From another gateway, or a backup, about the recorded past. Answered by `past.Traded`, and more may follow."""
+
+    wanted: Holdings
+    given: Parcel
+
+
 class Keep(Message):
     """Asks the ranks for a lasting frame. It is enough that one node hears of it."""
 
@@ -380,6 +408,8 @@ Upward = (
     | Receipts
     | Answers
     | Departures
+    | Lacking
+    | Trade
     | Want
     | Begin
     | Seal
@@ -391,5 +421,5 @@ Upward = (
     | Moved
     | Move
 )
-Downward = Beat | Stamp | Batch | Stand | Keep | Entries | Rewind | Settings | Moved
+Downward = Beat | Stamp | Batch | Stand | Recall | Keep | Entries | Rewind | Settings | Moved
 Verdict = Granted | Page | Denied

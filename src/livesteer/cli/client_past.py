@@ -1,0 +1,160 @@
+"""Records and alarms, from a shell."""
+
+from __future__ import annotations
+
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from livesteer.cli.client_commands import follow, wait_option
+from livesteer.cli.client_options import connected
+from livesteer.cli.client_schedules import read_line
+from livesteer.cli.client_words import FreeCommand, parse_arguments
+from livesteer.model.errors import BadRequest, Overloaded, Unavailable
+
+if TYPE_CHECKING:
+    from livesteer.client import Run
+    from livesteer.wire.api import Alarm
+
+_LOOK_S = 0.2
+_OUT = click.Path(dir_okay=False, path_type=Path)
+
+
+def _named_view(command: Any) -> Any:
+    command = click.argument("words", metavar="[ARGUMENT]...", nargs=-1, type=click.UNPROCESSED)(command)
+    return click.argument("name")(click.argument("object")(click.argument("view")(command)))
+
+
+@click.command(cls=FreeCommand)
+@_named_view
+@click.option("--every", type=int, help="Steps between two replies. [default: 1]")
+@click.option("--every-time", type=float, help="Model time between two replies.")
+@wait_option
+@connected
+def record(run: Run, as_json: bool, name: str, object: str, view: str, words: Any, wait: bool, **often: Any) -> None:
+    """Keep a view's replies, with no client connected.
+
+    \b
+    livesteer record quay water probe depth at=5000,4000
+    livesteer record map water window depth shape=200,300 --every 50
+    """
+    args = parse_arguments(words, run[object].view_params(view))
+    follow(run, lambda: run.record(name, object, view, args, **often), wait, as_json)
+
+
+@click.command(cls=FreeCommand)
+@_named_view
+@click.option("--above", type=float, help="Fire at the first step whose value is above this.")
+@click.option("--below", type=float, help="Or below this.")
+@click.option("--then", metavar="'OBJECT COMMAND ...'", multiple=True, help="A command to apply then. It can repeat.")
+@wait_option
+@connected
+def alarm(run: Run, as_json: bool, name: str, object: str, view: str, words: Any, wait: bool, **rest: Any) -> None:
+    """Test a view at every step, with no client connected, until it passes a limit.
+
+    \b
+    livesteer alarm 'town wet' water max depth region=town --above 0.5 --then 'breach set inflow=0'
+    """
+    args = parse_arguments(words, run[object].view_params(view))
+    rest["then"] = [read_line(run, line) for line in rest["then"]]
+    follow(run, lambda: run.alarm(name, object, view, args, **rest), wait, as_json)
+
+
+@click.command()
+@click.argument("name")
+@click.option("--since-step", type=int, help="The first step to give.")
+@click.option("--until-step", type=int, help="The last.")
+@click.option("--out", type=_OUT, help="Write or replace a .csv or .nc.")
+@connected
+def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -> None:
+    """Read a record's values over time."""
+    from livesteer.cli import client_output as output
+    from livesteer.client.display import summary
+
+    found = run.series(name, **steps)
+    if out:
+        found.save(out, overwrite=True)
+    if as_json:
+        names = ("attempt", "steps", "times", "values", "gaps", "dropped_before", "unit", "columns")
+        fields = {it: getattr(found, it) for it in names} | {"mask": getattr(found.values, "mask", None)}
+        return output.print_json({"type": "Series"} | fields)
+    shown = range(len(found))[-output.ROWS_SHOWN_MAX :] if not out else ()
+    rows = [(str(found.steps[at]), f"{found.times[at]:.10g}", summary(found.values[at])) for at in shown]
+    heading = ", ".join(found.columns) or f"value {found.unit}"
+    output.table(rows, ("step", "time", heading) if rows else (), repr(found)[1:-1])
+    if not out and len(rows) < len(found):
+        click.echo(f"These are the newest {len(rows)}; --json or --out has them all.")
+    for first, last in found.gaps[-output.ROWS_SHOWN_MAX :]:
+        click.echo(f"Steps {first} to {last} are lacking.")
+    if found.dropped_before is not None:
+        click.echo(f"The steps before {found.dropped_before} have been dropped, for the store's size.")
+
+
+@click.command()
+@click.argument("name")
+@click.option("--at-step", type=int, help="The newest reply at or before this step.")
+@click.option("--at-time", type=float, help="Or this model time.")
+@click.option("--out", type=_OUT, help="Write or replace a .npz, .nc or .tif.")
+@connected
+def recorded(run: Run, as_json: bool, name: str, out: Path | None, **moment: Any) -> None:
+    """Read one of a record's replies, by default the newest."""
+    from livesteer.cli import client_output as output
+
+    reply = run.recorded(name, **moment)
+    if out:
+        output.save(reply, out) if out.suffix == ".npz" else reply.save(out, overwrite=True)
+    output.print_json(output.reply_fields(reply)) if as_json else output.show_reply(reply)
+
+
+@click.command()
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@click.option("--wait", is_flag=True, help="End once one has fired, or with status 1 if the run ends first.")
+@connected
+def alarms(run: Run, as_json: bool, names: tuple[str, ...], wait: bool) -> None:
+    """List the alarms, or those that are named.
+
+    \b
+    livesteer alarms --wait && mail -s 'An alarm has fired' duty@example.org < /dev/null
+    """
+    from livesteer.cli import client_output as output
+
+    found = _wait(run, names) if wait else _listed(run, names)
+    if as_json:
+        return output.print_json({"type": "AlarmList", "alarms": found})
+    rows = [
+        (
+            it.name,
+            f"{it.object}.{it.view}({it.args.get('field', '')})",
+            f"below {it.below}" if it.above is None else f"above {it.above}",
+            f"fired at step {it.step}, with {it.value}" if it.fired else "armed",
+            str(it.steps_missed),
+            str(it.index or ""),
+        )
+        for it in found
+    ]
+    output.table(rows, ("alarm", "view", "limit", "state", "steps missed", "action"))
+
+
+def _listed(run: Run, names: tuple[str, ...]) -> list[Alarm]:
+    found = [it for it in run.alarms() if it.name in names or not names]
+    if unknown := set(names) - {it.name for it in found}:
+        raise BadRequest(f"there is no alarm named {min(unknown)!r}")
+    return found
+
+
+def _wait(run: Run, names: tuple[str, ...]) -> list[Alarm]:
+    """An outage of any length is waited out."""
+    while True:
+        with suppress(Unavailable, Overloaded):
+            has_ended = run.status().state == "ended"
+            if fired := [it for it in _listed(run, names) if it.fired]:
+                return fired
+            if has_ended:
+                raise click.ClickException("the run has ended, and no alarm has fired")
+        time.sleep(_LOOK_S)
+
+
+COMMANDS = [record, series, recorded, alarm, alarms]

@@ -1,0 +1,147 @@
+"""Records and alarms, as a client defines and reads them."""
+
+from __future__ import annotations
+
+import csv
+import os
+from collections.abc import Awaitable, Callable, Mapping
+from numbers import Integral, Real
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from livesteer.client import compound
+from livesteer.client.reply import Reply
+from livesteer.model.coordinates import brief
+from livesteer.model.errors import BadRequest
+from livesteer.wire import api
+
+Ask = Callable[[Any], Awaitable[Any]]
+_CSV_COLUMNS_MAX = 16_000  # which spreadsheets still open
+
+
+class Series:
+    """A record's values, with a row for each of `steps`. If any sample is missing, `values` is a masked array.
+
+    `gaps` has the first and last step of each stretch of due steps that is lacking. `dropped_before` is None unless
+    the store has let the oldest go. `columns` names the numbers of a view that gives several by name.
+    """
+
+    def __init__(self, name: str, pages: list[api.Series], newest: Reply | None) -> None:
+        last, filled = pages[-1], [it for it in pages if len(it.steps)] or pages
+        if len({(np.shape(it.values)[1:], it.unit, it.columns) for it in filled}) > 1:
+            raise BadRequest(f"the shape or unit of {name!r} changes within these steps; ask for fewer")
+        self.name, self.attempt, self.unit, self.columns = name, last.attempt, filled[0].unit, filled[0].columns
+        self.dropped_before = last.dropped_before
+        self.gaps = list(dict.fromkeys([gap for page in pages for gap in page.gaps]))
+        self.steps, self.times = _joined([it.steps for it in filled]), _joined([it.times for it in filled])
+        self.values: Any = _joined([it.values for it in filled])
+        if any([it.mask is not None for it in filled]):
+            masks = [np.zeros(it.values.shape, bool) if it.mask is None else it.mask for it in filled]
+            fill = np.nan if self.values.dtype.kind == "f" else None
+            self.values = np.ma.masked_array(self.values, _joined(masks), fill_value=fill)
+        self._newest = newest
+
+    def to_xarray(self) -> Any:
+        """A DataArray whose first dimension is `time`, with the steps and the view's own coordinates."""
+        from livesteer.client import labelled
+
+        return labelled.series_to_xarray(self, self._newest)
+
+    def save(self, path: str | os.PathLike[str], overwrite: bool = False) -> None:
+        """As CSV (.csv) with a row for each step, or as NetCDF (.nc), by the name's suffix."""
+        from livesteer.export import files, netcdf
+
+        if (suffix := Path(path).suffix.lower()) in netcdf.SUFFIXES:
+            return netcdf.save(self.to_xarray(), path, overwrite)
+        if suffix != ".csv":
+            raise BadRequest(f"a series is saved as CSV (.csv) or NetCDF (.nc), not as {suffix or 'a bare name'}")
+        if (columns := np.prod(self.values.shape[1:])) > _CSV_COLUMNS_MAX:
+            raise BadRequest(f"this would be a CSV file of {columns} columns; save it as .nc")
+        files.write_whole(path, overwrite, self._write_csv, lambda _: True)
+
+    def headings(self) -> list[str]:
+        """Of a table with a row for each step."""
+        places = ["_".join([self.name, *map(str, at)]) for at in np.ndindex(self.values.shape[1:])]
+        return ["step", "time", *(self.columns or places)]
+
+    def __len__(self) -> int:
+        return len(self.steps)
+
+    def __repr__(self) -> str:
+        steps = f"{len(self)} steps from {self.steps[0]} to {self.steps[-1]}" if len(self) else "no steps"
+        return f"<Series {self.name!r}: {steps}, {len(self.gaps)} gap{'s' * (len(self.gaps) != 1)}>"
+
+    def _write_csv(self, path: Path) -> None:
+        """A missing sample is an empty cell. A heading that a spreadsheet would take for a formula gets a quote."""
+        with path.open("w", newline="", encoding="utf-8") as file:
+            writer = csv.writer(file)
+            writer.writerow(["'" * it.startswith(tuple("=+-@\t\r")) + it for it in self.headings()])
+            rows = self.values.reshape(len(self), len(self.headings()) - 2).tolist()
+            writer.writerows(
+                [*it[:2], *it[2]] for it in zip(self.steps.tolist(), self.times.tolist(), rows, strict=True)
+            )
+
+
+def record(find: compound.Find, name: str, question: tuple[Any, ...], every: Any, every_time: Any) -> dict[str, Any]:
+    """The arguments of the command."""
+    return _order(find, name, question) | _numbers(Integral, every=every) | _numbers(Real, every_time=every_time)
+
+
+def alarm(
+    find: compound.Find, name: str, question: tuple[Any, ...], above: Any, below: Any, then: Any
+) -> dict[str, Any]:
+    """The arguments of the command."""
+    action = {"then": compound.group(find, then)["commands"]} if then else {}
+    return _order(find, name, question) | _numbers(Real, above=above, below=below) | action
+
+
+async def series(ask: Ask, name: str, since_step: Any, until_step: Any) -> Series:
+    """A long one comes in pages. It starts again if the run is resumed, or the oldest are dropped, between two."""
+    steps = _numbers(Integral, since_step=since_step, until_step=until_step)
+    pages = [await ask(api.ReadSeries(0, _name(name), **steps))]
+    while (more_from := pages[-1].more_from) is not None:
+        pages.append(await ask(api.ReadSeries(0, name, **steps | {"since_step": more_from})))
+        first, last = pages[0], pages[-1]
+        if (last.index, last.attempt) != (first.index, first.attempt) or (last.dropped_before or 0) > more_from:
+            pages = [await ask(api.ReadSeries(0, name, **steps))]
+    newest = next((it.newest for it in reversed(pages) if it.newest), None)
+    return Series(name, pages, _reply(newest) if newest else None)
+
+
+async def recorded(ask: Ask, name: str, at_step: Any, at_time: Any) -> Reply:
+    moment = _numbers(Integral, at_step=at_step) | _numbers(Real, at_time=at_time)
+    return _reply(await ask(api.ReadRecorded(0, _name(name), **moment)))
+
+
+def _reply(it: api.Recorded) -> Reply:
+    return Reply(it.reply, it.spec, it.question.view, it.question.args)
+
+
+def _order(find: compound.Find, name: str, question: tuple[Any, ...]) -> dict[str, Any]:
+    target, view, args = question
+    if not (isinstance(target, str) and isinstance(view, str) and isinstance(args, Mapping | None)):
+        raise BadRequest('give an object, a view and its arguments, such as "water", "max", {"field": "depth"}')
+    given = compound.view_args(find(target), view, (), dict(args or {}), None)
+    return {"name": _name(name), "object": target, "view": view, "args": given}
+
+
+def _name(name: Any) -> str:
+    if not isinstance(name, str) or not name.isprintable() or len(name) > 1000:
+        raise BadRequest(f"a name is a short, printable text, not {brief(name)}")
+    return str(name)
+
+
+def _numbers(kind: type, **given: Any) -> dict[str, Any]:
+    """Those that are not None, as plain numbers."""
+    given = {name: it for name, it in given.items() if it is not None}
+    for name, it in given.items():
+        is_number = isinstance(it, Real) and not isinstance(it, bool | np.timedelta64)
+        if not (is_number and (abs(it) < 1e308 if kind is Real else abs(it) < 2**62 and it == int(it))):
+            raise BadRequest(f"{name} must be a {'finite' if kind is Real else 'whole'} number, not {brief(it)}")
+    return {name: float(it) if kind is Real else int(it) for name, it in given.items()}
+
+
+def _joined(arrays: list[np.ndarray]) -> np.ndarray:
+    return np.concatenate(arrays) if len(arrays) > 1 else arrays[0]

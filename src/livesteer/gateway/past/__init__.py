@@ -1,0 +1,1 @@
+"""Records and alarms: the gateway's part."""

@@ -1,0 +1,119 @@
+"""Checks a record or an alarm, and makes its command.
+
+A plan's guess at its cost can be a hundred times too high. So a view that seems dear is first timed, as a query.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections.abc import Callable
+from hashlib import blake2b
+from typing import Any
+
+from msgspec import convert
+
+from livesteer.gateway.caller import Caller
+from livesteer.gateway.flight import Flight
+from livesteer.gateway.past.finishing import RESULT_BYTES_MAX
+from livesteer.gateway.run_state import RunState
+from livesteer.model.definitions import with_definitions
+from livesteer.model.entries import ALARM, DEFINE, RECORD, Command
+from livesteer.model.errors import BadRequest, SteeringError
+from livesteer.model.outlines import is_nested
+from livesteer.model.view import VIEW_ERRORS, View, blame
+from livesteer.views import batch as batches
+from livesteer.views import unattended
+from livesteer.views.common import SMALL_REPLY_BYTES
+from livesteer.wire import api, codec
+
+LOGGED_MAX = 100_000  # records and alarms, with their firings and ends, in the whole of a run
+_BYTE_S = 1e-9  # for a node to copy and send
+_CHEAP_S, _TRIAL_S, _TIMED_FOR_S = 2e-5, 2.0, 30.0
+_TABLES = ("layout", "rows")  # stock views whose value is no number
+
+
+def wants_trial(run_state: RunState, request: api.Submit) -> bool:
+    if request.object or request.command not in (RECORD, ALARM) or request.void or not run_state.is_whole:
+        return False
+    try:
+        asked = _question(request.args)
+        spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
+        is_cheap = view.in_ranks and view.plan(spec, asked.args, run_state.everyone.bit_count()).cost_s < _CHEAP_S
+    except VIEW_ERRORS:  # It is about to be refused.
+        return False
+    return not is_cheap and _name_of(asked) not in run_state.timed_views
+
+
+async def time_view(run_state: RunState, submit: Callable[..., Flight], caller: Caller, request: api.Submit) -> None:
+    """The quicker of two counts, since the first may load code. If neither is answered, the guess stands."""
+    asked, costs_s = _question(request.args), []
+    for _ in range(2):
+        answered = asyncio.get_running_loop().create_future()
+        query = api.Query(0, asked.object, asked.view, asked.args, _TRIAL_S)
+        flight = submit(caller, query, answered.set_result)
+        if type(await answered) is not api.Reply or not flight.bill.costs_s:
+            break
+        by_agents = run_state.regular or flight.needs_frame  # Each of those does the work of all its ranks.
+        share = len(run_state.members) / run_state.everyone.bit_count() if by_agents else 1.0
+        costs_s.append(share * sum(flight.bill.costs_s.values()))
+    run_state.timed_views[name := _name_of(asked)] = min(costs_s, default=0.0)
+    asyncio.get_running_loop().call_later(_TIMED_FOR_S, run_state.timed_views.pop, name, None)
+
+
+def _question(args: dict[str, Any]) -> api.Question:
+    return convert({name: args[name] for name in ("object", "view", "args") if name in args}, api.Question)
+
+
+def _name_of(asked: api.Question | api.NewRecord | api.NewAlarm) -> bytes:
+    return blake2b(codec.encode((asked.object, asked.view, asked.args))).digest()
+
+
+def record(run_state: RunState, asked: api.NewRecord) -> Command:
+    if asked.every_time is None:
+        return _order(run_state, RECORD, asked, {"every": asked.every or 1}, asked.every or 1)
+    if asked.every is not None or not 0 < asked.every_time < math.inf:
+        raise BadRequest("a record takes either every, a number of steps, or every_time, a model time above 0")
+    steps = asked.every_time / run_state.step_time if run_state.step_time > 0 else 1.0
+    return _order(run_state, RECORD, asked, {"every_time": asked.every_time}, max(steps, 1.0))
+
+
+def alarm(run_state: RunState, asked: api.NewAlarm, then: tuple[Command, ...]) -> Command:
+    limit = {side: at for side in ("above", "below") if (at := getattr(asked, side)) is not None}
+    if len(limit) != 1 or not all(map(math.isfinite, limit.values())):
+        raise BadRequest("an alarm takes either above or below, as a finite number")
+    spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
+    if view.in_ranks and (asked.view in _TABLES or not spec.traits.spatial):
+        raise BadRequest(f"an alarm needs a view whose value is a number, such as max or probe, and not {asked.view}")
+    return _order(run_state, ALARM, asked, limit, 1, then)
+
+
+def _order(
+    run_state: RunState,
+    kind: str,
+    asked: api.NewRecord | api.NewAlarm,
+    more: dict[str, Any],
+    steps_apart: float,
+    parts: tuple[Command, ...] = (),
+) -> Command:
+    spec = with_definitions(run_state.spec(asked.object), run_state.expected_orders().of(DEFINE))
+    view = run_state.find_view(asked.object, asked.view, None)[3]
+    given = {name: it for name, it in asked.args.items() if not (name == "packed" and view.in_ranks)}
+    args = {"name": asked.name, "object": spec.name, "view": asked.view, "args": given} | more
+    if defined := unattended.definitions_in(spec, given):
+        args["defined"] = defined
+    if is_nested(spec) and type(view).in_one_round is not View.in_one_round:
+        args["nested"] = True
+    try:
+        unattended.plan_of(spec, args)
+        ranks = run_state.everyone.bit_count()
+        plan = view.plan(spec, given, ranks)
+    except SteeringError:
+        raise
+    except VIEW_ERRORS as error:
+        raise BadRequest(blame("the view raised in the gateway", error)) from None
+    if plan.reply_bytes > RESULT_BYTES_MAX:
+        raise BadRequest(batches.too_large(plan.reply_bytes, RESULT_BYTES_MAX))
+    cost_s = run_state.timed_views.get(_name_of(asked)) or plan.cost_s
+    cost_s += _BYTE_S * max(plan.reply_bytes - SMALL_REPLY_BYTES, 0) / ranks
+    return Command("", kind, args, parts=parts, cost_us=int(1e6 * cost_s / steps_apart))

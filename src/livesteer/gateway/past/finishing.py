@@ -1,0 +1,81 @@
+"""Makes a whole turn's answers into each order's result."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from livesteer.gateway.past.book import Book
+from livesteer.gateway.past.collector import Answered
+from livesteer.gateway.run_state import RunState
+from livesteer.model.entries import ALARM, Command
+from livesteer.model.errors import BadRequest
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.view import VIEW_ERRORS, Plan, blame
+from livesteer.views import batch as batches
+from livesteer.views import unattended
+from livesteer.wire import codec
+from livesteer.wire.past import Due, Turn
+
+RESULT_BYTES_MAX = 16 << 20
+_IN_ONE_PASS = 50  # of the event loop, so that no query waits behind a thousand gauges
+_LEFT_OUT = "the budget was short"
+
+
+class _Planned(NamedTuple):
+    number: int
+    spec: ObjectSpec
+    path: str
+    plan: Plan
+
+
+class Finisher:
+    """`on_alarm` is given each alarm's command and value."""
+
+    def __init__(self, book: Book, run_state: RunState, on_alarm: Callable[[Command, Any], None]) -> None:
+        self.lacks: dict[int, str] = {}  # by order: why it had no reply when it was last due
+        self.specs: dict[str, ObjectSpec] = {}  # of the objects that have been asked about
+        self._book, self._run_state, self._on_alarm = book, run_state, on_alarm
+        self._plans: dict[int, _Planned] = {}
+
+    async def finish(self, turn: Answered) -> Turn:
+        answers = batches.split([batches.join(turn.records)])
+        roll, dues, count = codec.decode(answers[unattended.ROLL].partials[0]), [], 0
+        for *beat, indices in roll["dues"]:
+            dues.append(due := Due(*beat))
+            for order in np.frombuffer(indices, "<i8").tolist():
+                if order not in self._book.commands:
+                    await self._book.learn_of(order)
+                result = due.results[order] = _LEFT_OUT if roll["left_out"] else self._result(order, answers)
+                if isinstance(result, str):
+                    self.lacks[order] = result
+                elif self.lacks:
+                    self.lacks.pop(order, None)
+                if not (count := count + 1) % _IN_ONE_PASS:
+                    await asyncio.sleep(0)
+        return Turn(turn.attempt, turn.number, turn.mark.step, turn.mark.time, turn.mark.index, dues)
+
+    def _result(self, order: int, answers: dict[int, batches.Answer]) -> bytes | str:
+        try:
+            command, planned = self._book.commands[order], self._plans.get(order)
+            if not planned or planned.number not in answers:
+                planned = self._plans[order] = self._plan(order, command)
+            if planned.number not in answers:
+                return f"no rank has {planned.spec.name!r}"
+            result = batches.finish(planned.spec, planned.path, planned.plan, answers[planned.number], True)
+            if not isinstance(result, dict):
+                return "its view asks for a second round, and the step has passed by then"
+            if command.name == ALARM:
+                self._on_alarm(command, result.get("value"))
+            data = codec.encode(result)
+            return data if len(data) <= RESULT_BYTES_MAX else batches.too_large(len(data), RESULT_BYTES_MAX)
+        except VIEW_ERRORS as error:
+            return str(error)[:500] if isinstance(error, BadRequest) else blame("its view raised", error)
+
+    def _plan(self, order: int, command: Command) -> _Planned:
+        spec, key, _, _ = self._run_state.find_view(command.args["object"], command.args["view"], None)
+        self.specs[spec.name] = spec
+        return _Planned(unattended.number_of(order, key), *unattended.plan_of(spec, command.args))

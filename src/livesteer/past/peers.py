@@ -1,0 +1,247 @@
+"""Keeps the gateways' copies of the past alike.
+
+Nothing in a store ever changes, so to agree is to hold the same things. A read first takes what a majority of gateways
+hold, and is answered only once a majority holds what it has read. So what one client has been shown is on a majority of
+disks, and any later read finds it. Between reads, each gateway takes what it lacks from the others.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import sqlite3
+import zlib
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+from msgspec import DecodeError
+
+from livesteer.log.thread import DiskThread
+from livesteer.model.cluster import Cluster
+from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.past.store import Store, lacking, path_of, reading_store
+from livesteer.wire import codec, secure, tree
+from livesteer.wire.link import Link, dial
+from livesteer.wire.past import Holdings, Note, Parcel, Traded, Turn, Version
+
+T = TypeVar("T")
+WRITE_S = 0.25  # the longest that a turn waits for the disk, if nobody reads it
+UNWRITTEN_BYTES_MAX = 128 << 20
+NOTE_BYTES_MAX = 32 << 20
+
+_SILENCE_S = 5.0
+_STRAGGLER_S = 0.5  # A read waits this much longer for a gateway beyond the majority, unless that was late last time.
+_decoder = codec.decoder(Traded)
+
+
+class Peer:
+    """Another gateway's store. One trade is under way at a time."""
+
+    def __init__(self, cluster: Cluster, index: int) -> None:
+        self.holdings = Holdings()  # as it last said
+        self.is_late = False
+        self.index = index
+        self._cluster = cluster
+        self._link: Link | None = None
+        self._address = ""
+        self._answers: asyncio.Queue[Traded | None] = asyncio.Queue()
+        self._lock = asyncio.Lock()
+
+    async def trade(self, wanted: Holdings, given: Parcel) -> Parcel:
+        async with self._lock:
+            try:
+                answer = await self._exchange(tree.Trade(wanted, given))
+            except BaseException as error:
+                self.close()
+                self.holdings = Holdings()
+                if isinstance(error, OSError | SteeringError):
+                    raise Unavailable(f"gateway{self.index} can't be reached") from error
+                raise
+        self.holdings = answer.holdings
+        if answer.trouble:
+            raise Unavailable(f"gateway{self.index}: {answer.trouble}")
+        if wanted and answer.parcel == Parcel() and lacking(answer.holdings, wanted):
+            raise Unavailable(f"gateway{self.index} has lost what it held")
+        return answer.parcel
+
+    def offers(self, ours: Holdings, theirs: Holdings) -> Holdings:
+        """What to ask for, of what it once held. A newer note may say that those turns have been dropped since."""
+        wanted = lacking(ours, theirs)
+        return Holdings(wanted.turns, lacking(ours, self.holdings).notes) if wanted else wanted
+
+    def close(self) -> None:
+        if self._link:
+            self._link.close()
+
+    async def _exchange(self, trade: tree.Trade) -> Traded:
+        link, address = self._link, self._cluster.gateways[self.index].tree
+        if not link or link.closed or address != self._address:
+            self.close()
+            self._answers, self._address = asyncio.Queue(), address
+            hear, keys = self._answers.put_nowait, secure.tree_keys(self._cluster)
+            async with asyncio.timeout(_SILENCE_S):
+                link = self._link = await dial(address, _decoder, lambda _, it: hear(it), lambda _: hear(None), keys)
+            link.send(tree.Hello(""))
+        link.send(trade)
+        progress = None
+        while progress != (progress := (link.received_bytes, link.transport.get_write_buffer_size())):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_SILENCE_S):
+                    answer = await self._answers.get()
+                if not answer:
+                    raise ConnectionResetError
+                return answer
+        raise TimeoutError
+
+
+class Copies:
+    """This gateway's store, and the others'. No file or thread exists until it is used."""
+
+    def __init__(self, cluster: Cluster, index: int, folder: Path) -> None:
+        self.holdings = Holdings()  # on this disk
+        self.problem = ""
+        self.seed: Path | None = None  # the backup that the run has been restored from
+        self._path, self._bytes_max = path_of(folder, cluster.log_id, index), cluster.store_bytes
+        self._peers = [Peer(cluster, it) for it in range(len(cluster.gateways)) if it != index]
+        self._loop = asyncio.get_running_loop()
+        self._thread: DiskThread | None = None
+        self._store: Store | None = None
+        self._unwritten: list[tuple[Turn, int]] = []
+        self._unwritten_bytes = 0
+        self._writer: asyncio.Task[None] | None = None
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        for peer in self._peers:
+            peer.close()
+        if self._thread:
+            with suppress(Unavailable, TimeoutError):
+                await asyncio.wait_for(self.here(Store.close), _SILENCE_S)
+            self._thread.end()
+
+    def add(self, turn: Turn, size: int) -> bool:
+        """False if the disk is too far behind."""
+        if self._unwritten_bytes + size > UNWRITTEN_BYTES_MAX:
+            return False
+        self._unwritten.append((turn, size))
+        self._unwritten_bytes += size
+        if not self._writer or self._writer.done():
+            self._writer = self._spawn(self._write())
+        return True
+
+    async def here(self, work: Callable[[Store], T]) -> T:
+        """Use this gateway's store alone, once it has all that was added."""
+        self._thread = self._thread or DiskThread()
+        unwritten, self._unwritten = self._unwritten, []
+        try:
+            result, self.holdings = await self._thread.run(lambda: self._in_thread([it for it, _ in unwritten], work))
+        except (OSError, sqlite3.Error, Unavailable, DecodeError, zlib.error) as error:
+            self._unwritten, unwritten = unwritten + self._unwritten, []
+            self.problem = f"records can't be kept in {self._path}: {error}"
+            raise Unavailable(self.problem) from error
+        finally:
+            self._unwritten_bytes -= sum([size for _, size in unwritten])
+        self.problem = ""
+        return result
+
+    async def read(self, work: Callable[[Store], T]) -> T:
+        """What this returns is on a majority of the gateways' disks, and lacks nothing that an earlier read had."""
+        await self._with_majority(self._pull, _STRAGGLER_S)
+        result = await self.here(work)
+        read = self.holdings
+        if sum([not lacking(it.holdings, read) for it in self._peers]) < self._others_needed:
+            await self._with_majority(lambda peer: self._push(peer, read), 0.0)
+        return result
+
+    async def put(self, name: str, version: Version, data: bytes) -> None:
+        """Keep a note on a majority of the gateways, unless there is one of that name and a greater version."""
+        assert len(data) <= NOTE_BYTES_MAX
+        await self.read(lambda store: store.take(Parcel(notes=[Note(name, version, data)])))
+
+    async def get(self, name: str) -> Note | None:
+        return await self.read(lambda store: store.note(name))
+
+    async def catch_up(self) -> None:
+        """Raises Unavailable unless a majority has been heard."""
+        await self._with_majority(self._pull, _STRAGGLER_S)
+
+    async def serve(self, link: Link, trade: tree.Trade) -> None:
+        def work(store: Store) -> Traded:
+            store.take(trade.given)
+            return Traded(store.holdings(), store.give(trade.wanted))
+
+        try:
+            link.send(await self.here(work))
+        except Unavailable as error:
+            link.send(Traded(Holdings(), Parcel(), str(error)))
+
+    @property
+    def _others_needed(self) -> int:
+        return (len(self._peers) + 1) // 2
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        self._tasks.add(task := self._loop.create_task(work))
+        task.add_done_callback(self._forget_task)
+        return task
+
+    def _forget_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        with suppress(asyncio.CancelledError, Unavailable):
+            task.result()
+
+    async def _write(self) -> None:
+        while self._unwritten:
+            await asyncio.sleep(WRITE_S)
+            with suppress(Unavailable):
+                await self.here(bool)
+
+    def _in_thread(self, turns: list[Turn], work: Callable[[Store], T]) -> tuple[T, Holdings]:
+        try:
+            if not self._store:
+                self._store = Store.open(self._path, self._bytes_max)
+                if self.seed and self.seed.exists():
+                    with reading_store(self.seed) as backup:
+                        self._store.copy_from(backup or self._store)
+            if turns:
+                self._store.take(Parcel(turns))
+            return work(self._store), self._store.holdings()
+        except (OSError, sqlite3.Error):
+            store, self._store = self._store, None
+            if store:
+                store.close()
+            raise
+
+    async def _with_majority(self, work: Callable[[Peer], Coroutine[Any, Any, None]], straggler_s: float) -> None:
+        """A gateway beyond the majority is worth a short wait, since one within it may have lost its disk."""
+        tasks = {self._spawn(work(it)): it for it in self._peers}
+        try:
+            while sum([it.done() and not it.exception() for it in tasks]) < self._others_needed:
+                if not (pending := [it for it in tasks if not it.done()]):
+                    troubles = "; ".join([str(it.exception()) for it in tasks if it.exception()])
+                    raise Unavailable(f"records need a majority of the gateways, and {troubles}")
+                await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if straggler_s:
+                if awaited := [task for task, peer in tasks.items() if not (task.done() or peer.is_late)]:
+                    await asyncio.wait(awaited, timeout=straggler_s)
+                for task, peer in tasks.items():
+                    peer.is_late = not task.done()
+        finally:
+            for task in [it for it in tasks if not it.done()]:
+                self._loop.call_later(_SILENCE_S, task.cancel)
+
+    async def _pull(self, peer: Peer) -> None:
+        await peer.trade(Holdings(), Parcel())
+        theirs = peer.holdings
+        while wanted := peer.offers(self.holdings, theirs) and peer.offers(await self.here(Store.holdings), theirs):
+            parcel = await peer.trade(wanted, Parcel())
+            await self.here(lambda store, parcel=parcel: store.take(parcel))  # type: ignore[misc]
+        peer.is_late = False
+
+    async def _push(self, peer: Peer, ours: Holdings) -> None:
+        while wanted := lacking(peer.holdings, ours):
+            wanted.notes |= lacking(peer.holdings, self.holdings).notes  # One may say that those turns have gone since.
+            parcel = await self.here(lambda store, wanted=wanted: store.give(wanted))  # type: ignore[misc]
+            await peer.trade(Holdings(), parcel)

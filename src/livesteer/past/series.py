@@ -1,0 +1,212 @@
+"""Reads one order's past from a store, along the attempts that lead to the one that lives."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from livesteer.model.errors import BadRequest
+from livesteer.past.store import STEP_MAX, STEPS, VALUES, WHOLE, Store
+from livesteer.past.stretches import result_at
+from livesteer.wire import api
+from livesteer.wire.past import Due, Form, Stretch
+
+PAGE_BYTES_MAX = 24 << 20
+
+Lineage = list[tuple[int, int]]  # attempts, oldest first, each with the last of its steps that counts
+
+
+class Subject(NamedTuple):
+    """An order, as far as reading needs it."""
+
+    name: str
+    order: int
+    first_step: int
+    lineage: Lineage
+    last_step: int | None = None  # if it has ended, and its due steps were a fixed number apart
+
+
+def lineage_of(origins: Iterable[tuple[int, int, int]], attempt: int) -> Lineage:
+    """Each origin is an attempt, and the attempt and step of its checkpoint.
+
+    A log from an old backup lacks those of the attempts since. Each is then taken to have followed the one before.
+    """
+    known = {child: (min(parent, child - 1), step) for child, parent, step in origins}
+    lineage = [(attempt, STEP_MAX)]
+    while attempt > 1:
+        attempt, step = known.get(attempt, (attempt - 1, STEP_MAX))
+        lineage.append((attempt, min(step, lineage[-1][1])))
+    return lineage[::-1]
+
+
+def steps_of(stretch: Stretch) -> np.ndarray:
+    return np.frombuffer(stretch.steps, "<i8")
+
+
+def first_kept(store: Store, subject: Subject) -> int:
+    """The steps before this one have been dropped, or are before the order began."""
+    gone_attempt, gone_step = store.dropped() or (0, 0)
+    gone = [min(it, gone_step) if at == gone_attempt else it for at, it in subject.lineage if 0 < at <= gone_attempt]
+    return max([subject.first_step, *[it + 1 for it in gone]])
+
+
+def walk(store: Store, subject: Subject, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
+    """What is held of these steps, in order and each once."""
+    first_step = max(first_step, first_kept(store, subject))
+    for attempt, attempts_last in subject.lineage:
+        end = min(last_step, attempts_last)
+        for stretch in store.read(subject.order, attempt, first_step, end, depth) if first_step <= end else ():
+            steps = steps_of(stretch)
+            first, last = steps.item(0), steps.item(-1)
+            if first < first_step or last > end:
+                low, high = steps.searchsorted([first_step, end + 1]).tolist()
+                if low >= high:
+                    continue
+                stretch, last = _cut(stretch, low, high), steps.item(high - 1)
+            first_step = last + 1
+            yield stretch
+
+
+def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tuple[api.Series, api.Reply | None]:
+    """A page, and its newest reply.
+
+    The walk begins before the first step that is wanted and ends after the last, so that it finds their gaps.
+    """
+    since = -STEP_MAX if request.since_step is None else request.since_step
+    until = STEP_MAX if request.until_step is None else request.until_step
+    kept_from = first_kept(store, subject)
+    earlier = [store.step_before(subject.order, attempt, min(since, last + 1)) for attempt, last in subject.lineage]
+    start = max([it for it in earlier if it is not None], default=-STEP_MAX)
+    gaps = _Gaps(subject.first_step if kept_from == subject.first_step else None)
+    shown: list[Stretch] = []
+    size, more_from = 0, None
+    for stretch in walk(store, subject, start, STEP_MAX, VALUES if request.values else STEPS):
+        steps = steps_of(stretch)
+        gaps.add(stretch, steps)
+        if steps[0] > until:
+            break
+        if stretch.form.lack or steps[-1] < since:
+            continue
+        if steps[0] < since or steps[-1] > until:
+            stretch = _cut(stretch, *steps.searchsorted([since, until + 1]).tolist())
+        size += 2 * len(stretch.steps) + len(stretch.values) + len(stretch.mask)
+        if shown and size > PAGE_BYTES_MAX:
+            more_from = steps.item(0)
+            break
+        if stretch:
+            shown.append(stretch)
+    else:
+        gaps.end(subject.last_step)
+    series = api.Series(
+        request.id,
+        subject.order,
+        subject.lineage[-1][0],
+        np.frombuffer(b"".join([it.steps for it in shown]), "<i8"),
+        np.frombuffer(b"".join([it.times for it in shown]), "<f8"),
+        gaps.within(since, until),
+        more_from=more_from,
+    )
+    if kept_from > subject.first_step:
+        oldest = next(walk(store, subject, kept_from, STEP_MAX, STEPS), None)
+        series.dropped_before = steps_of(oldest).item(0) if oldest else kept_from
+    if shown:
+        series.unit, series.columns = shown[-1].form.unit, shown[-1].form.columns
+    if request.values:
+        series.values, series.mask = _values(subject.name, shown)
+    has_newest = shown and request.values
+    return series, _reply_at(store, subject, shown[-1].attempt, series.steps.item(-1)) if has_newest else None
+
+
+def read_reply(store: Store, subject: Subject, request: api.ReadRecorded) -> api.Reply:
+    """The newest at or before the step or time."""
+    if request.at_step is not None and request.at_time is not None:
+        raise BadRequest("give at_step or at_time, not both")
+    found = None
+    until = STEP_MAX if request.at_step is None else request.at_step
+    for stretch in walk(store, subject, -STEP_MAX, until, STEPS):
+        times = np.frombuffer(stretch.times, "<f8")
+        if stretch.form.lack:
+            continue
+        if request.at_time is None or times[-1] <= request.at_time:
+            found = stretch, len(times) - 1
+        elif len(rows := np.flatnonzero(times <= request.at_time)):
+            found = stretch, int(rows[-1])
+    if not found:
+        first = first_kept(store, subject)
+        cause = "was dropped, for the store's size" if first > subject.first_step else "was not recorded"
+        raise BadRequest(f"{subject.name!r} has no reply that early, or none yet; all before step {first} {cause}")
+    return _reply_at(store, subject, found[0].attempt, steps_of(found[0]).item(found[1]))
+
+
+def _reply_at(store: Store, subject: Subject, attempt: int, step: int) -> api.Reply:
+    stretch, *_ = [it for it in store.read(subject.order, attempt, step, step, WHOLE) if not it.form.lack]
+    row = int(steps_of(stretch).searchsorted(step))
+    time = np.frombuffer(stretch.times, "<f8").item(row)
+    return api.Reply(0, attempt, step, time, *result_at(stretch, row))
+
+
+class _Gaps:
+    """The ranks say which due step came before each. A gap begins at the earliest step that can have been due."""
+
+    def __init__(self, first_step: int | None) -> None:
+        self._gaps: list[tuple[int, int]] = []
+        self._first_step = first_step
+        self._last_step: int | None = None
+        self._count = self._spacing = 0
+        self._is_open = False  # No reply has followed the last gap.
+
+    def add(self, stretch: Stretch, steps: np.ndarray) -> None:
+        due, last = stretch.due, self._last_step
+        if last is not None and due.previous > last:
+            is_single = due.count == self._count + 1
+            self._note(due.previous if is_single else min(last + due.spacing, due.previous), due.previous)
+        elif last is None and self._first_step is not None and due.count and due.previous >= self._first_step:
+            self._note(self._first_step, due.previous)
+        self._last_step = steps.item(-1)
+        self._count = due.count + len(steps)
+        self._spacing = due.spacing or (steps.item(1) - steps.item(0) if len(steps) > 1 else 0)
+        if stretch.form.lack:
+            self._note(steps.item(0), steps.item(-1))
+        self._is_open = bool(stretch.form.lack)
+
+    def end(self, step: int | None) -> None:
+        last, spacing = self._last_step, self._spacing
+        if step is not None and last is not None and spacing and last + spacing <= step:
+            self._note(last + spacing, step - (step - last) % spacing)
+
+    def within(self, since: int, until: int) -> list[tuple[int, int]]:
+        """Each that reaches into these steps, whole."""
+        return [(first, last) for first, last in self._gaps if last >= since and first <= until]
+
+    def _note(self, first: int, last: int) -> None:
+        self._gaps.append((self._gaps.pop()[0] if self._is_open else first, last))
+        self._is_open = True
+
+
+def _cut(it: Stretch, low: int, high: int) -> Stretch:
+    """Its `turn` stays that of the row that was first, and `rest` is left out."""
+    rows = len(it)
+    due = Due(it.due.count + low, steps_of(it).item(low - 1), it.due.spacing) if low else it.due
+    steps, times, values, mask = (
+        data[low * len(data) // rows : high * len(data) // rows] for data in (it.steps, it.times, it.values, it.mask)
+    )
+    return Stretch(it.order, it.attempt, it.turn, due, it.form, steps, times, values, mask)
+
+
+def _values(name: str, stretches: list[Stretch]) -> tuple[np.ndarray, Any]:
+    forms = list(dict.fromkeys([it.form for it in stretches])) or [Form("<f8")]
+    if not all([it.dtype for it in forms]):
+        raise BadRequest(f"the value of {name!r} is not a number or an array; read each reply with recorded")
+    if len({(it.shape, it.unit, it.columns) for it in forms}) > 1:
+        raise BadRequest(
+            f"the shape or unit of {name!r} changes within these steps; ask for fewer, or read each with recorded"
+        )
+    shape = sum(map(len, stretches)), *forms[0].shape
+    arrays = [np.frombuffer(it.values, it.form.dtype) for it in stretches]
+    values = np.concatenate(arrays).reshape(shape) if arrays else np.empty(0)
+    if not any([it.mask for it in stretches]):
+        return values, None
+    masks = [it.mask or bytes(len(array)) for it, array in zip(stretches, arrays, strict=True)]
+    return values, np.frombuffer(b"".join(masks), bool).reshape(shape)

@@ -1,0 +1,281 @@
+"""One gateway's copy of the recorded past, in SQLite. Every call blocks, and what it has returned is on the disk.
+
+A new turn is one row, however many records it has. Once there are many, they are sealed into a segment, which has a
+row for each record. So a write touches few pages, and so does the reading of a long series.
+
+Past the limit the oldest segments go. A note says how far that has reached, so that no other gateway brings them back.
+"""
+
+from __future__ import annotations
+
+import os
+import shutil
+import sqlite3
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from livesteer.log.disk import sync_folder
+from livesteer.log.sqlite_files import Ownership, reading
+from livesteer.past import spans
+from livesteer.past.stretches import Row, stretches
+from livesteer.wire import codec
+from livesteer.wire.past import Holdings, Note, Parcel, Segment, Spans, Stretch, Turn, Version
+
+FOLDER = "past"
+SEGMENT_TURNS_MAX = 2048
+SEGMENT_BYTES_MAX = 16 << 20
+FREE_BYTES_MIN = 256 << 20  # left for the log, which may share the disk
+STEP_MAX = 1 << 62
+
+_PARCEL_BYTES = 4 << 20
+_ROW_BYTES = 64  # what SQLite adds to a stretch
+_SEGMENTS_MIN = 16  # in a full store
+_DROPPED = "dropped"  # the note whose version is the last attempt and turn that have gone, and whose data is the step
+_TABLES = (
+    "TABLE IF NOT EXISTS past_turns (attempt INT, data BLOB)",
+    "TABLE IF NOT EXISTS past_segments (id INTEGER PRIMARY KEY, attempt INT, last_step INT, size INT, turns BLOB)",
+    "TABLE IF NOT EXISTS past_stretches (segment INT, ordered INT, "
+    "attempt INT, first_step INT, last_step INT, head BLOB, data BLOB, mask BLOB, rest BLOB)",
+    "TABLE IF NOT EXISTS past_notes (name TEXT PRIMARY KEY, major INT, minor INT, data BLOB)",
+    "INDEX IF NOT EXISTS past_by_order ON past_stretches (ordered, attempt, first_step, last_step)",
+    "INDEX IF NOT EXISTS past_by_segment ON past_stretches (segment)",
+)
+_COLUMNS = ("head", "head, data, mask", "head, data, mask, rest")
+STEPS, VALUES, WHOLE = range(3)  # how much of a stretch is read
+_decode_turn = codec.decoder(Turn).decode
+_decode_stretch = codec.decoder(Stretch).decode
+_decode_spans = codec.decoder(list[spans.Span]).decode
+
+
+def path_of(folder: Path, log_id: str, gateway: int) -> Path:
+    return folder / FOLDER / f"{log_id}-{gateway}.sqlite"
+
+
+def lacking(ours: Holdings, theirs: Holdings) -> Holdings:
+    """What they hold and we don't."""
+    turns = {attempt: spans.without(it, ours.turns.get(attempt, [])) for attempt, it in theirs.turns.items()}
+    gone_attempt, gone_turn = ours.notes.get(_DROPPED, (0, 0))
+    turns[gone_attempt] = spans.without(turns.get(gone_attempt, []), [(0, gone_turn + 1)])
+    return Holdings(
+        {attempt: it for attempt, it in turns.items() if it and attempt >= gone_attempt},
+        {name: it for name, it in theirs.notes.items() if name not in ours.notes or it > ours.notes[name]},
+    )
+
+
+@contextmanager
+def reading_store(path: Path) -> Iterator[Store | None]:
+    """A gateway's file or a backup, which is left as it is. None if it has no past in it."""
+    with reading(path) as database:
+        has_past = database.execute("SELECT 1 FROM sqlite_master WHERE name = 'past_by_segment'").fetchone()
+        yield Store(database) if has_past else None
+
+
+class Store:
+    """After any error, close it and open it again."""
+
+    def __init__(self, database: sqlite3.Connection, bytes_max: int = STEP_MAX) -> None:
+        self._database = database
+        self._bytes_max = bytes_max
+        self._ownership: Ownership | None = None
+        self._folder: Path | None = None
+        self._turns: Spans = {}
+        self._segments: dict[int, tuple[Segment, int]] = {}  # each without its stretches, and its size
+        self._recent: list[Turn] = []
+        self._rows: dict[tuple[int, int], list[Row]] = {}  # of the recent turns, by order and attempt
+        self._recent_bytes = self._sealed_bytes = 0
+        for table in _TABLES:
+            database.execute(f"CREATE {table}")
+        notes = database.execute("SELECT name, major, minor FROM past_notes")
+        self._notes: dict[str, Version] = {name: (major, minor) for name, major, minor in notes}
+        for id, attempt, last_step, size, turns in database.execute("SELECT * FROM past_segments"):
+            self._list_segment(id, Segment(attempt, _decode_spans(turns), last_step, []), size)
+        for (data,) in database.execute("SELECT data FROM past_turns"):
+            self._list_turn(_decode_turn(data), len(data))
+
+    @classmethod
+    def open(cls, path: Path, bytes_max: int) -> Store:
+        path.parent.mkdir(mode=0o700, exist_ok=True)
+        ownership = Ownership(path, {})
+        try:
+            os.close(os.open(path, os.O_CREAT, 0o600))
+            database = sqlite3.connect(f"{path.absolute().as_uri()}?vfs=unix-none", uri=True, check_same_thread=False)
+            settings = "locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = FULL"
+            for setting in (*settings, f"journal_size_limit = {_PARCEL_BYTES}"):
+                database.execute(f"PRAGMA {setting}")
+            store = cls(database, bytes_max)
+            sync_folder(path.parent.parent)
+        except BaseException:
+            ownership.release()
+            raise
+        store._ownership, store._folder = ownership, path.parent
+        return store
+
+    def close(self) -> None:
+        """If another gateway has taken the file over, it stays open, since SQLite would delete that one's journal."""
+        ownership, self._ownership = self._ownership, None
+        if ownership and ownership.taken:
+            _abandoned.append(self._database)
+        elif ownership:
+            self._database.close()
+            ownership.release()
+
+    def holdings(self) -> Holdings:
+        return Holdings(dict(self._turns), dict(self._notes))
+
+    def dropped(self) -> tuple[int, int] | None:
+        """The last attempt and step that have gone."""
+        note = self.note(_DROPPED)
+        return (note.version[0], int(note.data)) if note else None
+
+    def note(self, name: str) -> Note | None:
+        found = self._database.execute("SELECT data FROM past_notes WHERE name = ?", (name,)).fetchone()
+        return Note(name, self._notes[name], found[0]) if found else None
+
+    def read(self, order: int, attempt: int, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
+        """The stretches that have any of these steps, by their first steps. Some may have the same steps."""
+        rows = [it for it in self._rows.get((order, attempt), ()) if first_step <= it[0].step <= last_step]
+        recent = list(stretches(order, rows))[::-1]
+        for row in self._database.execute(
+            f"SELECT {_COLUMNS[depth]} FROM past_stretches "
+            "WHERE ordered = ? AND attempt = ? AND last_step >= ? AND first_step <= ? ORDER BY first_step",
+            (order, attempt, first_step, last_step),
+        ):
+            stretch = _stretch(*row)
+            while recent and recent[-1].turn < stretch.turn:
+                yield recent.pop()
+            yield stretch
+        yield from reversed(recent)
+
+    def step_before(self, order: int, attempt: int, step: int) -> int | None:
+        """An earlier step that is held, and that few others lie between."""
+        (sealed,) = self._database.execute(
+            "SELECT max(first_step) FROM past_stretches WHERE ordered = ? AND attempt = ? AND first_step < ?",
+            (order, attempt, step),
+        ).fetchone()
+        recent = [it[0].step for it in self._rows.get((order, attempt), ()) if it[0].step < step]
+        return max(recent if sealed is None else [sealed, *recent], default=None)
+
+    def take(self, parcel: Parcel) -> None:
+        if self._ownership and self._ownership.taken:
+            raise OSError("another gateway has taken the file over")
+        if self._folder and parcel != Parcel() and shutil.disk_usage(self._folder).free < FREE_BYTES_MIN:
+            raise OSError("the disk is nearly full; free some space, or resume with a smaller --store-size")
+        with self._database:
+            for note in parcel.notes:
+                self._put(note)
+            for segment in parcel.segments:
+                if self._lacks(segment.attempt, segment.turns):
+                    self._add_segment(segment, segment.stretches)
+            for turn in parcel.turns:
+                if self._lacks(turn.attempt, [(turn.number, turn.number + 1)]):
+                    self._add_turn(turn)
+            self._drop_oldest(any([it.name == _DROPPED for it in parcel.notes]))
+
+    def give(self, wanted: Holdings) -> Parcel:
+        """As much of it as suits one message."""
+        parcel, size = Parcel(), 0
+
+        def is_wanted(attempt: int, turns: list[spans.Span]) -> bool:
+            return size < _PARCEL_BYTES and spans.without(turns, wanted.turns.get(attempt, [])) != turns
+
+        for name in wanted.notes:
+            if size < _PARCEL_BYTES and (note := self.note(name)):
+                parcel.notes.append(note)
+                size += len(note.data)
+        for id, (segment, segment_bytes) in self._segments.items() if wanted.turns else ():
+            if is_wanted(segment.attempt, segment.turns):
+                rows = self._database.execute(f"SELECT {_COLUMNS[WHOLE]} FROM past_stretches WHERE segment = ?", (id,))
+                parcel.segments.append(replace(segment, stretches=[_stretch(*it) for it in rows]))
+                size += segment_bytes
+        lowest = min([it[0][0] for it in wanted.turns.values()], default=STEP_MAX)
+        for turn in self._recent if wanted.turns else ():
+            if turn.number >= lowest and is_wanted(turn.attempt, [(turn.number, turn.number + 1)]):
+                parcel.turns.append(turn)
+                size += sum([len(it) for due in turn.dues for it in due.results.values()])
+        return parcel
+
+    def copy_from(self, other: Store) -> None:
+        while wanted := lacking(self.holdings(), other.holdings()):
+            self.take(other.give(wanted))
+
+    def _lacks(self, attempt: int, turns: list[spans.Span]) -> bool:
+        return bool(lacking(Holdings(self._turns, self._notes), Holdings({attempt: turns})))
+
+    def _put(self, note: Note) -> None:
+        if note.name not in self._notes or note.version > self._notes[note.name]:
+            self._database.execute("REPLACE INTO past_notes VALUES (?, ?, ?, ?)", (note.name, *note.version, note.data))
+            self._notes[note.name] = note.version
+
+    def _hold(self, attempt: int, turns: list[spans.Span]) -> None:
+        self._turns[attempt] = spans.union([*self._turns.get(attempt, ()), *turns])
+
+    def _list_turn(self, turn: Turn, size: int) -> None:
+        self._hold(turn.attempt, [(turn.number, turn.number + 1)])
+        self._recent.append(turn)
+        self._recent_bytes += size
+        for due in turn.dues:
+            for order, result in due.results.items():
+                self._rows.setdefault((order, turn.attempt), []).append((turn, due, result))
+
+    def _list_segment(self, id: int, segment: Segment, size: int) -> None:
+        self._hold(segment.attempt, segment.turns)
+        self._segments[id] = replace(segment, stretches=[]), size
+        self._sealed_bytes += size
+
+    def _add_turn(self, turn: Turn) -> None:
+        data = codec.encode(turn)
+        is_large = self._recent_bytes + len(data) > min(SEGMENT_BYTES_MAX, self._bytes_max // _SEGMENTS_MIN)
+        if is_large or len(self._recent) >= SEGMENT_TURNS_MAX:
+            self._seal()
+        self._database.execute("INSERT INTO past_turns VALUES (?, ?)", (turn.attempt, data))
+        self._list_turn(turn, len(data))
+
+    def _seal(self) -> None:
+        for attempt in {it.attempt for it in self._recent}:
+            turns = [it for it in self._recent if it.attempt == attempt]
+            numbers = spans.union([(it.number, it.number + 1) for it in turns])
+            own = [(order, rows) for (order, of_attempt), rows in self._rows.items() if of_attempt == attempt]
+            made = (stretch for order, rows in own for stretch in stretches(order, rows))
+            self._add_segment(Segment(attempt, numbers, max([it.step for it in turns]), []), made)
+        self._database.execute("DELETE FROM past_turns")
+        self._recent = []
+        self._rows = {}
+        self._recent_bytes = 0
+
+    def _add_segment(self, segment: Segment, parts: Iterable[Stretch]) -> None:
+        id, size = max(self._segments, default=0) + 1, 0
+        for it in parts:
+            ends = [int.from_bytes(step, "little", signed=True) for step in (it.steps[:8], it.steps[-8:])]
+            columns = codec.encode(replace(it, values=b"", mask=b"", rest=b"")), it.values, it.mask, it.rest
+            self._database.execute(
+                "INSERT INTO past_stretches VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                (id, it.order, it.attempt, *ends, *columns),
+            )
+            size += _ROW_BYTES + sum(map(len, columns))
+        row = id, segment.attempt, segment.last_step, size, codec.encode(segment.turns)
+        self._database.execute("INSERT INTO past_segments VALUES (?, ?, ?, ?, ?)", row)
+        self._list_segment(id, segment, size)
+
+    def _drop_oldest(self, others_have: bool) -> None:
+        if not others_have and self._sealed_bytes + self._recent_bytes <= self._bytes_max:
+            return
+        for last, id in sorted([((it.attempt, it.turns[-1][1] - 1), id) for id, (it, _) in self._segments.items()]):
+            if last > self._notes.get(_DROPPED, (0, 0)) and self._sealed_bytes + self._recent_bytes <= self._bytes_max:
+                break
+            segment, size = self._segments.pop(id)
+            self._sealed_bytes -= size
+            self._put(Note(_DROPPED, last, b"%d" % segment.last_step))
+            self._database.execute("DELETE FROM past_segments WHERE id = ?", (id,))
+            self._database.execute("DELETE FROM past_stretches WHERE segment = ?", (id,))
+
+
+_abandoned: list[sqlite3.Connection] = []
+
+
+def _stretch(head: bytes, values: bytes = b"", mask: bytes = b"", rest: bytes = b"") -> Stretch:
+    stretch: Stretch = _decode_stretch(head)
+    stretch.values, stretch.mask, stretch.rest = values, mask, rest
+    return stretch

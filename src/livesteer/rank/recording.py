@@ -1,0 +1,157 @@
+"""A rank's part in records and alarms: at each turn it answers those that are due, for its agent to pass on.
+
+Orders that are always due together share a beat, so a thousand gauges cost a step a few lines of Python. With its
+answers, rank 0 gives the roll: which orders were due, and when each beat was due before.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+
+from livesteer.model.entries import ALARM, RECORD
+from livesteer.model.orders import Order, Orders
+from livesteer.model.view import VIEW_ERRORS, Plan
+from livesteer.rank.catalogue import Objects
+from livesteer.rank.comm import Communicator
+from livesteer.rank.duties import Duty, Mark, PiecesOf
+from livesteer.rank.finer_levels import FinerLevels
+from livesteer.rank.node import Node
+from livesteer.views import batch as batches
+from livesteer.views import unattended
+from livesteer.wire import codec, tree
+
+_ROUNDING = 1e-9  # of an interval of model time. A step that falls short of its end by less has reached it.
+
+
+class _Beat(Struct, array_like=True):
+    every: int
+    phase: int  # of `Orders.published`
+    every_time: float
+    count: int = 0  # of its due steps so far
+    previous: int = 0
+    spacing: int = 0
+    first_time: float = 0.0
+    intervals: float = 0.0  # how many of `every_time` had passed at the last
+
+
+class _Members(Struct):
+    orders: list[Order] = []
+    objects: dict[str, bool] = {}  # whether each has nested levels
+    basis: list[tuple[str, bytes]] = []  # their query keys and finer levels, when the questions were made
+    questions: bytes = b""
+    indices: bytes = b""
+
+
+class Recording(Duty):
+    name = "records"
+
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
+        super().__init__(orders, objects, comm, saved)
+        self._beats: dict[str, _Beat] = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
+        self._members: dict[str, _Members] = {}
+        self._questions: dict[int, tuple[tuple[str, bytes], bytes]] = {}  # by order, each with its basis
+        self._finer = FinerLevels(comm)
+        self._is_timed = False
+        self._turn = 0
+
+    def follow(self) -> bool:
+        beats: dict[str, _Beat] = {}
+        self._members = {}
+        served = [it for it in self.orders.live.values() if it.kind in (RECORD, ALARM) and not it.state]
+        for order in served:
+            every, every_time = order.args.get("every", 1), order.args.get("every_time", 0.0)
+            key = f"{every_time}@{order.born}" if every_time else f"{every}+{order.born % every}"
+            if key not in beats:
+                beats[key] = self._beats.get(key) or _Beat(every, order.born % every, every_time)
+                self._members[key] = _Members()
+            members = self._members[key]
+            members.orders.append(order)
+            members.objects[order.object] = members.objects.get(order.object) or "nested" in order.args
+        self._beats = beats
+        self._is_timed = any([it.every_time for it in beats.values()])
+        self._questions = {it.index: self._questions[it.index] for it in served if it.index in self._questions}
+        return bool(beats)
+
+    def looks(self) -> bool:
+        published = self.orders.published
+        return any([published % it.every == it.phase for it in self._beats.values()])
+
+    def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
+        (step, time, _, _), published = mark, self.orders.published
+        if self._is_timed:  # Ranks' clocks may differ in their last bits.
+            self.comm.minimum(times := np.array([time if math.isfinite(time) else -math.inf], np.float64))
+            time = float(times[0])
+        roll, questions = [], []
+        for key, beat in self._beats.items():
+            if published % beat.every != beat.phase or (beat.count and step <= beat.previous):
+                continue
+            if beat.every_time and not _time_has_come(beat, time):
+                continue
+            members = self._members[key]
+            if pieces_of:
+                questions.append(self._ask(members, pieces_of))
+            if beat.count:
+                beat.spacing = min(beat.spacing or step - beat.previous, step - beat.previous)
+            members.indices = members.indices or np.array([it.index for it in members.orders], "<i8").tobytes()
+            roll.append((beat.count, beat.previous, beat.spacing, members.indices))
+            beat.count += 1
+            beat.previous = step
+        if roll:
+            if node:
+                self._answer(node, mark, questions, roll, pieces_of)
+            self._turn += 1
+        return bool(roll)
+
+    def save(self) -> bytes:
+        return codec.encode(self._beats) if self._beats else b""
+
+    def _answer(
+        self, node: Node, mark: Mark, questions: list[bytes], roll: list[Any], pieces_of: PiecesOf | None
+    ) -> None:
+        if self.comm.rank == 0:
+            said = {"dues": roll, "left_out": pieces_of is None}
+            questions.insert(0, batches.pack(unattended.ROLL, "", unattended.ROLL_PATH, Plan(said)))
+
+        def find(key: str) -> Any:
+            return pieces_of(key) if key and pieces_of else self
+
+        asked = [(tree.EVERY_GATEWAY, 0, self._turn, b"".join(questions))]
+        batches.answer_staged(node.board, node.outbox, asked, mark, find)
+
+    def _ask(self, members: _Members, pieces_of: PiecesOf) -> bytes:
+        basis = []
+        for name, is_nested in members.objects.items():
+            key = self.objects.query_key(name)
+            basis.append((key, self._finer.of(name, pieces_of(key)) if is_nested else b""))
+        if basis != members.basis:
+            by_object = dict(zip(members.objects, basis, strict=True))
+            members.questions = b"".join([self._question(it, by_object[it.object]) for it in members.orders])
+            members.basis = basis
+        return members.questions
+
+    def _question(self, order: Order, basis: tuple[str, bytes]) -> bytes:
+        """Empty if it can't be planned. The gateways find the same, and say why."""
+        if not (known := self._questions.get(order.index)) or known[0] != basis:
+            key, covering = basis
+            try:
+                _, path, plan = unattended.plan_of(self.objects.by_query_key[key].spec, order.args, covering)
+                question = batches.pack(unattended.number_of(order.index, key), key, path, plan)
+            except KeyboardInterrupt:
+                raise
+            except VIEW_ERRORS:
+                question = b""
+            known = self._questions[order.index] = basis, question
+        return known[1]
+
+
+def _time_has_come(beat: _Beat, time: float) -> bool:
+    if not math.isfinite(time):
+        return False
+    if not beat.count:
+        beat.first_time = time
+    before, beat.intervals = beat.intervals, ((time - beat.first_time) / beat.every_time + _ROUNDING) // 1
+    return not beat.count or beat.intervals != before

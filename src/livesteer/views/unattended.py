@@ -1,0 +1,49 @@
+"""The views of records and alarms. Ranks and gateways each plan them, from the logged order and the declaration.
+
+So the log holds only what the user asked, and an order goes on if its object is declared again in another way.
+"""
+
+from __future__ import annotations
+
+from typing import Any
+
+from msgspec import convert, to_builtins
+from msgspec.structs import replace
+
+from livesteer.model.errors import BadRequest
+from livesteer.model.spec import Field, ObjectSpec
+from livesteer.model.view import Plan, View, load_view
+
+ROLL = 0  # the number of the question by which rank 0 says which orders are due
+ROLL_PATH = f"{__name__}:Roll"
+
+
+class Roll(View):
+    def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
+        return args, 0
+
+
+def number_of(order: int, key: str) -> int:
+    """A question's number has the hash of the query key, so no answer is read by another declaration's plan."""
+    return order << 24 | int(key[-6:], 16)
+
+
+def definitions_in(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
+    """Those that the arguments may name. The order keeps them, since they can be forgotten before it is."""
+    texts = [it for it in args.values() if isinstance(it, str)]
+    used = [name for name in spec.defined if any([name in text for text in texts])]
+    return {name: [to_builtins(spec.fields[name]), spec.defined[name]] for name in used}
+
+
+def plan_of(spec: ObjectSpec, order: dict[str, Any], covering: bytes = b"") -> tuple[ObjectSpec, str, Plan]:
+    """The declaration with the order's definitions, the view's path, and a plan of one round.
+
+    `order` is the command's arguments. Raises BadRequest, or whatever the view does.
+    """
+    if defined := order.get("defined"):
+        fields = spec.fields | {name: convert(it[0], Field) for name, it in defined.items()}
+        spec = replace(spec, fields=fields, defined={name: it[1] for name, it in defined.items()})
+    if not (declared := spec.views.get(order["view"])):
+        raise BadRequest(f"{spec.name} has no view {order['view'][:100]!r}; it has {', '.join(spec.views)}")
+    view = load_view(declared.path)
+    return spec, declared.path, view.in_one_round(spec, view.plan(spec, order["args"], 1), covering)

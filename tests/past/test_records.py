@@ -1,0 +1,307 @@
+"""Records and alarms in the simulator. Each cell of its toy shows the step and every command so far."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer import BadRequest, Overloaded
+from livesteer.agent import backlog
+from livesteer.past import series as reading
+from livesteer.past.store import path_of
+from tests.simulator.toy import MODULUS, PATCHES, Lazy, shown, stirred
+from tests.simulator.world import Shape, World
+
+PROBE = ("row", "probe", {"field": "level", "at": (3.5, 0.5)})
+NOTE = [("diary", "note", {})]
+
+
+class Diarist(Lazy):
+    """It fills its arrays only if the library is looking, and notes the step of each action."""
+
+    def declare(self):
+        super().declare()
+        self.diary = self.steering.parameters("diary", notes=livesteer.Param(""), gain=livesteer.Param(1.5))
+
+        @self.diary.command
+        def note(target):
+            target["notes"] += f"{self.steering.step} "
+
+
+SHAPE = Shape(toy=Diarist)
+THREE = replace(SHAPE, gateways=3)
+
+
+def level(world, step, patch=3):
+    state = patch
+    for it in world.job.ranks[0].applied:
+        state = stirred(state, it.number) if it.step <= step and it.first <= patch < it.end else state
+    return shown(state, step)
+
+
+def do(user, method, *args, **named):
+    async def act(run):
+        return await (await getattr(run, method)(*args, **named)).wait(20)
+
+    outcome = user.call(act)
+    assert outcome.status == "applied", outcome
+    return outcome
+
+
+def start(world):
+    world.boot()
+    world.run(1)
+    return world.user("ada").ready()
+
+
+def read(user, name="quay", **named):
+    return user.call(lambda run: run.series(name, **named))
+
+
+def check_exact(world, series, first, every=1):
+    """Each due step up to the last is either there, with the right value, or in a gap that names due steps."""
+    lacking = [step for low, high in series.gaps for step in range(low, high + 1, every)]
+    steps = sorted([*series.steps.tolist(), *lacking])
+    assert steps == list(range(first, steps[-1] + 1, every))
+    assert {high for _, high in series.gaps} <= set(lacking)
+    assert series.values.tolist() == [level(world, step) for step in series.steps.tolist()]
+    assert series.times.tolist() == [step / 10 for step in series.steps.tolist()]
+
+
+def arm(user, step, name="wet", **named):
+    return do(user, "alarm", name, *PROBE, above=step * MODULUS - 0.5, **named)
+
+
+def alarms(user):
+    return user.call(lambda run: run.alarms())
+
+
+def notes(world):
+    return list(map(int, world.job.ranks[0].diary["notes"].split()))
+
+
+def outage(world, names, seconds):
+    for name in names:
+        world.kill(name)
+    world.run(seconds)
+    for name in names:
+        world.start(name)
+    world.until(world.is_whole, "no recovery")
+    world.run(3)
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [SHAPE, replace(SHAPE, lane="boundary", stations=0), replace(SHAPE, reduces=False), replace(THREE, stride=5)],
+)
+def test_records_have_every_due_step_from_their_outcome_on(shape):
+    with World(shape) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE, every=3).step
+        points = [(patch + 0.5, 0.5) for patch in (7, 0, 11)]
+        do(user, "record", "gauges", "row", "probe", {"field": "level", "at": points})
+        mapped = do(user, "record", "map", "row", "window", {"field": "level", "shape": (1, PATCHES)}, every=10).step
+        do(user, "record", "own", "row", "census", every=7)
+        do(user, "record", "knobs", "diary", "values")
+        user.send()
+        world.run(4)
+        series = read(user)
+        assert len(series) > 25 and not series.gaps and series.dropped_before is None
+        check_exact(world, series, first, 3 * shape.stride)
+        some = read(user, since_step=int(series.steps[4]) + 1, until_step=int(series.steps[20]))
+        assert some.steps.tolist() == series.steps[5:21].tolist() and not some.gaps
+        gauges = read(user, "gauges")
+        assert gauges.values.tolist() == [[level(world, it, at) for at in (7, 0, 11)] for it in gauges.steps.tolist()]
+        step = mapped + 20 * shape.stride
+        for moment in ({"at_step": step}, {"at_step": step + 9}, {"at_time": step / 10}):
+            reply = user.call(lambda run, moment=moment: run.recorded("map", **moment))
+            assert (reply.step, reply.unit) == (step, "m")
+            assert reply.value.tolist() == [[level(world, step, at) for at in range(PATCHES)]]
+        own = user.call(lambda run: run.recorded("own"))
+        assert sorted(own.value) == [[at, level(world, own.step, at)] for at in range(PATCHES)]
+        assert ((knobs := read(user, "knobs")).columns, knobs.values[-1].tolist()) == (("gain",), [1.5])
+        with pytest.raises(BadRequest, match="no reply that early"):
+            user.call(lambda run: run.recorded("map", at_step=mapped - 1))
+        assert not user.call(lambda run: run.status()).problems
+
+
+def test_a_record_by_time_and_one_that_is_forgotten():
+    with World(SHAPE) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE, every_time=0.25).step
+        world.run(2)
+        end = do(user, "forget", "quay").step
+        world.run(1)
+        assert read(user).steps.tolist() == [it for it in range(first, end) if (it - first) % 5 in (0, 3)]
+        again = do(user, "record", "quay", *PROBE).step
+        assert read(user).steps[0] == again
+
+
+@pytest.mark.parametrize("names", [["gateway0"], ["station0"], ["station0", "station1", "gateway0"]])
+def test_the_nodes_make_good_what_an_outage_above_them_has_lost(names):
+    with World(SHAPE) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE).step
+        arm(user, step := world.job.step + 40, then=NOTE)
+        outage(world, names, 10)
+        series = read(user)
+        assert not series.gaps and series.steps[-1] >= world.job.step - 2
+        check_exact(world, series, first)
+        [alarm] = alarms(user)
+        assert (alarm.fired, alarm.step, alarm.value, alarm.steps_missed) == (True, step, level(world, step), 0)
+        [record] = [it for it in user.call(lambda run: run.history()) if it.index == alarm.index]
+        assert notes(world) == [record.outcome.step]
+
+
+@pytest.mark.parametrize("names", [["agent0"], ["agent1"], ["gateway0"]])
+def test_steps_that_nobody_has_kept_are_exact_gaps_and_count_as_missed(names, monkeypatch):
+    monkeypatch.setattr(backlog, "KEPT_S", 2.0)
+    with World(SHAPE) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE).step
+        sparse = do(user, "record", "sparse", *PROBE, every=4).step
+        arm(user, world.job.step + 80)
+        arm(user, 10**6, "never")
+        world.run(1)
+        outage(world, names, 8)
+        check_exact(world, series := read(user), first)
+        check_exact(world, read(user, "sparse"), sparse, 4)
+        [(low, high)] = series.gaps
+        assert read(user, since_step=low + 3, until_step=low + 4).gaps == [(low, high)]
+        assert [(it.step, it.index, it.steps_missed) for it in alarms(user)] == [
+            (high + 1, None, high + 1 - low),
+            (None, None, high + 1 - low),
+        ]
+
+
+def test_what_was_shown_survives_the_loss_of_a_gateway_and_any_other_serves_it(monkeypatch):
+    monkeypatch.setattr(backlog, "KEPT_S", 0.1)
+    with World(THREE) as world:
+        start(world)
+        user = world.user("ben", (0,)).ready()
+        first = do(user, "record", "quay", *PROBE).step
+        world.kill("gateway2")
+        mends = [world.cut("gateway1", f"station{it}") for it in range(2)]
+        world.run(3.3)
+        seen = read(user)
+        world.kill("gateway0")
+        path_of(world.folder, "sim", 0).unlink()
+        for mend in mends:
+            mend()
+        world.start("gateway0")
+        world.start("gateway2")
+        for gateway in (2, 0, 1):
+            series = read(world.user(f"reader{gateway}", (gateway,)), until_step=int(seen.steps[-1]))
+            assert series.steps.tolist() == seen.steps.tolist() == list(range(first, seen.steps[-1] + 1))
+            check_exact(world, series, first)
+
+
+def test_a_gateway_that_is_alone_of_three_shows_nothing():
+    with World(THREE) as world:
+        user = start(world)
+        do(user, "record", "quay", *PROBE)
+        world.kill("gateway1")
+        world.kill("gateway2")
+        with pytest.raises(livesteer.Unavailable, match="majority"):
+            read(world.user("ben", (0,)), timeout=2)
+
+
+def test_after_a_resume_a_series_follows_the_living_attempt_and_an_alarm_stays_fired():
+    with World(SHAPE) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE, every=3).step
+        arm(user, step := world.job.step + 40, then=NOTE)
+        world.run(1)
+        checkpoint, sent = world.job.checkpoints[-1], user.send()
+        world.run(6)
+        before, [fired], acted = read(user), alarms(user), notes(world)
+        assert fired.step == step > checkpoint.step and len(acted) == 1
+        world.job.kill()
+        world.run(1)
+        world.launch(checkpoint, ranks=3, skip=(sent.index,))
+        world.until(world.is_whole, "no resume")
+        assert read(user).steps[-1] <= world.job.step < before.steps[-1]
+        assert alarms(user) == [fired]
+        world.run(8)
+        check_exact(world, after := read(user), first, 3)
+        assert not after.gaps and after.values[len(before) - 1] != before.values[-1]
+        assert (alarms(user), notes(world)) == ([fired], acted)
+        assert world.replay(acted[0] + 5).ranks[0].diary["notes"] == f"{acted[0]} "
+
+
+def test_the_oldest_go_first_and_a_long_series_comes_in_pages(monkeypatch):
+    monkeypatch.setattr(reading, "PAGE_BYTES_MAX", 500)
+    with World(THREE) as world:
+        world.cluster.store_bytes = 10_000
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE).step
+        outage(world, ["gateway2"], 14)
+        for gateway in range(3):
+            series = read(world.user(f"reader{gateway}", (gateway,)), since_step=0)
+            assert first < series.dropped_before == series.steps[0] and len(series) > 50 and not series.gaps
+            check_exact(world, series, series.dropped_before)
+        with pytest.raises(BadRequest, match="dropped"):
+            user.call(lambda run: run.recorded("quay", at_step=first))
+
+
+def test_alarms_are_strict_skip_nothingness_and_say_when_they_are_not_tested():
+    with World(SHAPE) as world:
+        user = start(world)
+        step = world.job.step + 30
+        do(user, "alarm", "equal", *PROBE, above=level(world, step))
+        do(user, "alarm", "below", "row", "min", {"field": "-level"}, below=-level(world, step, PATCHES - 1))
+        do(user, "alarm", "none", "row", "max", {"field": "level", "where": "level < 0"}, below=1e300)
+        do(user, "alarm", "nan", "row", "probe", PROBE[2] | {"field": "sqrt(-level)"}, below=1e300)
+        arm(user, step, "forgotten", then=NOTE)
+        do(user, "forget", "forgotten")
+        world.run(3)
+        states = [(it.name, it.step, it.steps_missed) for it in alarms(user)]
+        assert states == [("equal", step + 1, 0), ("below", step + 1, 0), ("none", None, 0), ("nan", None, 0)]
+        assert not notes(world)
+        world.kill("agent1")
+        world.run(3)
+        [problem] = [it for it in user.call(lambda run: run.status()).problems if "can't be tested" in it]
+        assert "'none', 'nan'" in problem and "equal" not in problem
+
+
+def test_an_alarm_fires_at_the_last_step():
+    with World(SHAPE) as world:
+        user = start(world)
+        world.job.last_step = step = world.job.step + 20
+        first = do(user, "record", "quay", *PROBE).step
+        arm(user, step)
+        world.until(lambda: world.job.ended, "no end")
+        assert [it.step for it in alarms(user)] == [step]
+        assert read(user).steps.tolist() == list(range(first, step + 1))
+
+
+REFUSED = [
+    ("record", ("level", *PROBE), {}, "taken by a field"),
+    ("record", ("a", "row", "nothing", {}), {}, "no view"),
+    ("record", ("a", "row", "probe", {"field": "level", "at": [(1, 0.5), (99, 0.5)]}), {}, "outside the domain"),
+    ("record", ("a", *PROBE), {"every": 0}, "every"),
+    ("record", ("a", *PROBE), {"every": 1.5}, "whole number"),
+    ("record", ("a", *PROBE), {"every": 2, "every_time": 1}, "either"),
+    ("record", ("a", *PROBE), {"every_time": -1}, "above 0"),
+    ("record", ("a", "row", "window", {"field": "level", "shape": (2000, 2000)}), {}, "limit"),
+    ("alarm", ("a", *PROBE), {}, "either above or below"),
+    ("alarm", ("a", *PROBE), {"above": 1, "below": 2}, "either above or below"),
+    ("alarm", ("a", *PROBE), {"above": np.nan}, "finite"),
+    ("alarm", ("a", "row", "layout"), {"above": 1}, "number"),
+    ("alarm", ("a", *PROBE), {"above": 1, "then": [("diary", "set", {"gain": "much"})]}, "gain"),
+    ("series", ("a",), {}, "no record"),
+]
+
+
+def test_bad_input_is_refused_and_nothing_is_logged():
+    with World(SHAPE) as world:
+        user = start(world)
+        for method, args, named, words in REFUSED:
+            with pytest.raises(BadRequest, match=words):
+                do(user, method, *args, **named)
+        with pytest.raises(Overloaded):
+            do(user, "record", "a", "row", "window", {"field": "level", "shape": (1000, 1000)})
+        assert not user.call(lambda run: run.history())
