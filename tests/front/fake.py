@@ -59,6 +59,7 @@ class FakeRunState:
     is_whole = dead = stuck = False
     is_current = regular = mark = True
     stepped_at = 0.0
+    undefinings = 0
     attempt = property(lambda self: self._world.attempt)
     step = property(lambda self: self._world.step)
     heard = property(lambda self: 15 - sum(1 << rank for gap in self._world.missing for rank in gap.ranks))
