@@ -10,7 +10,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -24,6 +24,7 @@ from bench.gatherer import Gatherer
 from bench.load import CONNECT_S, run_load
 from bench.overhead import Span, added_time
 from bench.record import Header, Record
+from bench.tracks import five_tracks
 from bench.turns import TURN_S, Follower, LoadClock, Plan
 from bench.waits import Steps, Waits, percentile
 from bench.workload import STORM_RATE, Load
@@ -44,6 +45,7 @@ LOADS: dict[str, dict[str, Any]] = {
     "commands": {"mix": "commands", "command_rate": 20},
     "subscriptions": {"mix": "subscriptions", "rate": 0, "command_rate": 0},
     "large": {"mix": "large"},
+    "tracks": {},  # beside five tracks of 500 by 500
     "upheavals": {},  # with three bouts of three regrids that each move 15%
     "gather": {},  # beside gathers back to back
     "whole-gather": {},  # beside one gather, however long it takes
@@ -168,9 +170,10 @@ class Driver:
                 await watching
 
         folder = self.folder / f"load{self.sent}"
-        record = run_load(
-            self.connection, load, folder, self.cores, lambda at: asyncio.run(beside(at)), connected, clock
-        )
+        with five_tracks(self.connection, gatherer.faults) if kind == "tracks" else nullcontext():
+            record = run_load(
+                self.connection, load, folder, self.cores, lambda at: asyncio.run(beside(at)), connected, clock
+            )
         steps, (begin, end) = self.read_steps(), record.header.measured
         if kind == "whole-gather" and gatherer.whole and not connected:
             end = min(end, begin + gatherer.whole[0]["seconds"])

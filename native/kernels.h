@@ -344,9 +344,35 @@ PyObject *py_answer_staged(PyObject *module, PyObject *args);
 
 Kernel answer_probe, answer_line, answer_window;
 PyObject *py_trace(PyObject *module, PyObject *args);
+
+/* One block of a window's answer, spread over the samples that it stands for. */
+typedef struct {
+    int32_t level, first[2], end[2];     /* columns, and then rows */
+    const int32_t *sources, *source_rows; /* each one's slot in the block, or NULL if the slots are the samples */
+    const char *values;
+    size_t pitch;
+    Kind kind;
+} Spread;
+
+INLINE const char *spread_row(const Spread *block, int32_t row) {
+    row -= block->first[1];
+    return block->values + block->pitch * (block->source_rows ? block->source_rows[row] : row);
+}
+
+typedef int BlockTaker(void *task, const Spread *block);
+
+/* `window` is a tuple of a grid, a question of this shape, and its parts. */
+int spread_blocks(PyObject *window, Py_ssize_t rows, Py_ssize_t columns, BlockTaker *take, void *task);
 PyObject *py_paint(PyObject *module, PyObject *args);
 int round_part(Output *out, size_t start, size_t width, double step);
 PyObject *py_unround(PyObject *module, PyObject *args);
+
+/* ---- tracks.c ---- */
+
+PyObject *py_fold(PyObject *module, PyObject *args);
+PyObject *py_fold_points(PyObject *module, PyObject *args);
+PyObject *py_block_places(PyObject *module, PyObject *args);
+PyObject *py_merge_tiles(PyObject *module, PyObject *args);
 
 /* ---- selection.c ---- */
 

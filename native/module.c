@@ -18,12 +18,16 @@
 
 SHIELDED(answer)
 SHIELDED(answer_staged)
+SHIELDED(block_places)
 SHIELDED(condense)
 SHIELDED(cover_points)
 SHIELDED(cut)
 SHIELDED(evaluate)
+SHIELDED(fold)
+SHIELDED(fold_points)
 SHIELDED(join)
 SHIELDED(match_points)
+SHIELDED(merge_tiles)
 SHIELDED(paint)
 SHIELDED(select)
 SHIELDED(tally_points)
@@ -47,6 +51,7 @@ static PyMethodDef functions[] = {
     {"answer", shielded_answer, METH_VARARGS},
     {"answer_staged", shielded_answer_staged, METH_VARARGS},
     {"arrive", (PyCFunction)(void (*)(void))py_arrive, METH_FASTCALL},
+    {"block_places", shielded_block_places, METH_VARARGS},
     {"check", py_check, METH_VARARGS},
     {"checksum", (PyCFunction)(void (*)(void))py_checksum, METH_FASTCALL},
     {"condense", shielded_condense, METH_O},
@@ -60,11 +65,14 @@ static PyMethodDef functions[] = {
     {"evaluate", shielded_evaluate, METH_VARARGS},
     {"extent", (PyCFunction)(void (*)(void))py_extent, METH_FASTCALL},
     {"fingerprint", py_fingerprint, METH_O},
+    {"fold", shielded_fold, METH_VARARGS},
+    {"fold_points", shielded_fold_points, METH_VARARGS},
     {"grid", py_grid, METH_VARARGS},
     {"guard_forks", py_guard_forks, METH_O},
     {"held_s", py_held_s, METH_NOARGS},
     {"join", shielded_join, METH_O},
     {"match_points", shielded_match_points, METH_VARARGS},
+    {"merge_tiles", shielded_merge_tiles, METH_VARARGS},
     {"overlap", py_overlap, METH_O},
     {"paint", shielded_paint, METH_VARARGS},
     {"patches_fit", (PyCFunction)(void (*)(void))py_patches_fit, METH_FASTCALL},

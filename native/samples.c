@@ -619,7 +619,10 @@ int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
 typedef struct {
     const Grid *grid;
     Axis axes[2];
-    int32_t *sources; /* room for a row */
+    int32_t *sources; /* room for a row and a column */
+    BlockTaker *take;
+    void *task;
+    Kind kind;
     size_t width;
     char *values;
     uint8_t *levels;    /* of each sample: one more than its cell's, or 0 if it is missing */
@@ -631,7 +634,31 @@ INLINE void stretch(char *to, const char *from, const int32_t *sources, int32_t 
     for (int32_t at = 0; at < count; at++) memcpy(to + at * width, from + sources[at] * width, width);
 }
 
-static int paint_block(Canvas *canvas, const Block *block, const char *values) {
+static int paint_spread(void *task, const Spread *block) {
+    Canvas *canvas = task;
+    size_t width = canvas->width, columns = canvas->axes[0].count;
+    int32_t count = block->end[0] - block->first[0];
+    const char *before = NULL;
+    for (int32_t row = block->first[1]; row < block->end[1]; row++) {
+        const char *slots = spread_row(block, row);
+        size_t at = row * columns + block->first[0];
+        char *to = canvas->values + at * width;
+        if (!block->sources || slots == before)
+            memcpy(to, block->sources ? to - columns * width : slots, count * width);
+        else if (width == 8)
+            stretch(to, slots, block->sources, count, 8);
+        else
+            stretch(to, slots, block->sources, count, 4);
+        uint8_t finest = 0, *levels = canvas->levels + at;
+        for (int32_t column = 0; column < count; column++) finest = levels[column] > finest ? levels[column] : finest;
+        canvas->overlapped |= finest > (canvas->nested ? block->level : 0);
+        memset(levels, block->level + 1, count);
+        before = slots;
+    }
+    return 0;
+}
+
+static int spread_block(Canvas *canvas, const Block *block, const char *values) {
     const Level *level = &canvas->grid->level[block->level];
     int64_t origin[2];
     int32_t first[2], end[2];
@@ -646,28 +673,19 @@ static int paint_block(Canvas *canvas, const Block *block, const char *values) {
         end[side] = sample_from(axis, slot_cell(axis, level, origin[side], end[side] - first[side]));
         first[side] = sample_from(axis, slot_cell(axis, level, origin[side], 0));
     }
-    const Axis *across = &canvas->axes[0], *up = &canvas->axes[1];
-    size_t width = canvas->width, pitch = (block->last[0] - block->first[0] + 1) * width;
-    int32_t count = end[0] - first[0];
-    for (int32_t at = 0; origin[0] >= 0 && at < count; at++)
-        canvas->sources[at] = coarsen(level, across->axis, across->cells[first[0] + at]) - origin[0];
-    for (int64_t row = first[1], before = -1; row < end[1]; row++) {
-        int64_t source = origin[1] < 0 ? row - first[1] : coarsen(level, up->axis, up->cells[row]) - origin[1];
-        size_t at = row * across->count + first[0];
-        char *to = canvas->values + at * width;
-        if (origin[0] < 0 || source == before)
-            memcpy(to, origin[0] < 0 ? values + source * pitch : to - across->count * width, count * width);
-        else if (width == 8)
-            stretch(to, values + source * pitch, canvas->sources, count, 8);
-        else
-            stretch(to, values + source * pitch, canvas->sources, count, 4);
-        uint8_t finest = 0, *levels = canvas->levels + at;
-        for (int32_t column = 0; column < count; column++) finest = levels[column] > finest ? levels[column] : finest;
-        canvas->overlapped |= finest > (canvas->nested ? block->level : 0);
-        memset(levels, block->level + 1, count);
-        before = source;
+    const int32_t *sources[2] = {NULL, NULL};
+    for (int side = 0; side < 2; side++) {
+        const Axis *axis = &canvas->axes[side];
+        int32_t *slots = canvas->sources + side * canvas->axes[0].count;
+        if (origin[side] < 0) continue;
+        for (int32_t at = first[side]; at < end[side]; at++)
+            slots[at - first[side]] = coarsen(level, axis->axis, axis->cells[at]) - origin[side];
+        sources[side] = slots;
     }
-    return 0;
+    size_t pitch = (block->last[0] - block->first[0] + 1) * canvas->width;
+    Spread spread = {block->level, {first[0], first[1]}, {end[0], end[1]}, sources[0], sources[1], values, pitch,
+                     canvas->kind};
+    return canvas->take(canvas->task, &spread);
 }
 
 /* Paints the blocks of one level, or all of them if that is negative. */
@@ -682,7 +700,7 @@ static int paint_part(Canvas *canvas, const char *data, size_t size, int level) 
         if (block.level >= canvas->grid->levels || columns < 1 || rows < 1 ||
             columns * rows * canvas->width > size - at)
             return malformed();
-        if ((level < 0 || block.level == level) && paint_block(canvas, &block, data + at)) return -1;
+        if ((level < 0 || block.level == level) && spread_block(canvas, &block, data + at)) return -1;
         at += columns * rows * canvas->width;
     }
     return 0;
@@ -725,23 +743,44 @@ static void withdraw(const Canvas *canvas, const Question *question) {
         }
 }
 
-static int paint_question(Canvas *canvas, Question *question, PyObject *parts, Py_buffer *values, Py_buffer *levels) {
+static int spread_question(Canvas *canvas, Question *question, PyObject *parts, bool by_level) {
     const QuestionBody *body = &question->body;
-    Py_ssize_t count = (Py_ssize_t)body->samples[0] * body->samples[1];
-    canvas->width = width_of(body->kind), canvas->values = values->buf, canvas->levels = levels->buf;
-    if (levels->len != count || values->len != count * (Py_ssize_t)canvas->width) return malformed();
-    memset(canvas->levels, 0, count);
+    canvas->kind = body->kind, canvas->width = width_of(body->kind);
     canvas->axes[0].count = body->samples[0], canvas->axes[1].count = body->samples[1];
     int status = body->segments ? 1 : lay_axes(canvas->grid, question, canvas->axes);
     if (status <= 0) return status;
     Buffers bodies;
-    if (!(canvas->sources = scratch_take(&question->scratch, body->samples[0], sizeof(int32_t))) ||
+    if (!(canvas->sources = scratch_take(&question->scratch, body->samples[0] + body->samples[1], sizeof(int32_t))) ||
         buffers_open(&bodies, parts))
         return -1;
-    status = paint(canvas, &bodies, body->flags & NESTED);
+    status = paint(canvas, &bodies, by_level);
     buffers_close(&bodies);
     if (canvas->silent) withdraw(canvas, question);
     return status;
+}
+
+int spread_blocks(PyObject *window, Py_ssize_t rows, Py_ssize_t columns, BlockTaker *take, void *task) {
+    PyObject *capsule, *parts;
+    const char *data;
+    Py_ssize_t size;
+    Question question;
+    if (!PyTuple_Check(window)) return malformed();
+    if (!PyArg_ParseTuple(window, "Oy#O", &capsule, &data, &size, &parts)) return -1;
+    Canvas canvas = {grid_of(capsule), .take = take, .task = task};
+    if (!canvas.grid || question_open(&question, data, size)) return -1;
+    bool fits = question.body.samples[0] == columns && question.body.samples[1] == rows;
+    int status = fits ? spread_question(&canvas, &question, parts, false) : malformed();
+    scratch_free(&question.scratch);
+    return status;
+}
+
+static int paint_question(Canvas *canvas, Question *question, PyObject *parts, Py_buffer *values, Py_buffer *levels) {
+    const QuestionBody *body = &question->body;
+    Py_ssize_t count = (Py_ssize_t)body->samples[0] * body->samples[1];
+    if (levels->len != count || values->len != count * (Py_ssize_t)width_of(body->kind)) return malformed();
+    canvas->values = values->buf, canvas->levels = levels->buf, canvas->take = paint_spread, canvas->task = canvas;
+    memset(canvas->levels, 0, count);
+    return spread_question(canvas, question, parts, body->flags & NESTED);
 }
 
 /* Returns whether any sample is missing, or None if two patches hold one. Missing samples' values mean nothing. */

@@ -213,3 +213,16 @@ class Rounds:
     def hear(self, bell: int, /) -> None:
         """Silence a doorbell or a timer, and send the ranks' answers."""
     def data_received(self, data: Any, /) -> None: ...
+
+# A track is its way of folding, its rows and columns, its tiles' memory and their states.
+# A window is a grid, a question and the parts that answer it.
+def fold(track: Any, time: float, elapsed: float, window: Any, min_level: int, finest: Any, /) -> None:
+    """Unless `finest` is empty, it has a level for each sample, and coarser cells are left out there."""
+
+def fold_points(track: Any, time: float, elapsed: float, places: Any, samples: Any, /) -> None:
+    """`places` number the samples row by row, as int64."""
+
+def block_places(window: Any, rows: int, columns: int, /) -> bytes:
+    """Five int32 for each block: its level, its first and end rows, and its first and end columns."""
+
+def merge_tiles(track: Any, numbers: Any, tiles: Any, /) -> None: ...

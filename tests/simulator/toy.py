@@ -127,6 +127,8 @@ class Toy:
 
     names_last = True  # If not, it never passes `last`, and `close()` applies the last commands.
 
+    may_track = False  # True keeps rank 0's checkpoint, which alone holds the tracks.
+
     may_stop = False  # True makes a UsageError in mid-run the job's `refusal`, where it would fail the test.
 
     def __init__(self, job: Job, rank: int) -> None:
@@ -252,7 +254,9 @@ class Toy:
             return
         key = self.step, self.phase if kept is job.around_closing else ""
         draft = job.drafts.setdefault(key, Checkpoint(self.step, data, list(self.applied)))
-        if data != draft.steering:
+        if not self.rank and self.may_track:
+            draft.steering = data
+        elif data != draft.steering and not self.may_track:
             self.process.scheduler.fail("checkpoint", f"ranks' checkpoints differ at step {self.step}")
         draft.states.update(self.states)
         draft.ranks += 1

@@ -22,12 +22,14 @@ from livesteer.agent.reports import Reporter
 from livesteer.agent.slow_views import SlowViews
 from livesteer.agent.staging import Stager
 from livesteer.agent.standing import NodeStanding
+from livesteer.agent.tracks import read_band
 from livesteer.agent.wariness import Wariness
 from livesteer.frames import board, control, life
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.topology import leave_for_ranks
 from livesteer.model.cluster import Cluster
+from livesteer.tracks import snapshot
 from livesteer.tree import details
 from livesteer.tree.fanout import send_up
 from livesteer.tree.uplink import Uplink
@@ -74,6 +76,7 @@ class Agent:
         self._reporter = Reporter(self.node, self.frames, self._ranks, self.meter, self._stager)
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services[details.PATH] = self._details
+        self.answerer.services[snapshot.READ] = partial(read_band, self.folder.path, self.frames)
         self._own_views = SlowViews(self.answerer, self.meter, threads=1)  # they need not be safe in threads
         self._slow_stock_views = SlowViews(self.answerer, self.meter, _SLOW_THREADS)
         self._bulk = BulkPort(

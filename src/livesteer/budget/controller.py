@@ -16,6 +16,7 @@ Only addition, multiplication and division are used, so that different machines 
 from __future__ import annotations
 
 from livesteer.budget.allowance import Allowance
+from livesteer.budget.orders import OrdersPace
 from livesteer.budget.reading import Reading, Spent
 
 # The margin is for what no clock shows, such as the solver's caches going cold. Much of that comes with each ballot.
@@ -63,6 +64,7 @@ class Controller:
         self.allowance = Allowance(0, budget, RESTING_RATE * budget, Spent().shown, pace=TARGET * budget)
         self.recent = Spent()
         self.pressure = 0.0
+        self.orders = OrdersPace()
         self._last_cut = 1.0  # the factor by which the rate fell in the last period
         # What gateways have lately admitted for the ranks to answer, and what that has taken. Both fade.
         self._admitted_s = self._answering_s = 0.0
@@ -81,6 +83,8 @@ class Controller:
         target = max(TARGET * budget - UNSEEN_S * reading.ballots / (elapsed_s or 1.0), TARGET_MIN * budget)
         # A rank that was paused in a call raises the mean for long, so that counts only while periods bear it out.
         now = shares_of(reading.spent, elapsed_s)
+        if recent.orders:
+            self.orders.settle(now, recent, budget, elapsed_s, reading.steps)
         fixed = min(recent.fixed, 2 * now.fixed)
         left = max(target - fixed, LEFT_MIN * target)
         for_background = min(recent.background + recent.copies, BACKGROUND_FLOOR * left)

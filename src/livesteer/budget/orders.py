@@ -1,11 +1,49 @@
-"""How much of the budget tracks, records and alarms may take. Nobody waits for them, so they can't be queued."""
+"""How much of the budget tracks, records and alarms may take. Nobody waits for them, so they can't be queued.
+
+A gateway admits them by what they are expected to cost. The ranks then measure the truth, and queries yield to it. Only
+if steering as a whole is still over the budget, and orders over their half of it, do the ranks leave steps out.
+"""
 
 from __future__ import annotations
 
-ADMITTED = 0.5  # of the budget, by what they are expected to cost when each is defined
-SERVED = 0.7  # of the budget, by what the ranks measure. Beyond it they leave steps out.
+from livesteer.budget.reading import Spent
+
+ADMITTED = 0.5  # of the budget
+_AIM = 0.9  # of the budget, for all of steering
+_CREDIT_S = 4.0  # Orders may run ahead by the whole budget of so many seconds, so a hiccup costs no step.
+_CREDIT_STEPS = 20  # or of so many steps
+_RISE_IN_DEBT = 1.1  # in a period
+_PACE_MIN = 1 / 1024
 
 
 def room_us(budget: float, step_s: float, taken_us: float) -> float:
     """What one more may cost at each step."""
     return max(1e6 * ADMITTED * budget * step_s - taken_us, 0.0)
+
+
+class OrdersPace:
+    """It is pure, and every rank holds an equal copy. `pace` is the share of due steps that are served."""
+
+    def __init__(self) -> None:
+        self.pace = 1.0
+        self._debt_s = 0.0
+        self._turn = 0.0
+
+    def settle(self, now: Spent, recent: Spent, budget: float, elapsed_s: float, steps: int) -> None:
+        """End a period. `now` has its shares of step time, and `recent` those of the last few seconds."""
+        allowed = max(ADMITTED * budget, _AIM * budget - (sum(recent) - recent.orders))
+        credit_s = budget * max(_CREDIT_S, _CREDIT_STEPS * elapsed_s / max(steps, 1))
+        owed_s = (now.orders - allowed) * elapsed_s / (1 + sum(now))
+        self._debt_s = min(max(self._debt_s + min(owed_s, credit_s / 2), 0.0), 1.25 * credit_s)
+        fits = self.pace * allowed / now.orders if now.orders else 1.0
+        if self._debt_s > credit_s:
+            self.pace = max(min(fits, self.pace), _PACE_MIN)
+        elif fits > self.pace:
+            self.pace = min(fits, (_RISE_IN_DEBT if self._debt_s else 2) * self.pace, 1.0)
+
+    def affords(self) -> bool:
+        """Call it once for each due step."""
+        self._turn += self.pace
+        if served := self._turn >= 1:
+            self._turn -= 1
+        return served

@@ -39,10 +39,10 @@ class Sensor(Sums):
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 7 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 8 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
-        *("_period_seen", "_queued_s", "_recent", "_stopped"),
+        *("_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped"),
         *("copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
@@ -79,6 +79,7 @@ class Sensor(Sums):
         self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
         self._spent_s: Any = memoryview(bytearray(8 * len(_OWN_KINDS))).cast("d")
         self._recent = (0.0, 0.0)  # time passed and `_drift_s`, both fading
+        self._ordered_s = 0.0  # that this rank has waited for others in this period, for the sake of orders
         self.frame_s = 0.0
         self.copy_s = 0.0
         self.fetch_s = 0.0
@@ -112,6 +113,13 @@ class Sensor(Sums):
             self._began_s += began_s - from_s
             self._began_cpu_s += began_cpu_s - from_cpu_s
             self._aside_until = clock.now_s()
+
+    def end_orders(self) -> None:
+        """As `end`. Longer ballots would not shorten these waits, so they are not taken for drift."""
+        drift_s = self._drift_s
+        self.end(ORDERS)
+        self._ordered_s += self._drift_s - drift_s
+        self._drift_s = drift_s
 
     def add_effects(self, held_s: float, cpu_s: float) -> None:
         """For the solver's response to commands, in which its collectives can't be told from its work."""
@@ -159,23 +167,29 @@ class Sensor(Sums):
         spent_s = self._take_kinds(sharers)
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
-        least = [self._commanded_s, self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
+        least = [
+            self._commanded_s,
+            self._recent[1] / (self._recent[0] or math.inf),
+            sharers * ballot_s,
+            self._ordered_s,
+        ]
         most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, *spent_s, *signals]
         if self.steps:
             self._step_s = (self._period_s - self._drift_s) / self.steps
             self._step_slack_s = self._slack_s / min(self._ballots + 1, self.steps)
-        self._period_s = self._slack_s = self._commanded_s = self._drift_s = 0.0
+        self._period_s = self._slack_s = self._commanded_s = self._ordered_s = self._drift_s = 0.0
         return least + [-float(it) for it in most]
 
     def count_period(self, votes: Sequence[float], in_step: bool) -> Reading:
         """`in_step` says that the ballots were in the solver's own reductions, so that they show its ranks' slack."""
-        commanded_s, drift, ballot_s = votes[:3]
-        frame_s, copy_s, fetch_s, drift_s_max, *most = [-it for it in votes[3:]]
+        commanded_s, drift, ballot_s, ordered_s = votes[:4]
+        frame_s, copy_s, fetch_s, drift_s_max, *most = [-it for it in votes[4:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         added_s = self._delay_s if in_step else self.most_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
         # Where ranks must meet, the run loses the time of the one that is held for least.
         spent_s[COMMANDS] = max(spent_s[COMMANDS], commanded_s)
+        spent_s[ORDERS] += ordered_s
         spent_s[UPKEEP] += min(drift * self.elapsed_s, drift_s_max)
         spent = Spent._make(spent_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max

@@ -11,12 +11,13 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
-from livesteer.cli import client_past, client_schedules
+from livesteer.cli import client_orders, client_past, client_schedules
 from livesteer.cli.client_commands import command_arguments, follow, wait_option
 from livesteer.cli.client_options import connected, connection_options, last_kept_option, open_run, split_line
+from livesteer.cli.client_replies import check_out, check_whole, out_option, partial_option, present
 from livesteer.cli.client_tokens import token
 from livesteer.cli.client_words import FreeCommand, as_call, parse_arguments
-from livesteer.model.errors import BadRequest, Incomplete, SteeringError, UsageError
+from livesteer.model.errors import BadRequest, SteeringError, UsageError
 
 if TYPE_CHECKING:
     from livesteer.client import Object, Run
@@ -27,9 +28,6 @@ _STATUS_S = 2.0
 def _call(what: str) -> Callable[[Callable[..., Any]], Callable[..., Any]]:
     words = click.argument("words", metavar="[VALUE | NAME=VALUE]...", nargs=-1, type=click.UNPROCESSED)
     return lambda function: click.argument("name", metavar="OBJECT")(click.argument(what)(words(function)))
-
-
-_partial = click.option("--allow-partial", is_flag=True, help="Print what arrived, even if some nodes did not answer.")
 
 
 @click.command()
@@ -58,9 +56,9 @@ def objects(run: Run, as_json: bool, names: tuple[str, ...]) -> None:
 
 @click.command(cls=FreeCommand)
 @_call("view")
-@_partial
+@partial_option
 @last_kept_option
-@click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write or replace a .npz, .nc or .tif.")
+@out_option
 @connected
 def query(run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], out: Path | None, **how: bool) -> None:
     """Look at the newest finished step. `livesteer objects OBJECT` lists the views.
@@ -71,22 +69,16 @@ def query(run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...],
     livesteer query water window level region=0,0,6000,4000 shape=200,300 --out level.tif
     livesteer query water mean level region=district.geojson
     """
-    from livesteer.cli import client_output as output
-
-    if out is not None and out.suffix != ".npz":
-        _check_suffix(out)
+    check_out(out)
     target = run[name]
     values, named = _view_arguments(target, view, words)
     reply = target.query(view, *values, **named, allow_partial=True, last_kept=how["last_kept"])
-    _check_whole(reply, how["allow_partial"])
-    if out is not None:
-        output.save(reply, out) if out.suffix == ".npz" else reply.save(out, overwrite=True)
-    output.print_json(output.reply_fields(reply)) if as_json else output.show_reply(reply)
+    present(reply, how["allow_partial"], out, as_json)
 
 
 @click.command("query-all")
 @click.argument("lines", metavar="'OBJECT VIEW [ARGUMENT]...'...", nargs=-1, required=True)
-@_partial
+@partial_option
 @last_kept_option
 @connected
 def query_all(run: Run, as_json: bool, lines: tuple[str, ...], allow_partial: bool, last_kept: bool) -> None:
@@ -104,7 +96,7 @@ def query_all(run: Run, as_json: bool, lines: tuple[str, ...], allow_partial: bo
         questions.append((*words[:2], parse_arguments(words[2:], run[words[0]].view_params(words[1]))))
     replies = run.query_all(questions, allow_partial=True, last_kept=last_kept)
     for reply in replies:
-        _check_whole(reply, allow_partial)
+        check_whole(reply, allow_partial)
     if as_json:
         return output.print_json({"type": "Replies", "replies": list(map(output.reply_fields, replies))})
     for reply in replies:
@@ -115,7 +107,7 @@ def query_all(run: Run, as_json: bool, lines: tuple[str, ...], allow_partial: bo
 @_call("view")
 @click.option("--every", type=click.IntRange(min=1), default=1, metavar="STEPS", help="Steps between updates.")
 @click.option("--count", type=click.IntRange(min=1), help="Stop after this many. [default: when the run ends]")
-@_partial
+@partial_option
 @connected
 def watch(
     run: Run, as_json: bool, name: str, view: str, words: tuple[str, ...], every: int, count: Any, allow_partial: bool
@@ -132,7 +124,7 @@ def watch(
     updates = target.subscribe(view, *values, **named, every=every, allow_partial=True)
     with _reporting_deaths(run):
         for reply in islice(updates, count):
-            _check_whole(reply, allow_partial)
+            check_whole(reply, allow_partial)
             if as_json:
                 output.print_json(output.reply_fields(reply) | {"skipped": reply.skipped})
             else:
@@ -222,13 +214,6 @@ def _reporting_deaths(run: Run) -> Iterator[None]:
         done.set()
 
 
-def _check_suffix(out: Path) -> None:
-    from livesteer.client.labelled import SUFFIXES
-
-    if out.suffix.lower() not in SUFFIXES:
-        raise UsageError(f"--out writes NumPy's .npz, NetCDF (.nc) or GeoTIFF (.tif), not {out.name}; or use --json")
-
-
 def _view_arguments(target: Object, view: str, words: tuple[str, ...]) -> tuple[list[Any], dict[str, Any]]:
     params = target.view_params(view)
     return as_call(parse_arguments(words, params), params)
@@ -239,13 +224,6 @@ def _command_arguments(target: Object, command: str, words: tuple[str, ...]) -> 
     if target.spec.traits.spatial or command != "set":
         return as_call(args, target.command_params(command))
     return ["timeout", args.pop("timeout")] if "timeout" in args else [], args  # `as_call` would set the others too
-
-
-def _check_whole(reply: Any, allow_partial: bool) -> None:
-    from livesteer.client.display import shortfall
-
-    if not reply.complete and not allow_partial:
-        raise Incomplete(f"{shortfall(reply)}; --allow-partial prints what arrived")
 
 
 def _export(target: str | None, path: Path, data: str | None) -> None:
@@ -271,6 +249,7 @@ COMMANDS = [
     command,
     *client_schedules.COMMANDS,
     *client_past.COMMANDS,
+    *client_orders.COMMANDS,
     history,
     budget,
     token,

@@ -16,6 +16,7 @@ from livesteer.client import Reply, display
 from livesteer.client.declared import outline
 from livesteer.client.display import spans
 from livesteer.model.entries import LOST, Command, Outcome
+from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
 
@@ -172,6 +173,11 @@ def show_history(records: Sequence[api.Record]) -> None:
         for record in records
     ]
     table(rows, ("index", "logged", "by", "command", "outcome"))
+
+
+def show_orders(orders: Sequence[Order]) -> None:
+    rows = [(it.name, str(it.index), it.command.user, str(it.step), _call(it.command)) for it in orders]
+    table(rows, ("name", "index", "by", "since step", "command"))
 
 
 def _call(command: Command) -> str:

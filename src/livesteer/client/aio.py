@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.client import arguments, compound, past
+from livesteer.client import arguments, compound, past, tracks
 from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import PendingCommand
@@ -91,6 +91,20 @@ class Object(Declared):
     ) -> asyncio.Future[Ticket]:
         """Name an expression, so that everybody can use it as a field until it is forgotten."""
         return self.run.define(self.name, name, expression, unit, timeout)
+
+    @unless_declared
+    def track(self, name: str, field: str, how: str = "max", **options: Any) -> asyncio.Future[Ticket]:
+        """Keep a statistic over time for each sample of a window.
+
+        `how` is "max", "min", "first" or "duration". It also takes `min_level`, and a window's `region`, `shape`,
+        `axis` and `offset`.
+        """
+        return self.run.track(self.name, name, field, how, **options)
+
+    @unless_declared
+    async def tracked(self, name: str, **options: Any) -> Reply:
+        """A track as a window's reply, with `when`, `since_step` and `steps_missed`. `stride` thins its samples."""
+        return await self.run.tracked(self.name, name, **options)
 
     async def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
@@ -247,6 +261,29 @@ class Run:
     async def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
         """The alarms that have not been forgotten, whether they have fired or not."""
         return (await self._ask(api.ListAlarms(0), timeout)).alarms
+
+    def track(
+        self, object: str, name: str, *args: Any, timeout: float | None = None, **named: Any
+    ) -> asyncio.Future[Ticket]:
+        """As an object's `track`."""
+        return self._send(tracks.call(self[object].spec, name, args, named), {}, timeout)
+
+    async def tracked(
+        self,
+        object: str,
+        name: str,
+        *,
+        stride: int = 1,
+        timeout: float | None = None,
+        allow_partial: bool = False,
+        last_kept: bool = False,
+    ) -> Reply:
+        """As an object's `tracked`."""
+        specs = {it.name: it.spec for it in self.known.values()}
+        args = {"object": object, "name": name, "stride": _whole_number("stride", stride)}
+        return whole(
+            await tracks.read(self.session, specs, args, seconds(timeout, self.timeout), last_kept), allow_partial
+        )
 
     async def orders(self, timeout: float | None = None) -> list[Order]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""

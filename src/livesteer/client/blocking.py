@@ -194,6 +194,20 @@ class Object(Declared):
         """Name an expression, so that everybody can use it as a field until it is forgotten."""
         return Ticket(self._worker, self._worker.call(self._inner.define, name, expression, unit, timeout))
 
+    @unless_declared
+    def track(self, name: str, field: str, how: str = "max", **options: Any) -> Ticket:
+        """Keep a statistic over time for each sample of a window.
+
+        `how` is "max", "min", "first" or "duration". It also takes `min_level`, and a window's `region`, `shape`,
+        `axis` and `offset`.
+        """
+        return Ticket(self._worker, self._worker.call(self._inner.track, name, field, how, **options))
+
+    @unless_declared
+    def tracked(self, name: str, **options: Any) -> Reply:
+        """A track as a window's reply, with `when`, `since_step` and `steps_missed`. `stride` thins its samples."""
+        return self._worker.call(self._inner.tracked, name, **options)
+
     def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
         return self._worker.call(self._inner.gather, field, **options)
@@ -333,6 +347,29 @@ class Run:
     def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
         """The alarms that have not been forgotten, whether they have fired or not."""
         return self._worker.call(self._inner.alarms, timeout)
+
+    def track(self, object: str, name: str, *args: Any, timeout: float | None = None, **named: Any) -> Ticket:
+        """As an object's `track`."""
+        (find := _Finder(self, timeout))(object)
+        return Ticket(
+            self._worker, self._worker.call(self._inner.track, object, name, *args, timeout=find.left(), **named)
+        )
+
+    def tracked(
+        self,
+        object: str,
+        name: str,
+        *,
+        stride: int = 1,
+        timeout: float | None = None,
+        allow_partial: bool = False,
+        last_kept: bool = False,
+    ) -> Reply:
+        """As an object's `tracked`."""
+        how = {"stride": stride, "timeout": timeout, "allow_partial": allow_partial, "last_kept": last_kept}
+        if object and object not in self._inner.known:
+            self.objects(timeout)
+        return self._worker.call(self._inner.tracked, object, name, **how)
 
     def orders(self, timeout: float | None = None) -> list[Order]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""

@@ -37,7 +37,9 @@ _LAYOUT_KEYS = {"value", "mask", "unit", "units", "extent", "start", "end", "pos
 def to_xarray(reply: ReplyLike) -> Any:
     xarray, result = library("xarray", "xarray"), reply.result
     attrs = {
-        key: item for key, item in result.items() if key not in _LAYOUT_KEYS and isinstance(item, int | float | str)
+        key: int(item) if type(item) is bool else item
+        for key, item in result.items()
+        if key not in _LAYOUT_KEYS and isinstance(item, int | float | str)
     }
     attrs |= {"object": reply.spec.name, "view": reply.view, "attempt": reply.attempt, "complete": int(reply.complete)}
     attrs |= {"step": reply.step, "time": reply.time}
@@ -56,6 +58,8 @@ def to_xarray(reply: ReplyLike) -> Any:
             value = (
                 with_gaps("", value, result["mask"]) if value.dtype.kind in "biu" and np.any(result["mask"]) else value
             )
+    if result.get("how") in ("max", "min") and np.shape(result.get("when", 0)) == value.shape:
+        coords["when"] = (dims, result["when"], time_unit_of(reply.spec, "units"))
     name = reply.args.get("field") or reply.view
     return netcdf.placed(xarray.DataArray(value, coords | when, dims, name, attrs), reply.spec, _spacing(result))
 
@@ -96,7 +100,7 @@ def _raster(reply: ReplyLike) -> Raster:
     values = {name: with_gaps(name, value, np.broadcast_to(result.get("mask", False), value.shape))}
     crs = reply.spec.crs if _axis(reply) == "z" else ""  # an upright plane is on no map
     facts = {"object": reply.spec.name, "step": reply.step, "time": reply.time, "complete": int(reply.complete)}
-    facts |= time_unit_of(reply.spec)
+    facts |= time_unit_of(reply.spec) | {it: result[it] for it in ("how", "since_step", "steps_missed") if it in result}
     return Raster(values, {name: result.get("unit", "")}, result["extent"][:2], spacing, crs, facts | _cut(reply))
 
 
@@ -107,7 +111,7 @@ def _axis(reply: ReplyLike) -> str:
 
 def _cut(reply: ReplyLike) -> dict[str, Any]:
     """Where on that axis it lies, if it is a plane through a 3-D object."""
-    is_cut = "offset" in reply.result and "axis" in reply.spec.views[reply.view].params
+    is_cut = "offset" in reply.result and ("axis" in reply.args or "axis" in reply.spec.views[reply.view].params)
     return {_axis(reply): reply.result["offset"]} if is_cut else {}
 
 

@@ -30,9 +30,10 @@ from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection, Conne
 from livesteer.front.conversation import Conversation
 from livesteer.front.lines import Lines
 from livesteer.gateway import Caller
-from livesteer.model.entries import CANCEL, DEFINE, GROUP, SCHEDULE, SCHEDULES_MAX
+from livesteer.model.entries import CANCEL, DEFINE, FORGET, GROUP, SCHEDULE, SCHEDULES_MAX, TRACK
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.model.spec import Param
+from livesteer.views.common import FIELD, REGION
 from livesteer.wire import api, updates
 
 STATIC = Path(__file__).parent.parent / "console" / "static"
@@ -153,6 +154,10 @@ def make_app(connections: Connections) -> web.Application:
             web.post("/api/schedules", _schedule),
             web.get("/api/schedules", _schedules),
             web.delete("/api/schedules/{index:[0-9]{1,18}}", _cancel),
+            web.post(OBJECT + "/tracks/{name:[^/]+}", _track),
+            web.get(OBJECT + "/tracks/{name:[^/]+}", _tracked),
+            web.get("/api/orders", _orders),
+            web.delete("/api/orders/{name:[^/]+}", _forget),
             web.get("/api/commands/{index:[0-9]{1,18}}", _outcome),
             web.post("/api/{kind:record|alarm}s", _kept_view),
             web.get("/api/records/{name:[^/]+}", _recorded),
@@ -417,6 +422,28 @@ async def _series(request: web.Request) -> web.StreamResponse:
 async def _alarms(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
     return await _json(request, await _ask(request, api.ListAlarms(0, options.timeout), options))
+
+
+async def _track(request: web.Request) -> web.StreamResponse:
+    options, args = await _call(request, CommandOptions, {"field": FIELD, "region": REGION})
+    return await _submit(request, options, "", TRACK, args | dict(request.match_info))
+
+
+async def _tracked(request: web.Request) -> web.StreamResponse:
+    options, args = await _call(request, ViewOptions, {})
+    query = api.Query(0, "", api.TRACKED, args | dict(request.match_info), *_freshness(options))
+    return await _replies(request, await _ask(request, query, options), options)
+
+
+async def _orders(request: web.Request) -> web.StreamResponse:
+    options = _options(dict(request.query), SeenOptions)
+    seen = conversation_of(request).added_to(options.newest_seen)
+    return await _json(request, await _ask(request, api.ListOrders(0, options.timeout, seen), options))
+
+
+async def _forget(request: web.Request) -> web.StreamResponse:
+    options = _options(dict(request.query), CommandOptions)
+    return await _submit(request, options, "", FORGET, dict(request.match_info))
 
 
 async def _submit(

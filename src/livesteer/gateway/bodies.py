@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livesteer import commands
 from livesteer.commands import reach
-from livesteer.gateway import orders
+from livesteer.gateway import orders, track_orders
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.command_kinds import guess
@@ -33,6 +33,7 @@ from livesteer.model.entries import (
     ORDER_KINDS,
     RECORD,
     SCHEDULE,
+    TRACK,
     Blob,
     Command,
 )
@@ -83,6 +84,8 @@ class BodyEncoder:
             return define(spec, asked.name, asked.expression, asked.unit)
         if call.command in (RECORD, ALARM):
             return self._kept_view(call)
+        if call.command == TRACK:
+            return track_orders.make(self._run_state, call)
         if call.command == FORGET:
             return Command("", FORGET, {"name": _read(call, api.Forget).name})
         raise BadRequest(f"the run has no command {brief(call.command)}; its own are {', '.join(sorted(KINDS))}")

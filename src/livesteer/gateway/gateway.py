@@ -31,6 +31,7 @@ from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
 from livesteer.gateway.topology import Mover
+from livesteer.gateway.tracks import Tracks
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
@@ -66,6 +67,7 @@ class Gateway:
         self.standing = Standing(
             self.index, len(cluster.nodes), self.children, self.run_state, self.tallies, self.queries.admission
         )
+        self.tracks = Tracks(self.index, self.run_state, self.queries, self.tallies)
         self.subscriptions = Subscriptions(self.run_state, self.standing, self.handle, self.counters)
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
         self._confirmed, self._budgets = Confirmed(log, self.run_state), Budgets(log, cluster.budget_id)
@@ -93,6 +95,7 @@ class Gateway:
         self.subscriptions.shut()
         self._convoy.close()
         self.queries.close()
+        self.tracks.close()
         self.recorder.close()
         self._errands.close()
         self._blob_server.close()
@@ -108,6 +111,8 @@ class Gateway:
                 raise BadRequest(f"the timeout must be above 0 and at most {api.TIMEOUT_S_MAX:g} seconds")
             if type(request) is api.Query or type(request) is api.QueryAll:
                 request.seen = self._confirmed.added_to(request.seen)
+                if type(request) is api.Query and not request.object:
+                    return self.spawn(self._serve(caller, request, respond, timeout_s))
                 self.queries.submit(caller, request, respond)
             elif type(request) is api.Submit:
                 run_state = self.run_state
@@ -281,6 +286,8 @@ class Gateway:
     async def _answer(self, caller: Caller, request: Any) -> api.Response:
         run_state = self.run_state
         match request:
+            case api.Query():
+                return await self.tracks.answer(caller, request)
             case api.Await():
                 outcome = await self._tickets.outcome(caller, request)
                 return api.Done(request.id, self.log.attempt, outcome)

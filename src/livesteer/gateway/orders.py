@@ -7,7 +7,7 @@ import math
 from livesteer.budget import orders as budget
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
-from livesteer.model.entries import FORGET, Command
+from livesteer.model.entries import Command
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.orders import NAME_CHARS_MAX, NOUNS
 
@@ -28,9 +28,8 @@ def check_name(run_state: RunState, command: Command) -> None:
         )
     if objection := run_state.expected_orders().objection(command):
         raise BadRequest(objection)
-    for spec in run_state.specs.values() if command.name != FORGET else ():
-        if name in spec.fields and name not in spec.defined:
-            raise BadRequest(f"the name {name!r} is taken by a field of {spec.name}")
+    if (spec := run_state.specs.get(command.args.get("object", ""))) and name in spec.fields.keys() - spec.defined:
+        raise BadRequest(f"the name {name!r} is taken by a field of {spec.name}")
 
 
 def room_us(run_state: RunState) -> float:

@@ -22,6 +22,8 @@ from livesteer.model.view import View, load_view
 from livesteer.tree.children import Children, Holding, total_areas
 from livesteer.wire import api, codec, tree
 
+THE_RUN = ObjectSpec("", "parameters")  # stands for an object, in a question about the run itself
+
 _decode_spec = codec.decoder(ObjectSpec).decode
 _SETTLING_SILENCES, _GRACE_SILENCES = 30, 3
 _VIEWS_KEPT = 1024
@@ -196,6 +198,8 @@ class RunState:
 
     def _find_view(self, name: str, view: str, path: str | None) -> tuple[ObjectSpec, str, str, View]:
         """An object's declaration and query key, and a view's path and instance. Give `path` if it isn't declared."""
+        if path and not name:
+            return THE_RUN, "", path, load_view(path)
         in_doubt = name in self._deleted and name not in self.specs  # only the ranks can say that none has it
         spec = self._deleted[name] if in_doubt else self.spec(name)
         if not path and view not in spec.views:

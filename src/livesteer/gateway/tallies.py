@@ -18,6 +18,7 @@ from msgspec import Raw, Struct
 
 from livesteer.frames import board
 from livesteer.model import bits
+from livesteer.model.errors import Unavailable
 from livesteer.model.view import Plan, load_view
 from livesteer.tree import fanout
 from livesteer.tree.children import Child, Children
@@ -171,7 +172,9 @@ class Tallies:
         owing = [child for child in children if child.heard & ~accounted]
         return all([child.passed_at > tally.sent_at or child.link.heard_at < since for child in owing])
 
-    async def ask_nodes(self, attempt: int, path: str, args: dict[str, Any], timeout_s: float) -> tuple[Any, int]:
+    async def ask_nodes(
+        self, attempt: int, path: str, args: dict[str, Any], timeout_s: float, is_strict: bool = False
+    ) -> tuple[Any, int]:
         """Put a question to every agent that can be heard. Returns the merged answer, if any, and who gave it."""
         settled, number = asyncio.Event(), next(self.question_numbers)
 
@@ -189,5 +192,7 @@ class Tallies:
         finally:
             self.close(tally)
         answer = tally.answers[number]
+        if answer and answer.error and is_strict:
+            raise Unavailable(answer.error)
         partials = list(map(codec.decode, answer.partials)) if answer else []
         return (load_view(path).merge(partials, args) if partials else None), tally.answered

@@ -91,6 +91,12 @@ class Orders(Struct, omit_defaults=True):
             if len(self.ended) > ENDED_MAX:
                 del self.ended[next(iter(self.ended))]
 
+    def let_go(self, names: list[str]) -> None:
+        """Of forgotten orders for which the ranks keep nothing any more. Call it alike on all ranks."""
+        for name in names:
+            self.revision += 1
+            del self.ended[name]
+
     def amend(self, name: str, state: dict[str, Any]) -> None:
         """Note what has become of an order, for checkpoints and gateways. Call it alike on all ranks, and seldom."""
         self.revision += 1

@@ -287,9 +287,9 @@ def _shape(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[int]:
         raise BadRequest(f"{name} must have at least one row and one column, not {rows} x {columns}")
     if rows > SIDE_MAX or columns > SIDE_MAX:
         raise BadRequest(f"{name} {rows} x {columns} is over the limit of {SIDE_MAX} samples on a side")
-    if rows * columns > SAMPLES_MAX:
+    if rows * columns > (samples_max := param.max_items or SAMPLES_MAX):
         raise BadRequest(
-            f"{name} {rows} x {columns} is over the limit of {SAMPLES_MAX} samples; gather the field instead"
+            f"{name} {rows} x {columns} is over the limit of {samples_max} samples; gather the field instead"
         )
     return [rows, columns]
 

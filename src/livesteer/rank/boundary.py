@@ -25,7 +25,7 @@ import numpy as np
 
 from livesteer.budget import clock
 from livesteer.budget.rhythm import STARTING_PERIODS
-from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, UPKEEP, Sensor
+from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, ORDERS, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED, SAFE
 from livesteer.frames.fence import fence
@@ -95,8 +95,9 @@ class Boundary:
         self._binding_clock: Callable[[], float] | None = None
         self._binding_s = 0.0
         self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
-        self._lane = Lane(objects, publisher.bindings)
         self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties)
+        commands.resumed.duties.clear()
+        self._lane = Lane(objects, publisher.bindings, self._duties)
 
         # What the solver has been told since the last `apply`.
         self.looking = True
@@ -217,9 +218,13 @@ class Boundary:
             short, alone = self._reduces and self._skips > 0, not (self._reduces or voter.under_way)
             voter.part(parting.SAVING, 0.0, short, alone)
 
+    @property
+    def saves_together(self) -> bool:
+        commands = self._commands
+        return commands.saves_together or (self._duties.saves_together and commands.may_meet)
+
     def save_duties(self) -> dict[str, bytes]:
-        self._duties.follow()
-        return self._duties.save()
+        return self._duties.save(self._commands.step)
 
     def publish(self, step: int, time: float) -> None:
         began = clock.now_s()
@@ -274,7 +279,7 @@ class Boundary:
         if not self._voter.parted:
             self._part(parting.CLOSING)
         self._commands.close()
-        self._duties.follow()
+        self._duties.end(int(step))
         self._objects.check()
         # The run ends with the newest frame for which any rank had room. One that is read in place may yet be lost.
         last = -np.array([self._kept, self._publisher.fleeting], float)
@@ -282,6 +287,8 @@ class Boundary:
             self._comm.minimum(last)
         if writer:
             self._show_state(step, time)
+            if self._objects.unshown and self._commands.orders.revision:
+                self._show_objects()
             steered = writer.announce(self._ledger.applied)  # before the end, or commands would seem not applied
             fence()
             if not last[1]:
@@ -384,6 +391,8 @@ class Boundary:
 
     def _cause(self, otherwise: int) -> int:
         """Why this boundary looks at the solver's objects."""
+        if self._duties.looking:
+            return ORDERS
         return ANSWERS if self._answering else (otherwise, FRAMES, COPIES)[self._keeping]
 
     def _forget_outside_time(self) -> None:
@@ -457,6 +466,8 @@ class Boundary:
         cause = COMMANDS if commanded else UPKEEP
         with self._bindings:
             served = bool(self._duties.busy) and self._serve(step, time)
+            if self._voter.parted:
+                self._duties.end(int(step))
             if answering:
                 self._answer(step, time)
                 cause = ANSWERS
@@ -482,8 +493,9 @@ class Boundary:
     def _serve(self, step: int, time: float) -> bool:
         """True if the orders have left something for the agent."""
         mark = int(step), time, self._ledger.applied, self._ordinal
-        news = self._lane.serve(self._duties, self._node, mark, not self._waits)
-        self._sensor.end(UPKEEP)
+        may_look = self._duties.looking and not self._waits and self.accounts.controller.orders.affords()
+        news = self._lane.serve(self._node, mark, may_look)
+        self._sensor.end_orders()
         return news
 
     def _answer(self, step: int, time: float) -> None:
@@ -593,4 +605,5 @@ class Boundary:
                 self._voter.follow_node(None)  # the mailbox may be new
                 return
             self._follow_agent(self._node, moved=True)
+            self._duties.join(self._node)
             self._objects.unshown = bool(self._objects.own or self._commands.orders.revision)

@@ -53,6 +53,10 @@ class Objects:
         """Empty if this rank lacks the object."""
         return self._query_keys.get(name, "")
 
+    def is_listed(self, name: str) -> bool:
+        """Whether any rank had the object at the last comparison, and it has not been deleted since."""
+        return name in self._compared
+
     def list_orders(self, orders: Orders) -> None:
         self._orders = orders.revision, codec.encode(orders)
         self.unshown = True

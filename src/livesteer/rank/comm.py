@@ -103,6 +103,15 @@ class Mpi:
         self._comm.Bcast(buffer, root)
         return bytes(buffer)
 
+    def exchange(self, parcels: dict[int, bytes]) -> list[memoryview]:
+        """See `exchange.py`."""
+        sizes, coming = np.zeros((2, self.size), np.int32)
+        sizes[list(parcels)] = list(map(len, parcels.values()))
+        self._comm.Alltoall(sizes, coming)
+        received = memoryview(bytearray(int(coming.sum())))
+        self._comm.Alltoallv([b"".join([parcels[it] for it in sorted(parcels)]), sizes], [received, coming])
+        return [received[end - size : end] for end, size in zip(coming.cumsum(), coming, strict=True) if size]
+
     def free(self) -> None:
         """MPI has few communicators. Any later call is a blocking collective, which the solver's own can carry."""
         from mpi4py import MPI

@@ -18,11 +18,17 @@ class Duty:
     """All ranks call each method at the same moments. `saved` is what `save` gave the checkpoint."""
 
     name: ClassVar[str]  # under which checkpoints keep what it saves
+    step = -1  # the last boundary, when it is asked to save
 
     def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
         self.orders = orders
         self.objects = objects
         self.comm = comm
+
+    @property
+    def saves_together(self) -> bool:
+        """Whether `save` is collective."""
+        return False
 
     def follow(self) -> bool:
         """The orders have changed, or the run has been resumed. Returns whether it has any to serve."""
@@ -38,6 +44,12 @@ class Duty:
         `node` is None in a replay, and while shared memory is full. Return True to wake the agent, on all ranks alike.
         """
         raise NotImplementedError
+
+    def join(self, node: Node) -> None:
+        """The rank has found room in its node's shared memory."""
+
+    def rest(self) -> None:
+        """No boundary is to come soon, since the run ends or pauses."""
 
     def save(self) -> bytes:
         """For a checkpoint. Only rank 0's is kept."""

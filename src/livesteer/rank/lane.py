@@ -24,9 +24,10 @@ from livesteer.views.batch import answer_staged
 
 
 class Lane:
-    __slots__ = ("_bindings", "_holding", "_mark", "_objects", "_previous")
+    __slots__ = ("_bindings", "_duties", "_holding", "_mark", "_objects", "_previous")
 
-    def __init__(self, objects: Objects, bindings: Bindings) -> None:
+    def __init__(self, objects: Objects, bindings: Bindings, duties: Duties) -> None:
+        self._duties = duties
         self._bindings = bindings
         self._objects = objects
         self._mark = (0, 0.0, 0, 0)
@@ -43,9 +44,9 @@ class Lane:
         if self._holding:
             self._let_go()
 
-    def serve(self, duties: Duties, node: Node | None, mark: tuple[int, float, int, int], may_look: bool) -> bool:
+    def serve(self, node: Node | None, mark: tuple[int, float, int, int], may_look: bool) -> bool:
         self._mark = mark
-        news = duties.serve(mark, self._pieces_of if may_look else None, node)
+        news = self._duties.serve(mark, self._pieces_of if may_look else None, node)
         if self._holding:
             self._let_go()
         return news
@@ -56,7 +57,7 @@ class Lane:
         if mesh := self._objects.live_meshes.get(key):
             return mesh.at(step, time)
         if not (it := self._objects.by_query_key.get(key)):
-            return None
+            return None if key else self._duties  # An empty key means the run itself.
         self._holding = True
         self._previous[key] = make_pieces(it.spec, [it.live_part()], step, time, self._previous.get(key))
         return self._previous[key]

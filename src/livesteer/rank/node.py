@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+from pathlib import Path
 
 from livesteer._native import arrive
 from livesteer.frames import standing
@@ -32,6 +33,14 @@ class Node:
         self._words = self.outbox.ints
         self._finished = board.finished
         self._folder.ring(newcomer=True)
+
+    @property
+    def folder(self) -> Path:
+        return self._folder.path
+
+    @property
+    def attempt(self) -> int:
+        return self._attempt
 
     def follow_agent(self) -> bool:
         """True if the rank has moved to other files."""

@@ -18,7 +18,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.model.cluster import Cluster, Layout, LogPlace, load_cluster
-from livesteer.model.entries import FORMAT, Blob, Command, Entry, Outcome, Progress, Script, genesis, unknown_kind
+from livesteer.model.entries import (
+    FORMAT,
+    TRACK,
+    Blob,
+    Command,
+    Entry,
+    Outcome,
+    Progress,
+    Script,
+    genesis,
+    unknown_kind,
+)
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.comm import Communicator, from_first
 from livesteer.rank.launched import check_launch
@@ -228,11 +239,15 @@ def open_run(
     if not (named or replay) and comm.rank == 0 and "OMPI_COMM_WORLD_SIZE" in os.environ:
         logger.warning("no rank has LIVESTEER_DIR, so the run is not steered; Open MPI needs `-x LIVESTEER_DIR`")
 
+    tracks: dict[str, bytes] = {}  # They may be large, so they stay on rank 0 until it deals them out.
+
     def begin() -> AttemptStart:
         skip, revise = _indices("skip", wishes.skip), _indices("revise", wishes.revise)
         progress = None if wishes.resume is None else _read_progress(wishes.resume)
         if progress and progress.run_id and not (named or replay):
             _refuse_unless(wishes.unsteered or os.environ.get("LIVESTEER_UNSTEERED") == "1", progress)
+        if progress and TRACK in progress.duties:
+            tracks[TRACK] = progress.duties.pop(TRACK)
         return source.open(progress, skip, revise)
 
     node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
@@ -240,6 +255,8 @@ def open_run(
         check_launch(comm)
         node = _place(comm, cluster, node)
     opening = _on_first_rank(comm, begin)
+    if opening.progress:
+        opening.progress.duties.update(tracks)
     if named and opening.cluster:
         source.lookout = Lookout(Path(os.fsdecode(named[1])), opening.cluster.run_id, opening.attempt)
     return opening, source, node

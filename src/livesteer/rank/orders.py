@@ -2,16 +2,22 @@
 
 from __future__ import annotations
 
+from typing import Any
+
+import numpy as np
+
 from livesteer.model.orders import Orders
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
 from livesteer.rank.duties import Duty, Mark, PiecesOf
 from livesteer.rank.node import Node
 from livesteer.rank.recording import Recording
+from livesteer.rank.tracks import Tracks
 
-DUTIES: list[type[Duty]] = [
-    Recording,
-]
+_ALONE = "alone"  # marks a checkpoint that the ranks did not take together
+_COMPARE_STEPS = 64
+
+DUTIES: list[type[Duty]] = [Recording, Tracks]
 
 
 class Duties:
@@ -23,14 +29,28 @@ class Duties:
         self._all = [kind(orders, objects, comm, saved.get(kind.name, b"")) for kind in DUTIES]
         self._revision = 0
         self._step: int | None = None  # the last that was served
+        self._comm = comm
+        self._saves = 0
+        self._saves_alone = _ALONE in saved  # The solver has been seen to take checkpoints on only some ranks.
+        self._last_saved: dict[str, bytes] | None = None  # once the run has ended
         self.follow()
+
+    def __getitem__(self, name: str) -> Any:
+        return next(it for it in self._all if it.name == name)
+
+    @property
+    def saves_together(self) -> bool:
+        return self._last_saved is None and not self._saves_alone and any([it.saves_together for it in self._all])
 
     def follow(self) -> None:
         """Call it when the orders may have changed."""
         if self._revision != self._orders.revision:
+            together = self.saves_together
+            self.busy = [it for it in self._all if it.follow()]
+            if self.saves_together and not together:
+                self._compare_saves()
             self._revision = self._orders.revision
             self._objects.list_orders(self._orders)
-            self.busy = [it for it in self._all if it.follow()]
             self.looking = any([it.looks() for it in self.busy])
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
@@ -40,9 +60,38 @@ class Duties:
         self._step = mark[0]
         news = [it.serve(mark, pieces_of if self.looking else None, node) for it in self.busy]
         self._orders.published += 1
+        if self._saves_alone and not self._orders.published % _COMPARE_STEPS:  # A resumed solver may have been mended.
+            self._compare_saves()
         self.follow()
         self.looking = any([it.looks() for it in self.busy])
         return any(news)
 
-    def save(self) -> dict[str, bytes]:
-        return {it.name: data for it in self._all if (data := it.save())}
+    def join(self, node: Node) -> None:
+        for it in self._all:
+            it.join(node)
+
+    def rest(self) -> None:
+        for it in self._all:
+            it.rest()
+
+    def end(self, step: int) -> None:
+        """After the last step, and again on closing. A checkpoint then needs no other rank. Collective."""
+        if self._last_saved is None or self._revision != self._orders.revision:
+            self.follow()
+            self.rest()
+            self._last_saved = self._save([it for it in self._all if it.saves_together], step)
+
+    def save(self, step: int) -> dict[str, bytes]:
+        self._saves += 1
+        saving = [it for it in self._all if self.saves_together or not it.saves_together]
+        return self._save(saving, step) | (self._last_saved or {}) | ({_ALONE: b""} if self._saves_alone else {})
+
+    def _compare_saves(self) -> None:
+        self._comm.minimum(saves := np.array([self._saves, -self._saves], float))
+        if saves[1]:
+            self._saves_alone = bool(saves[0] != -saves[1])
+
+    def _save(self, duties: list[Duty], step: int) -> dict[str, bytes]:
+        for it in duties:
+            it.step = step
+        return {it.name: data for it in duties if (data := it.save())}

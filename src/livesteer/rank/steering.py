@@ -311,7 +311,7 @@ class Steering:
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`.
 
-        It is the same on all ranks, but for values that the solver has itself given to parameters which some lack.
+        Call it on all ranks, and save rank 0's, which alone holds the tracks.
         """
         if self._comm.rank == 0 and (lacking := self._objects.parameters_elsewhere()):
             raise UsageError(
@@ -325,7 +325,7 @@ class Steering:
         self._boundary.catch_up()
         units = {key: it for key, it in self._commands.resumed.units.items() if key in self._saved_values}
         units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
-        if self._commands.saves_together:
+        if self._boundary.saves_together:
             self._boundary.meet_to_save(self.step)
         return self._commands.checkpoint(values, units, self._boundary.save_duties)
 

@@ -254,6 +254,11 @@ class Window(_Sampling):
         given, args = args.get("region"), check(spec, self.params, args | {"region": None})
         # Unlike a region that selects vertices, it is not moved off the walls, since it says where the samples are.
         region = list(spec.domain) if given is None else drawn_region(spec, "region", self.params["region"], given)
+        return self.lay_out(spec, args | {"region": region}, nodes)
+
+    def lay_out(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        """The plan for checked arguments."""
+        region = args["region"]
         frame, (rows, columns) = list(Region.from_wire(region).bounds), args["shape"]
         args |= {"frame": frame, "cut": (region, 0.0, (0, 1, 2)) if type(region) is dict else None, "plane": {}}
         args = self.ask(spec, args, ("grid", *frame, rows, columns), tiles := _cover_of(spec, frame))

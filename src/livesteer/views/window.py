@@ -31,7 +31,8 @@ from livesteer.views.common import (
 from livesteer.views.sampling import doubts, masked, picture
 
 _INPUT_SAMPLES_MAX = 1 << 25  # An expression's inputs are all in memory at once.
-_AXES = {"z": (0, 1, 2), "y": (0, 2, 1), "x": (1, 2, 0)}  # along a row, along a column, through the plane
+_ALL = slice(None)
+AXES = {"z": (0, 1, 2), "y": (0, 2, 1), "x": (1, 2, 0)}  # along a row, along a column, through the plane
 
 
 class Window(PartsView):
@@ -41,7 +42,7 @@ class Window(PartsView):
         "field": FIELD,
         "region": REGION,
         "shape": Param((200, 320), type="shape", doc="Rows and columns."),
-        "axis": Param("z", choices=tuple(_AXES), type="str", doc="In 3-D, the axis that the plane cuts."),
+        "axis": Param("z", choices=tuple(AXES), type="str", doc="In 3-D, the axis that the plane cuts."),
         "offset": Param(type="float", nullable=True, doc="In 3-D, where it cuts; the region's middle by default."),
         "packed": PACKED,
         "dtype": Param("exact", choices=("exact", "float32"), type="str", doc="float32 halves the reply's size."),
@@ -50,10 +51,17 @@ class Window(PartsView):
     kernel, needs_tiling = formats.WINDOW, True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        args = basis_of(spec).check(self, args)
+        if args["shape"][0] * args["shape"][1] * len(resolve(spec, args["field"]).stored) > _INPUT_SAMPLES_MAX:
+            raise BadRequest(f"a window may read {_INPUT_SAMPLES_MAX} stored values; ask for fewer samples or fields")
+        return self.lay_out(spec, args, nodes)
+
+    def lay_out(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        """The plan for checked arguments. With `by_level`, blocks give their cells' level on any mesh."""
         basis = basis_of(spec)
-        args, grid = basis.check(self, args), basis.grid
+        grid, flags = basis.grid, formats.NESTED if args.get("by_level") else basis.nested
         box, polygon = extent(grid, args["region"])
-        u, v, w = axes = _AXES[args["axis"]]
+        u, v, w = AXES[args["axis"]]
         (rows, columns), (name, kind, _) = args["shape"], basis.fields[args["field"]]
         offset, depth = _plane(spec, grid, args, (box[w] + box[w + 3]) / 2)
         across, left, right = _inside(grid, u, box[u], box[u + 3], columns)
@@ -62,16 +70,12 @@ class Window(PartsView):
         if depth is not None and (samples := across * up):
             reach[u::3], reach[v::3], reach[w::3] = (left, right + 1), (bottom, top + 1), (depth, depth + 1)
             tiles = grid.cover(reach)
-        if samples * len(resolve(spec, args["field"]).stored) > _INPUT_SAMPLES_MAX:
-            raise BadRequest(f"a window may read {_INPUT_SAMPLES_MAX} stored values; ask for fewer samples or fields")
         kind, exponent = form_of(args, kind)
         args["kind"] = kind, exponent, args["dtype"]
-        args["question"] = formats.question(
-            reach, box, name, kind, basis.nested, (columns, rows, u, v), exponent=exponent
-        )
+        args["question"] = formats.question(reach, box, name, kind, flags, (columns, rows, u, v), exponent=exponent)
         args["frame"], args["cut"] = (
             [box[u], box[v], box[u + 3], box[v + 3]],
-            polygon and (args["region"], offset, axes),
+            polygon and (args["region"], offset, (u, v, w)),
         )
         args["plane"] = {"offset": float(offset)} if grid.dim == 3 else {}
         cells = (right - left + 1) * (top - bottom + 1)
@@ -124,7 +128,7 @@ def _plane(spec: ObjectSpec, grid: Grid, args: dict[str, Any], middle: float) ->
         if args["axis"] != "z" or args["offset"] is not None:
             raise BadRequest(f"{spec.name} is 2-D, so a window takes no axis or offset")
         return middle, 0
-    w, offset = _AXES[args["axis"]][2], middle if args["offset"] is None else args["offset"]
+    w, offset = AXES[args["axis"]][2], middle if args["offset"] is None else args["offset"]
     depth = grid.index(w, offset)
     if 0 <= depth < grid.counts[w]:
         return offset, depth
@@ -148,8 +152,10 @@ def _inside(grid: Grid, axis: int, low: float, high: float, count: int) -> tuple
     return (end - start, cells.item(start), cells.item(end - 1)) if start < end else (0, 0, 0)
 
 
-def outside_of(frame: list[float], shape: list[int], polygon: Any, offset: float, axes: list[int]) -> np.ndarray:
+def outside_of(
+    frame: list[float], shape: list[int], polygon: Any, offset: float, axes: Any, chosen: Any = (_ALL, _ALL)
+) -> np.ndarray:
     (u0, v0, u1, v1), (rows, columns), (u, v, _) = frame, shape, axes
     at: list[Any] = [offset] * 3
-    at[u], at[v] = positions(u0, u1, columns), positions(v0, v1, rows)[:, None]
+    at[u], at[v] = positions(u0, u1, columns)[chosen[1]], positions(v0, v1, rows)[chosen[0], None]
     return ~Region.from_wire(polygon).contains(*at)

@@ -15,6 +15,7 @@ TIMEOUT_S_MAX = 300.0
 PIPELINE_MAX = 256  # a client's commands that may be unanswered at once
 QUESTIONS_MAX = 64  # in one QueryAll
 CALLS_MAX = 256  # in one Group
+TRACKED = "tracked"  # the view of the run itself that reads a track
 
 Step = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 
@@ -89,6 +90,19 @@ class Query(Message):
     step_min: int = -1
     last_kept: bool = False
     key: str = ""  # the object's `query_key`, if one that is declared otherwise won't do
+
+
+class Tracked(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's own view `tracked`, which a Query with an empty `object` asks for.
+
+    A reply has the `rows` that fit. For the next ones, ask the same gateway with its step and the end of those rows.
+    """
+
+    name: str
+    object: str = ""  # if a track of another won't do
+    stride: Annotated[int, Meta(ge=1, le=1 << 14)] = 1
+    first_row: Annotated[int, Meta(ge=0, le=1 << 14)] = 0
+    at_step: int | None = None
 
 
 class Question(Struct, frozen=True, forbid_unknown_fields=True):

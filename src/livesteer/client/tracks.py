@@ -1,0 +1,73 @@
+"""Tracks, for both clients. A large one comes in several replies, all of one step."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from livesteer.client import arguments
+from livesteer.client.reply import Reply
+from livesteer.client.session import Session
+from livesteer.model.entries import TRACK
+from livesteer.model.errors import BadRequest
+from livesteer.model.spec import ObjectSpec
+from livesteer.wire import api
+
+_TRIES = 3
+
+
+def call(spec: ObjectSpec, name: str, args: tuple[Any, ...], named: dict[str, Any]) -> api.Call:
+    from livesteer.tracks.windows import params_of  # which loads the kernels
+
+    given = arguments.named(spec, TRACK, params_of(spec), args, named, None)
+    return api.Call("", TRACK, {"name": name, "object": spec.name, **given}, spec.incarnation)
+
+
+async def read(
+    session: Session, specs: Mapping[str, ObjectSpec], args: dict[str, Any], timeout_s: float, last_kept: bool
+) -> Reply:
+    """The timeout is for each reply. It starts again if the gateway that held the rest has gone."""
+    tries = 1
+    while True:
+        first = await session.request(api.Query(0, "", api.TRACKED, args, last_kept=bool(last_kept)), timeout_s)
+        try:
+            await _complete(session, first, args, timeout_s)
+            break
+        except BadRequest:
+            if (tries := tries + 1) > _TRIES:
+                raise
+    result = first.result
+    del result["rows"], result["shape"]
+    result.setdefault("when", result["value"] if result["how"] == "first" else None)
+    spec = specs.get(result["object"]) or ObjectSpec(result["object"], "mesh")
+    return Reply(first, spec, api.TRACKED, {"field": result["name"], "axis": result.get("axis", "z")})
+
+
+async def _complete(session: Session, first: api.Reply, args: dict[str, Any], timeout_s: float) -> None:
+    """Put all the rows into the first reply."""
+    whole, shape, count = first.result, first.result["shape"], first.result["rows"][1]
+    if count == shape[0]:
+        return
+    starts, page = iter(range(count, shape[0], count)), dict(whole)
+    whole |= {name: np.empty(shape) for name in ("value", "when") if name in whole} | {"mask": np.zeros(shape, bool)}
+
+    def take(result: dict[str, Any]) -> None:
+        for name in result.keys() & {"value", "when", "mask"}:
+            whole[name][slice(*result["rows"])] = result[name]
+
+    async def fetch() -> None:
+        for row in starts:
+            query = api.Query(0, "", api.TRACKED, args | {"at_step": first.step, "first_row": row})
+            reply = await session.request(query, timeout_s)
+            if (reply.attempt, reply.missing) != (first.attempt, first.missing):
+                raise BadRequest("the run was resumed, or lost a node, while the track was being read")
+            take(reply.result)
+
+    take(page)
+    for error in filter(None, await asyncio.gather(fetch(), fetch(), return_exceptions=True)):
+        raise error
+    if not whole["mask"].any():
+        del whole["mask"]

@@ -1,0 +1,64 @@
+"""Turns a request for a track into an order, and puts a cost on it."""
+
+from __future__ import annotations
+
+import math
+from typing import Any
+
+from livesteer.gateway import orders
+from livesteer.gateway.run_state import RunState
+from livesteer.model import cover, params
+from livesteer.model.definitions import with_definitions
+from livesteer.model.entries import DEFINE, TRACK, Command
+from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import resolve
+from livesteer.model.units import COORDINATES
+from livesteer.tracks import windows
+from livesteer.views.common import REGION
+from livesteer.wire import api
+
+# What a step takes of a rank with cold caches; see journal/tracks.md. The ranks measure the truth, and go by that.
+_TRACK_US = 15.0
+_FOLD_US, _READ_US = 0.002, 0.002  # for a sample; the second is for each stored field's worth of its expression
+
+
+def make(run_state: RunState, call: api.Call) -> Command:
+    given = dict(call.args)
+    name, spec = given.pop("name", None), run_state.spec(str(given.pop("object", "")))
+    spec = with_definitions(spec, run_state.expected_orders().of(DEFINE))
+    spec.check_incarnation(call.incarnation)
+    args = {"name": name, "object": spec.name} | params.check(spec, windows.params_of(spec), given)
+    args["region"] = (
+        params.drawn_region(spec, "region", REGION, given["region"]) if args["region"] else list(spec.domain)
+    )
+    formula = resolve(spec, args["field"])
+    if isinstance(formula.source, bytes):
+        args["program"] = formula.source.hex()
+    plan = windows.plan_of(spec, args)
+    if plan.cover == 0:
+        raise BadRequest(f"no sample of that region is in the domain of {spec.name}, {list(spec.domain)}")
+    args |= {"axis": args.get("axis", "z"), "offset": None} | plan.args["plane"]
+    args["unit"] = formula.field.unit if args["how"] in ("max", "min") else spec.time_unit
+    args |= {"extent": plan.args["frame"], "form": windows.form_of(spec)}
+    units = {it: spec.fields[it].unit for it in formula.stored} | {COORDINATES: spec.unit}
+
+    samples, crowding = math.prod(args["shape"]), max(run_state.allowance.crowding, 1.0)
+    share = 1.0 if plan.cover is None else plan.cover.bit_count() / cover.SIDE**2
+    cores = max(share * run_state.everyone.bit_count() / crowding, 1.0)
+    fixed_us, samples_us = _TRACK_US * crowding, samples * (_FOLD_US + _READ_US * formula.weight) / cores
+    units = {name: unit for name, unit in units.items() if unit}
+    command = Command("", TRACK, args, cost_us=math.ceil(fixed_us + samples_us), units=units)
+
+    orders.check_name(run_state, command)
+    if samples + sum(map(windows.samples_in, run_state.expected_orders().of(TRACK))) > windows.ALL_SAMPLES_MAX:
+        raise BadRequest(f"a run's tracks may have {windows.ALL_SAMPLES_MAX:,} samples in all; forget one first")
+    if command.cost_us > (room_us := orders.room_us(run_state)):
+        raise orders.overload(run_state, command, _cure(args["shape"], (0.8 * room_us - fixed_us) / samples_us))
+    return command
+
+
+def _cure(shape: Any, share: float) -> str:
+    """`share` of its samples would fit, with some room for steps to become quicker."""
+    sides = [int(count * math.sqrt(max(share, 0.0))) for count in shape]
+    rows, columns = [count - count % 10 if count > 50 else count for count in sides]
+    return f"use shape=({rows}, {columns})" if rows and columns else "no shape would fit, so wait for longer steps"

@@ -1,0 +1,216 @@
+"""Reads tracks. All ranks leave a snapshot at one boundary, and the agents then send those up in bands.
+
+The first half is an ordinary query, which the budget admits. A reply is whole only if every band has come from every
+rank, since any of them may once have held any place. A track that takes several replies is held between them.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from weakref import WeakValueDictionary
+
+import msgspec
+from msgspec.structs import replace
+
+from livesteer.gateway.caller import Caller
+from livesteer.gateway.queries import Queries
+from livesteer.gateway.run_state import THE_RUN, RunState
+from livesteer.gateway.tallies import Tallies
+from livesteer.model.coordinates import brief
+from livesteer.model.entries import TRACK
+from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
+from livesteer.model.orders import Order
+from livesteer.tracks import snapshot, windows
+from livesteer.tracks.sheet import Sheet
+from livesteer.tracks.snapshot import Account
+from livesteer.tracks.tiles import Tiles
+from livesteer.wire import api
+
+_BAND_SAMPLES = 1 << 16  # A station's link carries so many in about a millisecond.
+_BANDS_AT_ONCE = 4
+_BAND_S = 3.0  # A node that takes longer over one is missing.
+_HELD_S = 10.0
+_HELD_SAMPLES_MAX = 2 * windows.SAMPLES_MAX
+_POLL_S = 0.05
+_TRIES = 3
+
+
+class Tracks:
+    def __init__(self, gateway: int, run_state: RunState, queries: Queries, tallies: Tallies) -> None:
+        self.stored: Callable[[str], Awaitable[Sheet | None]] | None = None  # The last copy of a track, by name.
+        self._gateway = gateway
+        self._run_state = run_state
+        self._queries = queries
+        self._tallies = tallies
+        self._loop = asyncio.get_running_loop()
+        self._turns: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()  # Ranks keep one snapshot for us.
+        self._held: dict[Sheet, asyncio.TimerHandle] = {}  # The least lately used comes first.
+        self._fetching = 0  # samples
+
+    async def answer(self, caller: Caller, query: api.Query) -> api.Reply:
+        asked, run_state = _read(query), self._run_state
+        deadline = self._loop.time() + max(query.timeout_s - 0.25, 0.9 * query.timeout_s)
+        if asked.at_step is not None:
+            sheet = self._held_at(asked.name, asked.at_step)
+        elif query.last_kept and (run_state.stuck or not run_state.is_current):
+            sheet = await self._from_store(asked.name, Unavailable(run_state.why_no_step()), last_kept=True)
+        else:
+            sheet = await self._newest(caller, query, asked.name, deadline)
+        if asked.object not in ("", sheet.order.object):
+            raise BadRequest(f"the track {asked.name!r} is of {sheet.order.object}, not of {brief(asked.object)}")
+        self._hold(sheet)
+        return sheet.reply(query.id, asked.first_row, asked.stride)
+
+    def close(self) -> None:
+        while self._held:
+            self._held.popitem()[1].cancel()
+
+    async def fetch(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> Sheet:
+        """From a step that is no older than the newest of which this gateway had heard when it was called."""
+        run_state = self._run_state
+        attempt, step = max((run_state.attempt, run_state.step), (seen.attempt, seen.step))
+        step = step if order.ended_step is None else -1
+        async with self._turns.setdefault(order.index, asyncio.Lock()):
+            for it in self._held:
+                if it.order == order and (it.attempt, it.account.step) >= (attempt, step) and not it.missing:
+                    return replace(it, ended=run_state.vitals.ended) if run_state.vitals.ended > it.ended else it
+            self._make_room(samples := windows.samples_in(order))
+            self._fetching += samples
+            try:
+                return await self._fetch(caller, order, seen, deadline)
+            finally:
+                self._fetching -= samples
+
+    async def _newest(self, caller: Caller, query: api.Query, name: str, deadline: float) -> Sheet:
+        run_state, seen = self._run_state, query.seen
+        await self._until(
+            lambda: (
+                run_state.is_current
+                and (run_state.attempt >= seen.attempt and run_state.applied >= seen.index)
+                and (run_state.step >= query.step_min or run_state.vitals.ended)
+                and run_state.expected_orders().live.get(name) == run_state.orders.live.get(name)
+            ),
+            deadline,
+        )
+        if order := next((it for it in windows.kept_by_ranks(run_state.orders) if it.name == name), None):
+            return await self.fetch(caller, order, seen, deadline)
+        names = ", ".join([it.name for it in run_state.orders.of(TRACK)]) or "none"
+        return await self._from_store(name, BadRequest(f"there is no track {brief(name)}; the run has {names}"))
+
+    async def _from_store(self, name: str, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
+        sheet = await self.stored(name) if self.stored else None
+        if not sheet or (sheet.order.ended_step is None and not last_kept):
+            raise otherwise
+        self._make_room(windows.samples_in(sheet.order))
+        return sheet
+
+    async def _until(self, condition: Callable[[], bool], deadline: float) -> None:
+        run_state = self._run_state
+        while not condition():
+            if run_state.dead and run_state.is_current:
+                raise RankDied(run_state.why_no_step().partition(";")[0] + "; ask with last_kept for the last copy")
+            if self._loop.time() > deadline:
+                raise Unavailable(run_state.why_no_step())
+            await asyncio.sleep(_POLL_S)
+
+    async def _fetch(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> Sheet:
+        """It starts again if ranks that can be heard are lacking, as when their station has died meanwhile."""
+        run_state, tries = self._run_state, 0
+        while True:
+            await self._until(lambda: self._is_at_rest() or not run_state.stuck, deadline)
+            attempt, reader, step = run_state.attempt, snapshot.AT_REST, None
+            if not self._is_at_rest():
+                if not (taken := await self._take(caller, order, seen, deadline)):
+                    continue
+                attempt, reader, step = taken.attempt, self._gateway, taken.result["value"]
+                if step is None:
+                    raise BadRequest(f"the track {order.name!r} has just been replaced; ask again")
+            sheet, lacking = await self._collect(order, attempt, reader, step, deadline)
+            now, tries = self._loop.time(), tries + bool(lacking & run_state.heard or not sheet)
+            if not lacking or tries >= _TRIES or now > deadline or (run_state.given_up(now) and not tries):
+                if not sheet:
+                    raise Unavailable(f"no node has sent its share of the track {order.name!r}")
+                return sheet
+            await asyncio.sleep(_POLL_S)
+
+    def _is_at_rest(self) -> bool:
+        return self._run_state.vitals.ended
+
+    async def _take(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> api.Reply | None:
+        """None if the run has stopped meanwhile."""
+        answered: asyncio.Future[api.Response] = self._loop.create_future()
+
+        def respond(response: api.Response) -> None:
+            with contextlib.suppress(asyncio.InvalidStateError):
+                answered.set_result(response)
+
+        args = {"track": order.index, "reader": self._gateway, "samples": windows.samples_in(order)}
+        query = api.Query(0, "", api.TRACKED, args, max(0.8 * (deadline - self._loop.time()), _POLL_S), seen)
+        self._queries.submit(caller, query, respond, snapshot.TAKE)
+        if isinstance(response := await answered, api.Reply):
+            return response
+        assert isinstance(response, api.Failure)
+        if self._is_at_rest() or self._run_state.stuck:
+            return None
+        raise response.error()
+
+    async def _collect(
+        self, order: Order, attempt: int, reader: int, step: int | None, deadline: float
+    ) -> tuple[Sheet | None, int]:
+        """With the ranks that it lacks. The first question asks for no tiles, and finds the step and the accounts."""
+        run_state, tiles = self._run_state, Tiles(order.args["how"], order.args["shape"])
+        args = {"track": order.index, "reader": reader, "step": step, "how": tiles.how, "shape": order.args["shape"]}
+        bands, accounts, heard = list(tiles.bands(_BAND_SAMPLES)), list[Account](), run_state.everyone
+
+        async def read(band: tuple[int, int]) -> int:
+            wait_s = min(max((deadline - self._loop.time()) / 2, _POLL_S), _BAND_S)
+            share, ranks = await self._tallies.ask_nodes(
+                attempt, snapshot.READ, args | {"band": band}, wait_s, is_strict=True
+            )
+            if share:
+                accounts.append(Account(*share[0]))
+                tiles.merge(share[1])
+            return ranks
+
+        if step is None:
+            await read((0, 0))
+            args["step"] = accounts.pop().step if accounts else -1
+        for first in range(0, len(bands), _BANDS_AT_ONCE):
+            for ranks in await asyncio.gather(*map(read, bands[first : first + _BANDS_AT_ONCE])):
+                heard &= ranks
+        lacking = run_state.everyone & ~heard
+        if not accounts or attempt != run_state.attempt:
+            return None, run_state.everyone
+        spec = run_state.specs.get(order.object, THE_RUN)
+        missing = [replace(it, region=spec.domain or None) for it in run_state.gaps(lacking, spec, 0)]
+        return Sheet(order, attempt, accounts[0], tiles, missing, run_state.vitals.ended and step is None), lacking
+
+    def _held_at(self, name: str, step: int) -> Sheet:
+        for sheet in reversed(self._held):
+            if (sheet.order.name, sheet.account.step) == (name, step):
+                return sheet
+        raise BadRequest(f"this gateway no longer holds step {step} of the track {brief(name)}; read it from row 0")
+
+    def _hold(self, sheet: Sheet) -> None:
+        if timer := self._held.pop(sheet, None):
+            timer.cancel()
+        self._held[sheet] = self._loop.call_later(_HELD_S, self._held.pop, sheet)
+        for older in [it for it in self._held if it.order.name == sheet.order.name][:-3]:
+            self._held.pop(older).cancel()
+
+    def _make_room(self, samples: int) -> None:
+        if (room := _HELD_SAMPLES_MAX - self._fetching - samples) < 0:
+            raise Overloaded("this gateway is busy fetching other large tracks", 1.0)
+        while sum([windows.samples_in(it.order) for it in self._held]) > room:
+            self._held.pop(next(iter(self._held))).cancel()
+
+
+def _read(query: api.Query) -> api.Tracked:
+    if query.view != api.TRACKED:
+        raise BadRequest(f"the run has no view {brief(query.view)}; name an object, or ask for {api.TRACKED}")
+    try:
+        return msgspec.convert(query.args, api.Tracked)
+    except msgspec.ValidationError as error:
+        raise BadRequest(f"the arguments of {api.TRACKED} are wrong: {error}") from None

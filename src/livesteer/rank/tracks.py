@@ -1,0 +1,204 @@
+"""A rank's tracks. It folds its own samples at every step, in its own memory, and needs no steering process for that.
+
+A patch that moves takes nothing along, since shares merge in any order. The ranks meet for three things only:
+
+- When patches have left many tiles behind, those are sent home, so that no rank comes to hold the whole grid.
+- On a nested mesh, each rank must know where another's finer level covers its own.
+- A checkpoint collects all shares on rank 0, and a resume deals them out again.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import math
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer import _native
+from livesteer.model.entries import TRACK
+from livesteer.model.errors import BadRequest
+from livesteer.model.orders import Orders
+from livesteer.model.view import blame
+from livesteer.rank.catalogue import Objects
+from livesteer.rank.comm import Communicator
+from livesteer.rank.duties import Duty, Mark, PiecesOf
+from livesteer.rank.exchange import exchange, is_so_anywhere
+from livesteer.rank.track import Track, homes_of
+from livesteer.tracks import snapshot, windows
+from livesteer.tracks.snapshot import Account
+from livesteer.tracks.tiles import FRESH, USED
+from livesteer.views import batch as batches
+from livesteer.wire import codec
+
+if TYPE_CHECKING:
+    from livesteer.rank.node import Node
+
+_SWEEP_STEPS = 64
+_STRAYS_MIN = 64  # So many tiles are not worth a meeting.
+_ANSWER_BYTES_MAX = 1 << 28
+_Saved = dict[int, tuple[Account, list[memoryview]]]  # by the track's index
+
+
+class Tracks(Duty):
+    name = TRACK
+
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
+        super().__init__(orders, objects, comm, saved)
+        self._kept: dict[int, Track] = {}  # By index. It has the last few that were forgotten too.
+        self._live: list[Track] = []
+        self._nested: list[Track] = []
+        self._node: Node | None = None
+        self._files: dict[int, set[Path]] = {}  # The snapshots of each.
+        self._room = memoryview(bytearray(0))  # For one window's samples.
+        self._gap = 1  # Between the last two steps that were published.
+        self.follow()
+        if self._kept:
+            self._restore(codec.decoder(_Saved).decode(saved) if saved and comm.rank == 0 else {})
+
+    @property
+    def saves_together(self) -> bool:
+        return bool(self._kept)
+
+    def follow(self) -> bool:
+        self._kept = {it.index: self._kept.get(it.index) or Track(it) for it in windows.kept_by_ranks(self.orders)}
+        self.orders.let_go(
+            [it.name for it in self.orders.ended.values() if it.kind == TRACK and it.index not in self._kept]
+        )
+        self._live = [self._kept[it.index] for it in self.orders.of(TRACK)]
+        self._nested = [it for it in self._live if it.order.args["form"] == windows.NESTED]
+        for index in self._files.keys() - self._kept.keys():
+            for path in self._files.pop(index):
+                path.unlink(missing_ok=True)
+        return bool(self._live)
+
+    def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
+        _native.without_traps(self._serve, (mark, pieces_of))
+        return False
+
+    def join(self, node: Node) -> None:
+        self._node = node
+        for path in node.folder.glob("track-*-*"):
+            if int(path.name.split("-")[1]) < node.attempt:
+                path.unlink(missing_ok=True)
+
+    def leave_snapshot(self, index: int, reader: int) -> int | None:
+        """Returns the last step in it, or None if there is no such track."""
+        if not (self._node and (track := self._kept.get(index))):
+            return None
+        path = snapshot.path_of(self._node.folder, self._node.attempt, self.comm.rank, index, reader)
+        self._files.setdefault(index, set()).add(path)
+        try:
+            snapshot.write(path, track.account, track.tiles)
+        except OSError as error:
+            raise BadRequest(f"rank {self.comm.rank} can't copy the track to shared memory: {error.strerror}") from None
+        return track.account.step
+
+    def rest(self) -> None:
+        for index in self._kept:
+            with contextlib.suppress(BadRequest):  # A reply will name this rank as missing.
+                self.leave_snapshot(index, snapshot.AT_REST)
+
+    def save(self) -> bytes:
+        comm, saved = self.comm, {}
+        for index, track in self._kept.items():
+            track.send_home(comm, np.flatnonzero(track.tiles.states))
+            account, parts = track.account, exchange(comm, {0: b"".join(track.tiles.part())})
+            for data in exchange(comm, {0: codec.encode(account)} if account.failed else {}):
+                account = account.beside(codec.decoder(Account).decode(data))
+            comm.minimum(missed := np.array([account.missed], float))
+            account = replace(account, missed=int(missed[0]))
+            if track in self._live and self.step >= account.step + self._gap * (account.time is not None):
+                _miss(account, "a checkpoint was taken before publish")
+            saved[index] = account, parts
+        return codec.encode(saved) if saved and comm.rank == 0 else b""
+
+    def _restore(self, saved: _Saved) -> None:
+        comm = self.comm
+        told = comm.broadcast(codec.encode({index: it[0] for index, it in saved.items()}), 0)
+        accounts = codec.decoder(dict[int, Account]).decode(told)
+        for index, track in self._kept.items():
+            if index not in accounts:
+                track.account.missed = self.orders.published - track.order.born
+                track.account.problem = "the checkpoint lacked it; call checkpoint() on all ranks, and save rank 0's"
+                continue
+            track.account = accounts[index]
+            for part in saved[index][1] if saved else ():
+                track.tiles.merge(part)
+            track.send_home(comm, np.flatnonzero(track.tiles.states))
+
+    def _serve(self, mark: Mark, pieces_of: PiecesOf | None) -> None:
+        step, time, index, _ = mark
+        sweeps = pieces_of and self.comm.size > 1 and self.orders.published % _SWEEP_STEPS == _SWEEP_STEPS - 1
+        self._gap = max(step - self._live[0].account.step, 1)
+        last: tuple[bytes, list[Any]] = b"", []
+        for track in self._live:
+            account = track.account
+            elapsed = 0.0 if account.time is None else time - account.time
+            if sweeps:
+                np.minimum(track.tiles.states, USED, out=track.tiles.states)
+            if not pieces_of:
+                _miss(account, "the budget was short")
+            else:
+                last = self._fold(track, pieces_of, time, elapsed, last)
+            account.step, account.index = step, index
+            if math.isfinite(time) and elapsed >= 0:
+                account.time = time
+        if sweeps:
+            self._sweep()
+
+    def _fold(
+        self, track: Track, pieces_of: PiecesOf, time: float, elapsed: float, last: tuple[bytes, list[Any]]
+    ) -> tuple[bytes, list[Any]]:
+        """`last` is the question whose samples are still at hand, with those. Returns the same for the next track."""
+        parts: list[Any] = []
+        try:
+            if key := self.objects.query_key(track.object):
+                if not (math.isfinite(time) and elapsed >= 0):
+                    raise BadRequest(f"the model time went from {track.account.time} to {time}")
+                if key != track.key:
+                    track.plan(self.objects.own[track.object].spec, key)
+                if not track.question:
+                    track.fold_pieces(pieces_of(key), time, elapsed)
+                else:
+                    parts = last[1] if last[0] == track.question else self._sample(track.question, pieces_of)
+            elif not self.objects.is_listed(track.object):
+                _miss(track.account, f"{track.object} had been deleted")
+        except Exception as error:
+            track.account.failed += 1
+            track.account.problem = str(error) if isinstance(error, BadRequest) else blame("sampling raised", error)
+        if track in self._nested and is_so_anywhere(self.comm, [track.has_moved(parts)])[0]:
+            track.share_places(self.comm)
+        if not parts:
+            return b"", []
+        track.fold_blocks(parts, time, elapsed)
+        return track.question, parts
+
+    def _sample(self, question: bytes, pieces_of: PiecesOf) -> list[Any]:
+        records = batches.answer_large(question, pieces_of, self._room, _ANSWER_BYTES_MAX)
+        if isinstance(records, int):
+            answer = batches.split([self._room[:records]])[0]
+        else:
+            answer = batches.split([records])[0]
+            self._room = memoryview(bytearray(len(records) * 5 // 4))
+        if answer.error:
+            raise BadRequest(answer.error)
+        return answer.partials
+
+    def _sweep(self) -> None:
+        """Send home the tiles that this step has not used, if some rank has more of those than of the others."""
+        strays, crowded = [], []
+        for track in self._live:
+            unused = np.flatnonzero(track.tiles.states == USED)
+            strays.append(unused[homes_of(unused, self.comm.size) != self.comm.rank])
+            crowded.append(len(strays[-1]) > max(_STRAYS_MIN, int((track.tiles.states == FRESH).sum())))
+        for track, numbers, due in zip(self._live, strays, is_so_anywhere(self.comm, crowded), strict=True):
+            if due:
+                track.send_home(self.comm, numbers)
+
+
+def _miss(account: Account, why: str) -> None:
+    account.missed += 1
+    account.problem = why

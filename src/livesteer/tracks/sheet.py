@@ -1,0 +1,73 @@
+"""A whole track at one step, as a gateway holds it, stores it and cuts it into replies."""
+
+from __future__ import annotations
+
+import math
+import zlib
+from typing import Any
+
+from msgspec import Struct
+
+from livesteer.model.errors import BadRequest
+from livesteer.model.orders import Order
+from livesteer.tracks.snapshot import Account
+from livesteer.tracks.tiles import Tiles
+from livesteer.views.window import AXES, outside_of
+from livesteer.wire import api, codec
+
+REPLY_SAMPLES_MAX = 1 << 18
+
+
+class Sheet(Struct, eq=False):
+    order: Order
+    attempt: int
+    account: Account
+    tiles: Tiles
+    missing: list[api.Gap] = []
+    ended: bool = False  # The run has.
+
+    def pack(self) -> bytes:
+        part = zlib.compress(b"".join(self.tiles.part()), 1)
+        return codec.encode((self.order, self.attempt, self.account, self.ended, part))
+
+    @classmethod
+    def unpack(cls, data: bytes) -> Sheet:
+        order, attempt, account, ended, part = codec.decoder(tuple[Order, int, Account, bool, bytes]).decode(data)
+        tiles = Tiles(order.args["how"], order.args["shape"])
+        tiles.merge(zlib.decompress(part))
+        return cls(order, attempt, account, tiles, [], ended)
+
+    def reply(self, id: int, first_row: int, stride: int) -> api.Reply:
+        """As many rows as a reply may hold. With a `stride`, each sample stands for a square of that side."""
+        args, account = self.order.args, self.account
+        rows, columns = [count // stride for count in args["shape"]]
+        if not (columns and first_row < rows):
+            raise BadRequest(f"with a stride of {stride}, the track has {rows} rows and {columns} columns")
+        end_row = min(first_row + REPLY_SAMPLES_MAX // columns, rows)
+        chosen = [slice(a * stride + stride // 2, b * stride, stride) for a, b in ((first_row, end_row), (0, columns))]
+        result: dict[str, Any] = self.tiles.picture(*chosen)
+        mask = result.pop("mask")
+        if type(args["region"]) is dict:
+            mask |= outside_of(
+                args["extent"], args["shape"], args["region"], args["offset"] or 0.0, AXES[args["axis"]], chosen
+            )
+        if mask.any():
+            for values in result.values():
+                values[mask] = math.nan
+            result["mask"] = mask
+        left, bottom, right, top = args["extent"]
+        right -= (right - left) * (args["shape"][1] % stride / args["shape"][1])
+        top -= (top - bottom) * (args["shape"][0] % stride / args["shape"][0])
+        result |= {name: args[name] for name in ("name", "object", "field", "how", "unit")}
+        result |= {name: args[name] for name in ("axis", "offset") if args["offset"] is not None}
+        result |= {
+            "extent": [left, bottom, right, top],
+            "shape": [rows, columns],
+            "rows": [first_row, end_row],
+            "since_step": self.order.step,
+            "steps_missed": account.missed + account.failed,
+            "problem": account.problem if account.missed + account.failed else "",
+            "forgotten": self.order.ended_step is not None,
+        }
+        time = math.nan if account.time is None else account.time
+        return api.Reply(id, self.attempt, account.step, time, account.index, result, self.missing, self.ended)

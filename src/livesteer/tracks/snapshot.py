@@ -1,0 +1,106 @@
+"""A rank's share of a track at one step, as a file in its node's shared memory, and the two questions about it.
+
+A rank keeps one for each gateway, which that gateway asks for at a boundary. It leaves one more, `AT_REST`, when no
+boundary is to come soon. Only the rank's own memory holds the track, so losing these loses nothing.
+"""
+
+from __future__ import annotations
+
+import mmap
+import struct
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct
+from msgspec.structs import astuple, replace
+
+from livesteer.model.entries import TRACK
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.view import Plan, View
+from livesteer.tracks.tiles import Tiles
+from livesteer.wire import codec
+
+AT_REST = -1  # in place of a gateway's number
+TAKE, READ = f"{__name__}:Take", f"{__name__}:Read"
+
+_SIZE = struct.Struct("q")
+_SAMPLE_S = 1e-8
+
+
+class Account(Struct, array_like=True):
+    """How far a track has come, on one rank or on several."""
+
+    step: int  # the last that it has been given
+    time: float | None = None
+    index: int = 0  # of the last command then
+    missed: int = 0  # steps that it knows no rank to have folded. Another rank may know better
+    failed: int = 0  # steps at which a rank could not fold its own samples
+    problem: str = ""  # why the last of either was left out
+
+    def beside(self, other: Account) -> Account:
+        if other.step != self.step:
+            return max(self, other, key=lambda it: it.step)
+        missed, failed = min(self.missed, other.missed), max(self.failed, other.failed)
+        problem = max(self, other, key=lambda it: it.failed).problem * bool(missed + failed)
+        return replace(self, missed=missed, failed=failed, problem=problem)
+
+
+_decode_account = codec.decoder(Account).decode
+
+
+def path_of(folder: Path, attempt: int, rank: int, track: int, reader: int) -> Path:
+    return folder / f"track-{attempt}-{rank}-{track}-{reader}"
+
+
+def write(path: Path, account: Account, tiles: Tiles) -> None:
+    """Raises OSError if shared memory is full."""
+    head, draft = codec.encode(account), path.with_name(f"draft-{path.name}")
+    path.unlink(missing_ok=True)
+    try:
+        with draft.open("wb") as file:
+            file.writelines([*tiles.part(), head, _SIZE.pack(len(head))])
+        draft.replace(path)
+    except OSError:
+        draft.unlink(missing_ok=True)
+        raise
+
+
+def read(path: Path) -> tuple[Account, memoryview]:
+    """With the part, of which only the pages that are used are read."""
+    with path.open("rb") as file:
+        data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+    end = len(data) - _SIZE.size
+    start = end - _SIZE.unpack(data[end:])[0]
+    return _decode_account(data[start:end]), data[:start]
+
+
+class Take(View):
+    """Has each rank leave a snapshot. Its value is the last step in those, or None if the ranks lack the track."""
+
+    in_ranks = True
+
+    def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        return Plan(args, cost_s=1e-4 + _SAMPLE_S * args["samples"] / nodes)
+
+    def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
+        return pieces[TRACK].leave_snapshot(args["track"], args["reader"]), 0
+
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        return max(partials)
+
+
+class Read(View):
+    """Asks agents for a band of the snapshots. A partial answer is an account and a part."""
+
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        if len(partials) == 1:
+            return partials[0]
+        return merged([(Account(*account), part) for account, part in partials], args)
+
+
+def merged(shares: list[tuple[Account, Any]], args: dict[str, Any]) -> list[Any]:
+    tiles, account = Tiles(args["how"], args["shape"]), shares[0][0]
+    for theirs, part in shares:
+        account = account.beside(theirs)
+        tiles.merge(part, args["band"])
+    return [astuple(account), b"".join(tiles.part())]

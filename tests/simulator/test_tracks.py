@@ -1,0 +1,337 @@
+"""Tracks against a plain oracle, while patches move and processes die. `TRACK_SEEDS=200` runs more trials."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+import os
+import re
+from dataclasses import replace
+from functools import cache
+from random import Random
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer import BadRequest, Incomplete, Overloaded
+from livesteer.gateway import tracks as gateway_tracks
+from livesteer.model.entries import TRACK
+from livesteer.rank import tracks as rank_tracks
+from livesteer.tracks import sheet
+from tests.simulator.toy import Toy
+from tests.simulator.trial import Trial, random_shape
+from tests.simulator.world import Shape, World
+
+ROOTS, SIDE = (6, 2), 4
+SHAPE = (19, 70)
+ORDERS = {
+    "peak": ("h", "max", {}),
+    "low": ("2 * h", "min", {}),
+    "arrival": ("h > 7", "first", {}),
+    "wet": ("h > 4", "duration", {}),
+    "fine": ("h", "max", {"min_level": 1}),
+}
+
+
+@cache
+def cells(step, level):
+    """Few distinct values, so that there are many ties. Some are NaN now and then, and a corner always."""
+    values = np.random.default_rng([step, level]).integers(-1, 9, np.array(ROOTS[::-1]) * SIDE << level) * 1.0
+    values[values < 0] = values[:2, :2] = np.nan
+    return values
+
+
+@cache
+def refined(step):
+    return np.random.default_rng(step // 3).random(ROOTS[::-1]) < [0.5, 0.5, 0.5, 0.5, 0.5, 0]
+
+
+def window(step, shape, min_level=0):
+    rows, columns = np.ix_(*[(np.arange(n) + 0.5) / n * count for n, count in zip(shape, ROOTS[::-1], strict=True)])
+    at = [cells(step, it)[(rows * (SIDE << it)).astype(int), (columns * (SIDE << it)).astype(int)] for it in (0, 1)]
+    fine = refined(step)[rows.astype(int), columns.astype(int)]
+    return np.where(fine, at[1], np.nan if min_level else at[0]), fine | (not min_level)
+
+
+def check(reply, left_out=()):
+    field, how, more = ORDERS[reply.name]
+    steps = np.array([it for it in range(reply.since_step, reply.step + 1) if it not in left_out])
+    values, sampled = map(np.array, zip(*[window(it, SHAPE, **more) for it in steps.tolist()], strict=True))
+    values = {"h": values, "2 * h": 2 * values, "h > 7": values > 7, "h > 4": values > 4}[field]
+    if how == "duration":
+        elapsed = (steps / 10 - (steps - 1) / 10) * (steps > reply.since_step)
+        expected = np.apply_along_axis(math.fsum, 0, values * elapsed[:, None, None])
+    elif how == "first":
+        expected = np.where(values.any(0), steps[values.argmax(0)] / 10, np.nan)
+    else:
+        expected = (np.fmax if how == "max" else np.fmin).reduce(values)
+        when = np.where(np.isnan(expected), np.nan, steps[(values == expected).argmax(0)] / 10)
+        np.testing.assert_array_equal(reply.when, when)
+    np.testing.assert_array_equal(np.asarray(reply.value), expected)
+    np.testing.assert_array_equal(reply.mask, ~sampled.any(0))
+    assert reply.steps_missed == len(left_out), reply.problem
+
+
+class Sea(Toy):
+    """Its patches are refined and dealt out afresh every few steps. It binds them only if something is looking."""
+
+    may_track = True
+    nested = False
+    broken = deleted = range(0)  # steps
+
+    def declare(self):
+        super().declare()
+        self._declare_sea()
+
+    def _declare_sea(self):
+        shape = {"cells": np.multiply(ROOTS, SIDE).tolist(), "levels": 2, "nested": self.nested}
+        self.sea = self.steering.mesh("sea", domain=(0, 0, *ROOTS), fields={"h": "m"}, time_unit="s", **shape)
+        self.sea["h"] = self._fetch
+
+    def _fetch(self):
+        if self.step in self.broken:
+            raise OSError("no array")
+        return self._h
+
+    def between_steps(self):
+        if self.deleted and self.step == self.deleted.start:
+            self.steering.delete("sea")
+        if self.deleted and self.step == self.deleted.stop:
+            self._declare_sea()
+        if self.step in self.deleted or not (self._is_last() or self.steering.looking):
+            return
+        patches = []
+        for (row, column), fine in np.ndenumerate(refined(self.step)):
+            patches += [(0, column, row)] * int(self.nested or not fine)
+            patches += [(1, 2 * column + x, 2 * row + y) for x, y in np.ndindex(2, 2) if fine]
+        owners = Random(self.step // 2).choices(range(len(self.job.nodes)), k=len(patches))
+        mine = np.array([it for it, owner in zip(patches, owners, strict=True) if owner == self.rank], int)
+        mine = mine.reshape(-1, 3) * [1, SIDE, SIDE]
+        self.sea.set_layout(mine[:, 0], mine[:, 1:], mine[:, 1:] + SIDE)
+        blocks = [cells(self.step, level)[y : y + SIDE, x : x + SIDE] for level, x, y in mine.tolist()]
+        self._h = np.array(blocks).reshape(-1, SIDE, SIDE)
+
+
+class NestedSea(Sea):
+    nested = True
+
+
+async def define(run, names=tuple(ORDERS)):
+    await run.objects()
+    sent = [run["sea"].track(it, *ORDERS[it][:2], shape=SHAPE, **ORDERS[it][2]) for it in names]
+    return [(await (await it).wait()).step for it in sent]
+
+
+def read(user, name, **options):
+    return user.call(lambda run: run.tracked("sea", name, **options))
+
+
+def begin(world, names=tuple(ORDERS)):
+    world.boot()
+    user = world.user("ada")
+    steps = user.call(lambda run: define(run, names))
+    assert [read(user, it).since_step for it in names] == steps
+    return user
+
+
+@pytest.fixture(autouse=True)
+def _small_limits(monkeypatch):
+    monkeypatch.setattr(gateway_tracks, "_BAND_SAMPLES", 512)
+    monkeypatch.setattr(sheet, "REPLY_SAMPLES_MAX", 500)
+    monkeypatch.setattr(rank_tracks, "_SWEEP_STEPS", 5)
+    monkeypatch.setattr(rank_tracks, "_STRAYS_MIN", 0)
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        Shape(toy=Sea),
+        Shape(toy=NestedSea, lane="boundary", ranks=9),
+        Shape(toy=Sea, reduces=False, like_mpi=True, stations=0),
+    ],
+)
+def test_tracks_are_exact_through_deaths_resumes_and_the_end(shape):
+    with World(shape) as world:
+        user = begin(world)
+        check(read(user, "arrival"))
+        for name in world.names:
+            world.kill(name)
+        world.run(1.5)
+        for name in world.names:
+            world.start(name)
+        user.call(lambda run: run.forget("low"))
+        for ranks in (2, 5):
+            world.run(1.2)
+            for name in ORDERS:
+                check(read(user, name))
+            world.job.kill()
+            world.run(1.5)
+            world.launch(world.job.checkpoints[-2], ranks)
+            world.until(lambda: world.job.step > world.jobs[-2].step, "the resumed run has not caught up")
+        world.job.end()
+        world.until(lambda: world.job.ended, "the ranks have not closed")
+        for name in ORDERS:
+            check(reply := read(user, name))
+            assert reply.forgotten == (name == "low") == (reply.step < world.job.step)
+        world.launch(world.job.around_closing[-1], 3)
+        world.until(lambda: world.job.step > world.jobs[-2].step + 3, "the run has not gone on")
+        check(read(user, "wet"))
+
+
+class Tracking(Trial):
+    def __init__(self, *args):
+        super().__init__(*args)
+        self.replies = []
+
+    def _work(self, user, gap_s):
+        super()._work(user, gap_s)
+        if self._loaded and user.run and self.random.random() < 0.3:
+            user.process.create_task(self._use(user.run, self.random.choice(list(ORDERS))))
+
+    async def _use(self, run, name):
+        try:
+            if name not in [it.name for it in await run.orders()]:
+                await define(run, [name])
+            elif self.random.random() < 0.1:
+                await run.forget(name)
+            self.replies.append(await run.tracked("sea", name))
+        except livesteer.SteeringError:
+            pass
+
+
+def test_every_whole_reply_is_exact_among_random_faults():
+    checked = resumed = 0
+    for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
+        print("seed", seed)
+        random = Random(seed)
+        shape = replace(random_shape(random), toy=(Sea, NestedSea)[seed % 2], lane=("", "boundary", "both")[seed % 3])
+        with World(shape, seed) as world:
+            trial = Tracking(world, random)
+            trial.run()
+        for reply in trial.replies:
+            if math.isnan(reply.time):  # It was forgotten at its first step.
+                assert reply.mask.all()
+            else:
+                check(reply)
+        checked += len(trial.replies)
+        resumed += any(it.attempt > 1 for it in trial.replies)
+    assert checked > 100 and resumed
+
+
+def test_a_reply_names_the_node_that_it_lacks():
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["wet"])
+        world.kill("agent1")
+        world.run(0.3)
+        with pytest.raises(Incomplete, match="node1"):
+            read(user, "wet")
+        (gap,) = read(user, "wet", allow_partial=True).missing
+        assert (gap.node, gap.ranks, gap.region) == ("node1", [1], (0, 0, *ROOTS))
+        world.start("agent1")
+        world.until(world.is_whole, "the agent has not come back")
+        check(read(user, "wet"))
+
+
+@pytest.mark.parametrize(("fault", "words"), [("broken", "no array"), ("deleted", "sea had been deleted")])
+def test_steps_that_cannot_be_sampled_are_counted_and_explained(fault, words):
+    with World(Shape(toy=type("Faulty", (NestedSea,), {fault: range(40, 44)}), lane="boundary")) as world:
+        user = begin(world, ["wet"])
+        world.until(lambda: world.job.step > 52, "the run has not gone on")
+        check(read(user, "wet"), range(40, 44))
+        world.job.kill()
+        world.run(1.5)
+        world.launch(world.job.checkpoints[-1], 2)
+        check(reply := read(user, "wet", timeout=30), range(40, 44))
+        assert words in reply.problem
+
+
+def test_tracks_that_prove_too_dear_leave_steps_out_until_the_budget_is_raised():
+    """On a nested mesh the ranks must meet at each step, which this solver's would otherwise never do."""
+    with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
+        user = begin(world, ["peak"])
+        world.run(20.0)
+        reply = read(user, "peak")
+        assert 0 < reply.steps_missed < reply.step - reply.since_step and "budget" in reply.problem
+        assert user.call(lambda run: run.status()).overhead < 0.055
+        user.call(lambda run: run.set_budget(0.5))
+        world.run(10.0)
+        missed = read(user, "peak").steps_missed
+        world.run(2.0)
+        assert read(user, "peak").steps_missed == missed
+
+
+class SavingAlone(Sea):
+    def _checkpoint(self, kept):
+        if self.rank:
+            self.steering.checkpoint = bytes
+        super()._checkpoint(kept)
+
+
+def test_a_solver_that_saves_on_one_rank_goes_on_and_its_resumed_track_says_what_it_lacks():
+    with World(Shape(toy=SavingAlone, checkpoint_every=2)) as world:
+        world.boot()
+        world.run(0.5)
+        user = world.user("ada")
+        (first,) = user.call(lambda run: define(run, ["peak"]))
+        world.run(1.0)
+        world.job.kill()
+        world.run(1.5)
+        world.launch(saved := world.job.checkpoints[-1])
+        world.run(2.0)
+        check(reply := read(user, "peak"), range(first, saved.step + 1))
+        assert "on all ranks" in reply.problem
+
+
+def test_polygons_and_strides_choose_the_samples_that_a_window_does():
+    triangle = {"type": "Polygon", "coordinates": [[[0, 0], [7, 0], [0, 2], [0, 0]]]}
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, [])
+        user.call(lambda run: run["sea"].track("cut", "h", region=triangle, shape=(20, 71)))
+        user.call(lambda run: run.forget("cut"))
+        user.call(lambda run: run["sea"].track("cut", "h", region=triangle, shape=(20, 71)))
+        world.run(0.5)
+        user.call(lambda run: run.forget("cut"))
+        whole, thin = read(user, "cut"), read(user, "cut", stride=3)
+        seen = user.call(lambda run: run["sea"].window("h", region=triangle, shape=(20, 71)))
+        np.testing.assert_array_equal(whole.mask, seen.mask)
+        np.testing.assert_array_equal(thin.value.data, whole.value.data[1:18:3, 1:69:3])
+        assert (whole.extent, whole.unit) == (seen.extent, "m")
+        assert thin.extent == pytest.approx([0, 0, 7 * 69 / 71, 2 * 18 / 20])
+
+
+def test_what_cannot_be_tracked_is_refused_before_it_is_logged():
+    refusals = [
+        ("sea", "nothing", {}, "no field 'nothing'"),
+        ("sea", "h", {"how": "mean"}, "how"),
+        ("sea", "h", {"min_level": 2}, "min_level"),
+        ("sea", "h", {"region": (10, 10, 11, 11)}, "no sample of that region"),
+        ("sea", "h", {"shape": (5000, 5000)}, "over the limit"),
+        ("sea", "h", {"tolerance": 1}, "tolerance"),
+    ]
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["peak"])
+        for object, field, options, words in refusals:
+            with pytest.raises(BadRequest, match=words):
+                user.call(lambda run: run.track(object, "new", field, **options))  # noqa: B023
+        with pytest.raises(BadRequest, match="no track 'new'; the run has peak"):
+            read(user, "new")
+        with pytest.raises(BadRequest, match="is of sea"):
+            user.call(lambda run: run["row"].tracked("peak"))
+        with pytest.raises(Overloaded) as refusal:
+            user.call(lambda run: run["sea"].track("new", "h", shape=(4000, 2000)))
+        assert user.call(lambda run: run.status()).logged == 1
+        shape = tuple(map(int, re.search(r"\((\d+), (\d+)\)", str(refusal.value)).groups()))
+        assert user.call(lambda run: run["sea"].track("new", "h", shape=shape)).index == 2
+
+
+def test_readers_who_come_together_share_one_snapshot(monkeypatch):
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["peak"])
+        duty, taken = world.job.ranks[0].steering._boundary._duties[TRACK], []
+        leave = duty.leave_snapshot
+        monkeypatch.setattr(duty, "leave_snapshot", lambda *args: (taken.append(args), leave(*args))[1])
+        world.run(0.2)
+        for reply in user.call(lambda run: asyncio.gather(*[run["sea"].tracked("peak") for _ in range(10)])):
+            check(reply)
+        assert len(taken) == 1
