@@ -15,7 +15,6 @@ from livesteer.commands import reach
 from livesteer.gateway import orders, track_orders
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_bills import CommandBills
-from livesteer.gateway.command_kinds import guess
 from livesteer.gateway.past import defining
 from livesteer.gateway.placing import with_regions_placed
 from livesteer.gateway.run_state import RunState
@@ -135,7 +134,7 @@ class BodyEncoder:
         if not schedule.action.object and schedule.action.command != GROUP:
             raise BadRequest("only a command of an object, or a group of those, can be scheduled")
         action = self._command(schedule.action, [])
-        cost_us = self._bills.action_us(guess(action, self._run_state.specs))
+        cost_us = self._bills.action_us(self._bills.guess(action))
         return Command("", SCHEDULE, moment, parts=(replace(action, cost_us=cost_us),))
 
 

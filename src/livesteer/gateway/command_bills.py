@@ -20,10 +20,10 @@ from livesteer.budget.allowance import Allowance
 from livesteer.budget.fading import Fading
 from livesteer.budget.scheduler import DEAR_S, Income, Job, Scheduler, Tier
 from livesteer.gateway.caller import Caller
-from livesteer.gateway.command_kinds import Guess
+from livesteer.gateway.command_kinds import Guess, guess
 from livesteer.gateway.run_state import RunState
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import BACKLOG_MAX, RAN, SCHEDULE, SCHEDULES_MAX
+from livesteer.model.entries import BACKLOG_MAX, RAN, SCHEDULE, SCHEDULES_MAX, Command
 from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 
 # Seconds of the whole budget. At the default, one user may be 125 ms of commands ahead of it, and 500 ms of dear ones.
@@ -66,6 +66,9 @@ class CommandBills:
             self._hear(allowance, now)
         earned_s = self._income.take_s(allowance, now, run_state.stuck and not run_state.dead)
         self.scheduler.earn(earned_s / (1 + allowance.share) * self._part(now), allowance.budget)
+
+    def guess(self, command: Command) -> Guess:
+        return guess(command, self._run_state.specs, self._run_state.everyone.bit_count())
 
     def job(self, caller: Caller, guess: Guess) -> Job:
         """Schedules come a thousand at a time. So they hold up no other command, and may run as far ahead as dear ones.

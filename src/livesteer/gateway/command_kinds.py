@@ -23,34 +23,35 @@ class Guess(NamedTuple):
     plain: bool = False
 
 
-def guess(command: Command, specs: Mapping[str, ObjectSpec]) -> Guess:
+def guess(command: Command, specs: Mapping[str, ObjectSpec], ranks: int) -> Guess:
+    """The cost is that of the busiest rank."""
     if command.key:
-        return _for_object(specs[name_in(command.key)], command)
+        return _for_object(specs[name_in(command.key)], command, max(ranks, 1))
     if command.name != GROUP:
         return Guess(command.name, _LEAST_S)
-    kinds, costs_s, opaque, _ = zip(*[guess(it, specs) for it in command.parts], strict=True)
+    kinds, costs_s, opaque, _ = zip(*[guess(it, specs, ranks) for it in command.parts], strict=True)
     return Guess(frozenset(kinds), sum(costs_s), any(opaque))
 
 
-def _for_object(spec: ObjectSpec, command: Command) -> Guess:
+def _for_object(spec: ObjectSpec, command: Command, ranks: int) -> Guess:
     args, declared = command.args, spec.commands[command.name].params
     field = args.get("field") if command.stock and spec.traits.spatial else None
     regions = [args.get(name) for name, it in declared.items() if it.type == "region" and spec.traits.spatial]
-    cells = sum([_cells(spec, it) for it in regions]) + sum([math.prod(blob.shape) for blob in command.uploads])
+    cells = sum([_cells(spec, it, ranks) for it in regions]) + sum([math.prod(blob.shape) for blob in command.uploads])
     opaque = not command.stock or bool(command.effects) or (spec.traits.spatial and not spec.traits.boxes)
     opaque = opaque or (field is not None and spec.fields[field].static)  # which is copied whole
     kind = command.key, command.name, field, args.get("ids") is None, command.effects
     return Guess(kind, _LEAST_S + _CELL_S * cells, opaque, command.stock and not command.effects)
 
 
-def _cells(spec: ObjectSpec, wire: Any) -> float:
-    """How many a region's bounds hold if all are at the finest level, weighted by its edges."""
-    cells = basis_of(spec).grid.area if spec.traits.boxes else _LEAST_S / _CELL_S
+def _cells(spec: ObjectSpec, wire: Any, ranks: int) -> float:
+    """How many one rank may have within a region's bounds if all are at the finest level, weighted by its edges."""
+    cells = basis_of(spec).grid.area / ranks if spec.traits.boxes else _LEAST_S / _CELL_S
     if not wire:
         return cells
     region = Region.from_wire(wire)
     weight = 1.0 if region.is_box else 1 + len(region.edges) / _EDGES
-    return weight * cells * (_share(spec, region.bounds) if spec.traits.boxes else 1.0)
+    return weight * cells * (min(ranks * _share(spec, region.bounds), 1.0) if spec.traits.boxes else 1.0)
 
 
 def _share(spec: ObjectSpec, bounds: tuple[float, ...]) -> float:

@@ -12,7 +12,6 @@ from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.bodies import BodyEncoder
 from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.command_bills import CommandBills
-from livesteer.gateway.command_kinds import guess
 from livesteer.gateway.command_queue import CommandQueue, Request
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState, SentOrder
@@ -115,8 +114,8 @@ class Commands:
         else:
             if is_order:
                 respond = self._expect_order(command, respond)
-            own = guess(command, self._run_state.specs)
-            action = guess(command.parts[0], self._run_state.specs) if own.kind == SCHEDULE else None
+            own = self.bills.guess(command)
+            action = self.bills.guess(command.parts[0]) if own.kind == SCHEDULE else None
             cancels = command.args["index"] if own.kind == CANCEL else 0
             load = blobs.load_of(command.uploads)
             self._queue.offer(caller, Request(enter, refuse, client, request.seq, size, load, own, action, cancels))
