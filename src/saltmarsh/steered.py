@@ -146,7 +146,7 @@ class Steered:
         self._declare_gauge_commands(model)
         steering.react("regrid", self._refine, per_step=REFINES_PER_STEP)
         steering.react("ground", self._follow_bed, per_step=sys.maxsize)
-        steering.vouch_for_writes()
+        steering.vouch_for_writes("water.refine")
         self._show()
 
     def _water_field(self, name: str) -> np.ndarray:

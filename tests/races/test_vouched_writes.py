@@ -7,7 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from livesteer import Param
+from livesteer import Param, Region
 from livesteer.model.entries import Progress
 from livesteer.rank.commands import Commands
 from livesteer.rank.fates import OPEN_MAX
@@ -28,7 +28,11 @@ class Vouching(Flats):
         super().declare()
         self.knobs = self.steering.parameters("knobs", effects=("turned",), gain=Param(1.0))
         self.steering.react("turned", lambda: 1 / self.knobs["gain"], per_step=100)
-        self.steering.vouch_for_writes()
+        self.steering._commands.targets["mud#0"].command(self._dig, name="dig")
+        self.steering.vouch_for_writes("mud.dig")
+
+    def _dig(self, target, region: Region, spade: int = 1) -> int:
+        return (self.rank == region.bounds[0]) and 1 // spade
 
 
 class Unhooked(Flats):
@@ -90,6 +94,24 @@ def test_writes_parameters_and_reactions_take_no_collective(trusted, reduces):
         assert steer(user, "knobs", "set", gain=3.0).status == "applied"
     assert counts == [0] * 4
     assert world.job.ranks[-1].host["depth"].tolist() == [[2, 50]] * 2
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_a_handler_that_is_named_takes_no_collective_and_has_the_fate_of_all_ranks(trusted, silent):
+    world, user = trusted()
+    if silent:
+        world.kill("agent2")
+    with collectives(world) as counts:
+        statuses = [steer(user, "mud", "dig", region=(left, 0, 8, 2)).status for left in (2, 7.5)]
+    assert statuses == ["applied", "missed"] and counts == [0, 0]
+
+
+def test_a_named_handler_that_raises_ends_the_job_with_no_outcome_saved(trusted):
+    world, user = trusted()
+    ticket = user.call(lambda run: run["mud"].command("dig", region=(2, 0, 8, 2), spade=0))
+    world.run(2)
+    assert "ZeroDivisionError" in world.job.refusal and "vouch_for_writes" in world.job.refusal
+    assert world.roles["gateway0"].log.saved < ticket.index
 
 
 def test_with_no_promise_a_batch_takes_two_reductions_however_long_it_is(trusted):

@@ -80,6 +80,7 @@ class Applier:
         self.values_elsewhere: dict[str, dict[str, Any]] = {}  # that commands gave parameters which this rank lacks
         self.verdicts = Verdicts(comm, failures)
         self.rules = FORMAT  # The format of the command that is running.
+        self.vouched: set[str] = set()  # The own commands whose handlers never raise, as "object.command".
         self._comm = comm
         self._bindings = bindings
         self._on_effects = on_effects
@@ -108,7 +109,7 @@ class Applier:
         self._in_group = bool(command.parts)
         self._bindings.edited.clear()
         self._by_stock.clear()
-        if command.stock and rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
+        if rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
             return result
         owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < VETTED_FORMAT else []
         try:
@@ -142,15 +143,22 @@ class Applier:
         ]
         return self._vote(parts, findings)[0]
 
+    def is_vouched_for(self, command: Command) -> bool:
+        return self._trusting and not command.stock and f"{name_in(command.key)}.{command.name}" in self.vouched
+
     def _run_unvoted(self, command: Command, arrays: Arrays) -> Result | None:
-        """A stock command that needs no word from the other ranks. None, on all of them, if this one does."""
+        """A command that needs no word from the other ranks. None, on all of them, if this one does."""
         if command.surveyed or self._form_of(command) not in self._found:
             return None
         field = command.args.get("field")
         place = command.key, field if type(field) is str else None
         trusted = self._trusted.get(place) if self._trusting else None
         known = trusted or self._cleared.get(place)
-        if known and self._incarnations.get(known[0], 0) == known[1]:
+        if not command.stock:
+            if command.checked or not (self.is_vouched_for(command) and self._is_everywhere(command)):
+                return None
+            result = self._handle_alone(command, arrays)
+        elif known and self._incarnations.get(known[0], 0) == known[1]:
             result = self._write_alone(command, arrays, bool(trusted))
         elif self._sets_plain_values(command):
             self._handle(command, arrays, None, {}, is_promised=True)
@@ -162,6 +170,15 @@ class Applier:
         if (error := self._on_effects(command.effects)) is None:
             return result
         return self._with_changes(command, self.conclude_reactions(error, result))
+
+    def _handle_alone(self, command: Command, arrays: Arrays) -> Result:
+        self.doubt_bindings()
+        if (target := self.targets.get(command.key)) is None:
+            return _ABSENT
+        try:
+            return self._call_handler(target, command, self._arguments(target, command, arrays))
+        except BaseException as failure:
+            raise BrokenWord(describe(failure)) from failure
 
     def _write_alone(self, command: Command, arrays: Arrays, trusted: bool) -> Result:
         target = self.targets.get(command.key)

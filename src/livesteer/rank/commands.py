@@ -175,7 +175,8 @@ class Commands:
         self._reactions[effect] = reaction, per_step
         self._note_habits()
 
-    def vouch(self) -> None:
+    def vouch(self, commands: Sequence[str]) -> None:
+        self._applier.vouched.update(commands)
         self._vouched = True
         self._note_habits()
 
@@ -332,7 +333,7 @@ class Commands:
 
     def _note_habits(self) -> None:
         turns = sorted((name, it[1]) for name, it in self._reactions.items())
-        self.habits = crc_hqx(codec.encode(turns), self._vouched)
+        self.habits = crc_hqx(codec.encode((turns, sorted(self._applier.vouched))), self._vouched)
 
     def _drain(self) -> None:
         self._draining = True
@@ -438,8 +439,8 @@ class Commands:
                 last = 0
             if command and not (command.key or self._draining) and self._outruns_pace(command):
                 last = 0
-            if watch and command and self.ledger.applied < last and watch.is_up_after(command):
-                last = 0
+            if watch and command and self.ledger.applied < last:
+                last *= not watch.is_up_after(command, rarely=self._applier.is_vouched_for(command))
 
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""

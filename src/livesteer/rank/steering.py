@@ -230,13 +230,16 @@ class Steering:
 
         self._commands.react(effect, reacting, per_step)
 
-    def vouch_for_writes(self) -> None:
+    def vouch_for_writes(self, *commands: str) -> None:
         """Spare stock writes and reactions their reductions, by promising two things. Call it on all ranks.
 
         A field that has once taken a write can always take one, and neither `on_edit` nor a reaction raises. Otherwise
         `apply` raises on that rank, and the job must be resumed. And all ranks call `checkpoint` together.
+        `commands`, such as "water.refine", are the solver's own whose handlers never raise either.
         """
-        self._commands.vouch()
+        if not all([isinstance(it, str) and it.count(".") == 1 for it in commands]):
+            raise UsageError(f"vouch_for_writes takes names such as 'water.refine', and was given {commands}")
+        self._commands.vouch(commands)
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
         """Borrow an array that can be published with no copy.
