@@ -20,6 +20,7 @@ _FAMILIES = (
     "bulk",
     "console",
     "config",
+    "bmi",
 )  # modules with a list COMMANDS
 _LAUNCHING = (
     "demo",

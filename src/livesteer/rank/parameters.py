@@ -67,6 +67,10 @@ class Parameters(Steerable):
                 self._note_type(name, value)
         self._store(name, value)
 
+    def refuse_sets(self) -> None:
+        """Clients can then only look at the values."""
+        self._redeclare(commands={name: it for name, it in self.spec.commands.items() if not it.stock})
+
     def restore(self, saved: dict[str, Any]) -> None:
         """Take values from a checkpoint or another rank. Numbers stay just as they were there."""
         for name, value in params.bind(self.spec, self._declared, saved).items():

@@ -1,0 +1,76 @@
+"""The simulation that `livesteer bmi` starts."""
+
+from __future__ import annotations
+
+import itertools
+import math
+import signal
+import sys
+import time
+from contextlib import suppress
+from functools import partial
+from pkgutil import resolve_name
+from typing import Any
+
+import click
+
+from livesteer.bmi.variables import ModelRefused, declare, optional
+from livesteer.model.errors import UsageError
+from livesteer.rank.steering import attach
+
+
+def steer(model: Any, until: float | None = None, pace_s: float = 0.0, crs: str | None = None) -> None:
+    """Run a model that has been initialised to its end. Each `update` is a step."""
+    end = optional(model, "get_end_time", math.inf) if until is None else until
+    if model.get_current_time() >= end:
+        raise UsageError(f"the model starts at {model.get_current_time()} and ends at {end}; give a later --until")
+    with attach() as steering:
+        steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
+        effects: frozenset[str] = frozenset()
+        for step in itertools.count(1):
+            due_at = time.monotonic() + pace_s
+            model.update()
+            if pace_s:
+                time.sleep(max(due_at - time.monotonic(), 0.0))
+            if step == 1:  # Some models give their variables their sizes only now.
+                unit = optional(model, "get_time_units", "") or ""
+                scalars = declare(steering, model, partial(click.echo, err=True), crs=crs, time_unit=unit)
+            now = float(model.get_current_time())
+            is_last, effects = now >= end or "stop" in effects, frozenset()
+            steering.agree(0.0)
+            for it in scalars if is_last or steering.looking else ():
+                it.fetch()
+            with suppress(ModelRefused):  # That command has failed, and the run goes on.
+                effects = steering.apply(step, now, last=is_last)
+            for it in scalars if effects else ():
+                it.fetch()
+            steering.publish(step, now)
+            if is_last:
+                return
+
+
+@click.command()
+@click.option("--until", type=float, metavar="TIME", help="End at this model time, and not at the model's own end.")
+@click.option("--pace", type=click.FloatRange(0, 3600), metavar="S", help="Make each step last at least this long.")
+@click.option("--crs", help="The grids' coordinate system, such as EPSG:27700.")
+@click.argument("model", metavar="MODULE:CLASS")
+@click.argument("config", type=click.Path(exists=True))
+def main(model: str, config: str, until: float | None, pace: float | None, crs: str | None) -> None:
+    """Run a Python BMI model from its configuration file, as the simulation of a run."""
+    try:
+        made = resolve_name(model)()
+        initialize, finalize = made.initialize, made.finalize
+    except (ImportError, AttributeError, TypeError, ValueError) as error:
+        raise click.ClickException(f"cannot make a BMI model of {model!r}: {error}; name it as MODULE:CLASS") from error
+    initialize(config)
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so that the model closes its files
+    try:
+        steer(made, until, pace or 0.0, crs)
+    except UsageError as error:
+        raise click.ClickException(str(error)) from error
+    finally:
+        finalize()
+
+
+if __name__ == "__main__":
+    main(prog_name="python -m livesteer.bmi")

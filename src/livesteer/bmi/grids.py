@@ -1,0 +1,119 @@
+"""Declares the object that holds the variables at one location of one BMI grid."""
+
+from __future__ import annotations
+
+from contextlib import suppress
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.rank.objects import Fielded
+from livesteer.rank.steering import Steering
+
+_STRUCTURED = ("uniform_rectilinear", "rectilinear", "structured_quadrilateral")
+TYPES = (*_STRUCTURED, "unstructured", "points")
+
+
+def filled(call: Any, subject: Any, size: int, dtype: Any) -> np.ndarray:
+    """A BMI function should fill its buffer and return it. Many do only one of the two."""
+    buffer = np.zeros(size, dtype)
+    returned = call(subject, buffer)
+    return np.array(returned, dtype) if isinstance(returned, np.ndarray) and returned is not buffer else buffer
+
+
+class Grid:
+    """BMI gives shapes, spacings and origins with x last. Here they have x first."""
+
+    def __init__(self, model: Any, number: int) -> None:
+        self._model = model
+        self._number = number
+        self.type = model.get_grid_type(number)
+        self.rank = model.get_grid_rank(number)
+
+    def declare(self, steering: Steering, name: str, location: str, **options: Any) -> tuple[Fielded, tuple[int, ...]]:
+        """The object, and the shape of its arrays."""
+        on_nodes = location == "node"
+        if self.type == "uniform_rectilinear" and (self.rank, location) in ((2, "node"), (3, "node"), (2, "face")):
+            cells = self._shape - (not on_nodes)
+            low = self._ask_axes("origin") - on_nodes * self._ask_axes("spacing") / 2
+            high = low + cells * self._ask_axes("spacing")
+            mesh = steering.mesh(name, domain=(*low, *high), cells=cells.tolist(), **options)
+            mesh.set_layout(0, 0 * cells, cells)
+            return mesh, tuple(cells[::-1].tolist())
+        positions = self.positions(location)
+        if location != "edge" and self._has_cells():
+            fields = options.pop("fields")
+            fields = {key: replace(it, association="vertex") for key, it in fields.items()} if on_nodes else fields
+            cloth = steering.unstructured(name, domain=self._domain(), fields=fields, **options)
+            cloth.set_topology(self._nodes, self._faces[0], sizes=self._faces[1])
+            return cloth, (len(positions),)
+        points = steering.points(name, domain=self._domain(), **options)
+        points.set_rows(np.arange(len(positions)), positions)
+        return points, (len(positions),)
+
+    def count(self, location: str) -> int:
+        if self.type in _STRUCTURED and (location == "node" or (location, self.rank) == ("face", 2)):
+            return int((self._shape - (location == "face")).prod())
+        return len(self.positions(location))
+
+    def positions(self, location: str) -> np.ndarray:
+        """An edge or a face is at the mean of its nodes."""
+        if location == "node":
+            return self._nodes
+        if location == "edge":
+            ends = self._ask("edge_nodes", 2 * self._model.get_grid_edge_count(self._number), np.intc)
+            return self._nodes[ends.reshape(-1, 2)].mean(1)
+        nodes, sizes = self._faces
+        return np.add.reduceat(self._nodes[nodes], sizes.cumsum() - sizes) / sizes[:, None]
+
+    def _has_cells(self) -> bool:
+        with suppress(NotImplementedError, AttributeError):
+            if self.rank == 2 and self.type != "points":
+                return len(self._faces[1]) > 0 and bool(np.isin(self._faces[1], (3, 4)).all())
+        return False
+
+    def _domain(self) -> tuple[float, ...]:
+        low, high = self._nodes.min(0), self._nodes.max(0)
+        margin = (low == high) / 2
+        return (*(low - margin), *(high + margin))
+
+    @cached_property
+    def _shape(self) -> np.ndarray:
+        return self._ask("shape", self.rank, np.intc)[::-1].astype(np.int64)
+
+    @cached_property
+    def _nodes(self) -> np.ndarray:
+        """A row for each. Those of a 1-D grid lie along y = 0."""
+        if self.type == "uniform_rectilinear":
+            parts = zip(self._ask_axes("origin"), self._ask_axes("spacing"), self._shape, strict=True)
+            axes = [first + step * np.arange(count) for first, step, count in parts]
+        elif self.type == "rectilinear":
+            axes = [self._ask(axis, count, float) for axis, count in zip("xyz", self._shape, strict=False)]
+        else:
+            counter = self._model.get_grid_node_count if self.type == "unstructured" else self._model.get_grid_size
+            axes = [self._ask(axis, counter(self._number), float) for axis in "xyz"[: self.rank]]
+        if self.type.endswith("rectilinear"):
+            axes = list(np.meshgrid(*axes[::-1], indexing="ij"))[::-1]
+        axes += [np.zeros_like(axes[0])] * (self.rank == 1)
+        return np.column_stack([it.ravel() for it in axes])
+
+    @cached_property
+    def _faces(self) -> tuple[np.ndarray, np.ndarray]:
+        """All their nodes, and how many each has."""
+        if self.type in _STRUCTURED and self.rank == 2:
+            nx, ny = self._shape
+            nodes = np.arange(nx * ny).reshape(ny, nx)[:-1, :-1].reshape(-1, 1) + np.array([0, 1, nx + 1, nx])
+        else:
+            sizes = self._ask("nodes_per_face", self._model.get_grid_face_count(self._number), np.intc)
+            nodes = self._ask("face_nodes", sizes.sum(), np.intc)
+        if nodes.ndim == 2:  # Landlab also gives a row for each face, which it pads with -1.
+            return nodes[nodes >= 0], (nodes >= 0).sum(1)
+        return nodes, sizes
+
+    def _ask_axes(self, what: str) -> np.ndarray:
+        return self._ask(what, self.rank, float)[::-1]
+
+    def _ask(self, what: str, size: int, dtype: Any) -> np.ndarray:
+        return filled(getattr(self._model, f"get_grid_{what}"), self._number, size, dtype)

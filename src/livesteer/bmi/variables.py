@@ -1,0 +1,154 @@
+"""Declares a BMI model's variables: those on a grid as fields, and the others as parameters."""
+
+from __future__ import annotations
+
+import sys
+import traceback
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from functools import cache, partial
+from typing import Any
+
+import numpy as np
+
+from livesteer.bmi.grids import TYPES, Grid, filled
+from livesteer.model.errors import UsageError
+from livesteer.model.spec import Field, Param
+from livesteer.rank.steering import Steering
+
+_GRIDLESS = ("scalar", "vector", "none")
+_SUFFIXES = {"node": "", "edge": "_edges", "face": "_faces"}
+
+
+class ModelRefused(Exception):
+    """The model did not take a parameter's new value."""
+
+
+def optional(model: Any, function: str, default: Any, *arguments: Any) -> Any:
+    try:
+        return getattr(model, function)(*arguments) if hasattr(model, function) else default
+    except NotImplementedError:
+        return default
+
+
+class Variable:
+    """Making one raises whatever keeps it from being shown. `grid` is None if it has none."""
+
+    def __init__(self, model: Any, name: str, is_input: bool) -> None:
+        self._model = model
+        self.name = name
+        self.is_input = is_input
+        self.dtype = np.dtype(model.get_var_type(name))
+        if self.dtype.kind not in "fiub" or self.dtype.name in ("float16", "float128"):
+            raise UsageError(f"it holds {self.dtype.name}, and only ordinary real numbers can be shown")
+        unit = optional(model, "get_var_units", "", name)
+        self.unit = "" if unit in (None, "none") else unit
+        self.location = optional(model, "get_var_location", "node", name)
+        self.grid = None if self.location == "none" else model.get_var_grid(name)
+        if self.grid is None or (kind := model.get_grid_type(self.grid)) in _GRIDLESS:
+            self.grid = None
+        elif kind not in TYPES or self.location not in _SUFFIXES:
+            raise UsageError(f"BMI defines no location {self.location!r} on a grid of type {kind!r}")
+        self.size = len(self.get())
+
+    def get(self, shape: Any = -1) -> np.ndarray:
+        size = self._model.get_var_nbytes(self.name) // self.dtype.itemsize
+        return filled(self._model.get_value, self.name, size, self.dtype).reshape(shape)
+
+    def set(self, values: Any) -> None:
+        if np.size(values) != self.size:
+            raise ValueError(f"it has {self.size} values, not {np.size(values)}")
+        self._model.set_value(self.name, np.array(values, self.dtype).ravel())
+
+    def as_value(self) -> Any:
+        return self.get(1).item() if self.size == 1 else self.get()
+
+    def as_param(self) -> Param:
+        limits: Any = np.iinfo if self.dtype.kind in "iu" else np.finfo if self.dtype == np.float32 else None
+        low, high = (float(limits(self.dtype).min), float(limits(self.dtype).max)) if limits else (None, None)
+        default = np.nan_to_num(self.get())
+        return Param(default.item() if self.size == 1 else default, self.unit, low, high)
+
+
+class Scalars:
+    """Keeps a parameters object and the model's variables alike."""
+
+    def __init__(self, steering: Steering, name: str, variables: list[Variable]) -> None:
+        self._variables = variables
+        self._parameters = steering.parameters(name, (name,), **{it.name: it.as_param() for it in variables})
+        self._fetched: dict[str, Any] = {}
+        if variables[0].is_input:
+            steering.react(name, self.send, per_step=sys.maxsize)
+        else:
+            self._parameters.refuse_sets()
+        self.fetch()
+
+    def fetch(self) -> None:
+        for it in self._variables:
+            self._parameters[it.name] = self._fetched[it.name] = it.as_value()
+
+    def send(self) -> None:
+        """Those that commands have changed."""
+        try:
+            for it in self._variables:
+                if not np.array_equal(new := self._parameters[it.name], self._fetched[it.name], equal_nan=True):
+                    it.set(new)
+                    if not np.array_equal(it.get(), np.array(new, it.dtype).ravel(), equal_nan=True):
+                        raise ValueError("get_value does not give what set_value was given")
+        except Exception as error:
+            raise ModelRefused(f"the model did not take {it.name}: {error!r}") from error
+        finally:
+            self.fetch()
+
+
+def declare(steering: Steering, model: Any, say: Callable[[str], object], **options: Any) -> list[Scalars]:
+    """Says where each variable is, or why it is left out. `options` are those of meshes and point sets."""
+
+    @contextmanager
+    def leaving_out(names: Iterable[str]) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            for name in names:
+                say(f"{name} is not shown: {_explained(error)}")
+
+    inputs, grid_of = set(optional(model, "get_input_var_names", ())), cache(partial(Grid, model))
+    groups: dict[str, list[Variable]] = {}
+    for name in sorted({*inputs, *optional(model, "get_output_var_names", ())}):
+        with leaving_out([name]):
+            if (it := Variable(model, name, name in inputs)).grid is None:
+                groups.setdefault("inputs" if it.is_input else "outputs", []).append(it)
+            elif (count := grid_of(it.grid).count(it.location)) == it.size:
+                groups.setdefault(f"grid{it.grid}{_SUFFIXES[it.location]}", []).append(it)
+            else:
+                raise UsageError(f"it has {it.size} values, and grid {it.grid} has {count} {it.location}s")
+
+    scalars = []
+    for name, variables in sorted(groups.items()):
+        with leaving_out([it.name for it in variables]):
+            try:
+                if variables[0].grid is None:
+                    scalars.append(Scalars(steering, name, variables))
+                else:
+                    _declare_fields(steering, name, grid_of(variables[0].grid), variables, options)
+            except Exception:
+                steering.delete(name)
+                raise
+            say(f"{name}: {', '.join([it.name + ' (input)' * it.is_input for it in variables])}")
+    return scalars
+
+
+def _declare_fields(
+    steering: Steering, name: str, grid: Grid, variables: list[Variable], options: dict[str, Any]
+) -> None:
+    fields = {it.name: Field(it.unit, it.dtype.name, writable=it.is_input) for it in variables}
+    owner, shape = grid.declare(steering, name, variables[0].location, fields=fields, **options)
+    for it in variables:
+        owner[it.name] = (partial(it.get, shape), it.set) if it.is_input else partial(it.get, shape)
+
+
+def _explained(error: Exception) -> str:
+    if isinstance(error, UsageError):
+        return str(error)
+    asked = [frame.name for frame in traceback.extract_tb(error.__traceback__) if frame.name.startswith("get_")]
+    return f"the model's {asked[0]} raised {error!r}" if asked else f"the model's description of it gave {error!r}"

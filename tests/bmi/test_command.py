@@ -1,0 +1,134 @@
+"""`livesteer bmi`, as users run it."""
+
+import os
+import pickle
+import subprocess
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import livesteer
+from livesteer import BadRequest
+from tests.support import wait_until
+
+ROOT = Path(__file__).parents[2]
+ZOO = "tests.bmi.models:Zoo"
+
+
+def start(folder, *words):
+    (folder / "zoo").touch()
+    with open(folder / "said", "w") as said:
+        environment = os.environ | {"PYTHONPATH": str(ROOT)}
+        return subprocess.Popen(["livesteer", "bmi", *words], cwd=folder, env=environment, stdout=said, stderr=said)
+
+
+@contextmanager
+def steered(folder, *words):
+    """A client of the model, which it then stops."""
+
+    def connected():
+        assert process.poll() is None, (folder / "said").read_text()
+        with suppress(livesteer.SteeringError):
+            return livesteer.connect(folder / "run", timeout=60)
+
+    with start(folder, "--pace", "0.02", "--budget", "0.5", *words) as process:
+        try:
+            with wait_until(connected) as run:
+                wait_until(lambda: process.poll() is not None or (run.status().step or 0) > 1)
+                yield run
+                run["job"].stop()
+            assert process.wait(60) == 0
+        finally:
+            process.terminate()
+            print((folder / "said").read_text())
+
+
+def test_landlab_answers_with_its_own_values_and_takes_a_write(tmp_path):
+    def own(reply):
+        wait_until((tmp_path / f"own{reply.step + 1}.npz").exists)
+        return np.load(tmp_path / f"own{reply.step}.npz")
+
+    with steered(tmp_path, "tests.bmi.models:recorded_overland_flow", ROOT / "examples/landlab/storm.yaml") as run:
+        nodes, depth, discharge = run["grid0"], "surface_water__depth", "surface_water__discharge"
+        outcome = nodes.add(depth, 0.5, region=(95, 195, 125, 215)).wait()
+        assert outcome.status == "applied"
+        assert np.argwhere(own(outcome)[depth].reshape(40, 60) > 0.5).tolist() == [
+            [y, x] for y in (20, 21) for x in (10, 11, 12)
+        ]
+        window = nodes.window(depth, shape=(40, 60))
+        assert window.unit == "m" and np.array_equal(window.value.ravel(), own(window)[depth])
+        most = wait_until(lambda: (it := run["grid0_edges"].max(discharge)).step > outcome.step and it)
+        links = own(most)
+        assert (most.value, most.unit) == (links[discharge].max(), "m3/s")
+        assert most.position in links["links"][links[discharge] == most.value].tolist()
+        with pytest.raises(BadRequest):
+            run["grid0_edges"].command("set", field=discharge, value=0)
+
+
+def test_each_kind_of_variable_is_shown_where_it_is_or_explained(tmp_path):
+    with steered(tmp_path, "--crs", "EPSG:27700", ZOO, "zoo") as run:
+        assert run["grid1"].probe("soil~top__depth", at=(121, 52.5)).value == 6
+        assert run["grid1_faces"].max("cover").position == [125, 53]
+        assert run["grid2_faces"].sum("stretched").value == pytest.approx(2 * (2 + 8) + 3 + 8 + 20)
+        assert run["grid8_faces"].probe("bent", at=(3, 2.5)).value == 3
+        assert run["grid3"].probe("head", at=(3, 1)).value == pytest.approx(3)
+        assert run["grid3_faces"].mean("stage").value == pytest.approx(4)
+        assert run["grid3_edges"].max("flux").position == [2, 1]
+        assert run["grid4_faces"].max("pentagon").position == [1, 1.4]
+        assert run["grid5"].max("salt").position == [130, 54, 5]
+        assert run["grid6"].max("reach").position == [130, 0]
+        total = run["outputs"].values()
+        assert total.value == {"total": 2 * total.step}
+
+        for name, args in [
+            ("outputs", {"total": 0}),
+            ("grid5", {"field": "salt", "value": 0}),
+            ("inputs", {"rain": 1e39}),
+        ]:
+            with pytest.raises(BadRequest):
+                run[name].command("set", **args)
+        assert not run.history()
+        for ticket, error in [
+            (run["inputs"].set(rain=-1), "rain falls down"),
+            (run["inputs"].set(gates=[1, 2, 3]), "it has 2 values, not 3"),
+            (run["grid1"].set("ignored", 1), "would not reach the solver"),
+        ]:
+            assert ticket.wait().status == "failed" and error in ticket.wait().error
+        assert run["inputs"].values().value["rain"] == 2
+        for ticket in [
+            run["inputs"].set(rain=0.1, gates=[3, 4]),
+            run["grid1"].add("soil~top__depth", 100, region=(95, 49, 115, 51)),
+            run["grid3_faces"].set("stage", 7, region=(2, 0, 4, 2)),
+            run["grid3_edges"].set("flux", 9, ids=[0]),
+        ]:
+            assert ticket.wait().status == "applied"
+
+    values = pickle.loads((tmp_path / "zoo").read_bytes())
+    assert (values["rain"], list(values["gates"])) == (np.float32(0.1), [3, 4])
+    assert [list(values[it][:3]) for it in ("soil~top__depth", "stage", "flux")] == [[100, 101, 2], [1, 7], [9, 6]]
+    assert [it for it in (tmp_path / "said").read_text().splitlines() if "not shown" in it] == [
+        "label is not shown: it holds str96, and only ordinary real numbers can be shown",
+        "modes is not shown: BMI defines no location 'node' on a grid of type 'spectral'",
+        "nowhere is not shown: the model's get_grid_x raised NotImplementedError()",
+        "short is not shown: it has 5 values, and grid 1 has 12 nodes",
+    ]
+
+    steps = values["time"]
+    assert start(tmp_path, "--resume", "--until", str(steps), ZOO, "zoo").wait(120) == 0
+    np.testing.assert_equal(pickle.loads((tmp_path / "zoo").read_bytes()), values)
+
+
+@pytest.mark.parametrize(
+    ("words", "message"),
+    [
+        (("tests.bmi.models:Farm", "zoo"), "cannot make a BMI model of 'tests.bmi.models:Farm'"),
+        ((ZOO, "absent"), "'absent' does not exist"),
+        (("--until", "0", ZOO, "zoo"), "give a later --until"),
+    ],
+)
+def test_a_mistake_is_named(tmp_path, words, message):
+    assert start(tmp_path, *words).wait(120)
+    said = (tmp_path / "said").read_text()
+    assert message in said and "Traceback" not in said
