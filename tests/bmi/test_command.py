@@ -68,7 +68,7 @@ def test_landlab_answers_with_its_own_values_and_takes_a_write(tmp_path):
 
 
 def test_each_kind_of_variable_is_shown_where_it_is_or_explained(tmp_path):
-    with steered(tmp_path, "--crs", "EPSG:27700", ZOO, "zoo") as run:
+    with steered(tmp_path, "--crs", "EPSG:27700", "--updates=3", ZOO, "zoo") as run:
         assert run["grid1"].probe("soil~top__depth", at=(121, 52.5)).value == 6
         assert run["grid1_faces"].max("cover").position == [125, 53]
         assert run["grid2_faces"].sum("stretched").value == pytest.approx(2 * (2 + 8) + 3 + 8 + 20)
@@ -80,7 +80,7 @@ def test_each_kind_of_variable_is_shown_where_it_is_or_explained(tmp_path):
         assert run["grid5"].max("salt").position == [130, 54, 5]
         assert run["grid6"].max("reach").position == [130, 0]
         total = run["outputs"].values()
-        assert total.value == {"total": 2 * total.step}
+        assert total.value == {"total": 6 * total.step}
 
         for name, args in [
             ("outputs", {"total": 0}),
@@ -116,7 +116,10 @@ def test_each_kind_of_variable_is_shown_where_it_is_or_explained(tmp_path):
     ]
 
     steps = values["time"]
-    assert start(tmp_path, "--resume", "--until", str(steps), ZOO, "zoo").wait(120) == 0
+    assert (
+        start(tmp_path, "--resume", "--crs", "EPSG:27700", "--updates=3", "--until", str(steps), ZOO, "zoo").wait(120)
+        == 0
+    )
     np.testing.assert_equal(pickle.loads((tmp_path / "zoo").read_bytes()), values)
 
 

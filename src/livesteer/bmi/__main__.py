@@ -19,8 +19,8 @@ from livesteer.model.errors import UsageError
 from livesteer.rank.steering import attach
 
 
-def steer(model: Any, until: float | None = None, pace_s: float = 0.0, crs: str | None = None) -> None:
-    """Run a model that has been initialised to its end. Each `update` is a step."""
+def steer(model: Any, until: float | None, updates: int, pace: float | None, crs: str | None) -> None:
+    """Run a model that has been initialised to its end."""
     end = optional(model, "get_end_time", math.inf) if until is None else until
     if model.get_current_time() >= end:
         raise UsageError(f"the model starts at {model.get_current_time()} and ends at {end}; give a later --until")
@@ -28,14 +28,16 @@ def steer(model: Any, until: float | None = None, pace_s: float = 0.0, crs: str 
         steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
         effects: frozenset[str] = frozenset()
         for step in itertools.count(1):
-            due_at = time.monotonic() + pace_s
-            model.update()
-            if pace_s:
-                time.sleep(max(due_at - time.monotonic(), 0.0))
+            began = time.monotonic()
+            for _ in range(updates):
+                model.update()
+                if (now := float(model.get_current_time())) >= end:
+                    break
+            if pace:
+                time.sleep(max(began + pace - time.monotonic(), 0.0))
             if step == 1:  # Some models give their variables their sizes only now.
                 unit = optional(model, "get_time_units", "") or ""
                 scalars = declare(steering, model, partial(click.echo, err=True), crs=crs, time_unit=unit)
-            now = float(model.get_current_time())
             is_last, effects = now >= end or "stop" in effects, frozenset()
             steering.agree(0.0)
             for it in scalars if is_last or steering.looking else ():
@@ -51,11 +53,12 @@ def steer(model: Any, until: float | None = None, pace_s: float = 0.0, crs: str 
 
 @click.command()
 @click.option("--until", type=float, metavar="TIME", help="End at this model time, and not at the model's own end.")
+@click.option("--updates", type=click.IntRange(1), default=1, metavar="N", help="Calls of update in each step.")
 @click.option("--pace", type=click.FloatRange(0, 3600), metavar="S", help="Make each step last at least this long.")
 @click.option("--crs", help="The grids' coordinate system, such as EPSG:27700.")
 @click.argument("model", metavar="MODULE:CLASS")
 @click.argument("config", type=click.Path(exists=True))
-def main(model: str, config: str, until: float | None, pace: float | None, crs: str | None) -> None:
+def main(model: str, config: str, **options: Any) -> None:
     """Run a Python BMI model from its configuration file, as the simulation of a run."""
     try:
         made = resolve_name(model)()
@@ -65,7 +68,7 @@ def main(model: str, config: str, until: float | None, pace: float | None, crs: 
     initialize(config)
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))  # so that the model closes its files
     try:
-        steer(made, until, pace or 0.0, crs)
+        steer(made, **options)
     except UsageError as error:
         raise click.ClickException(str(error)) from error
     finally:

@@ -160,3 +160,8 @@ class Remote:
             along = np.arange(size)[slices[axis]] if axis < len(slices) else np.arange(size)
             places = places[..., None] + along * math.prod(shape[axis + 1 :])
         return places
+
+
+def unfetched(fields: Any, name: str) -> Any:
+    """A field of a part, to be indexed by a few rows. Where `fields[name]` would fetch a `Remote`, this gives it."""
+    return fields.unfetched(name) if hasattr(fields, "unfetched") else fields[name]

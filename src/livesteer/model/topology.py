@@ -44,10 +44,13 @@ class Blend(NamedTuple):
     corners: np.ndarray  # int32 (n, k), beginning with the one that has the greatest share
     shares: np.ndarray  # (n, k - 1), of the others
 
-    def of(self, values: np.ndarray) -> np.ndarray:
+    def of(self, values: Any) -> np.ndarray:
         """Whole numbers, such as flags, are not interpolated."""
         if values.dtype.kind != "f":
             return values[self.corners[:, 0]]
+        if not isinstance(values, np.ndarray):  # Only the corners are fetched from a device.
+            numbers = np.arange(self.corners.size, dtype=np.int32).reshape(self.corners.shape)
+            return Blend(numbers, self.shares).of(values[self.corners.ravel()])
         blended = np.empty(len(self.corners))
         _native.blend(values if values.itemsize in (4, 8) else values.astype(np.float64), *self, blended)
         return blended

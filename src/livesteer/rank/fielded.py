@@ -40,7 +40,8 @@ _NO_FLAGS = np.zeros(0, bool)
 class _OnDemand(Mapping[str, Any]):
     """Makes each item as it is asked for, so that a bad field fails only the queries that need it."""
 
-    def __init__(self, names: Iterable[str], make: Callable[[str], Any]) -> None:
+    def __init__(self, names: Iterable[str], make: Callable[[str], Any], unfetched: Any = None) -> None:
+        self.unfetched = unfetched or make
         self._names = dict.fromkeys(names)
         self._make = make
 
@@ -256,7 +257,7 @@ class Fielded(Steerable):
     def part(self) -> Part:
         """Each field is read when it is used, and raises UsageError then if it can't be."""
         fields = () if self.is_empty else self.stored
-        return self._part(_OnDemand(fields, self.host_array), _OnDemand(self.bounds, self._sides))
+        return self._part(_OnDemand(fields, self.host_array, self.array), _OnDemand(self.bounds, self._sides))
 
     @property
     def is_empty(self) -> bool:

@@ -21,6 +21,7 @@ from livesteer.model.expressions import resolve
 from livesteer.model.params import check, drawn_region
 from livesteer.model.parts import CellsPart
 from livesteer.model.region import Region
+from livesteer.model.remote import unfetched
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import read_field
 from livesteer.model.topology import OVERLAP, REACH, Located, Topology
@@ -86,11 +87,10 @@ def _values(spec: ObjectSpec, part: CellsPart, places: Places, located: Located,
     topology = part.topology
 
     def read(name: str) -> np.ndarray:
+        values = unfetched(part.fields, name)
         if spec.fields[name].association != "vertex":
-            return part.fields[name][located.rows]
-        return topology.kept(("blend", *places), lambda: topology.blend(located, *positions(places))).of(
-            part.fields[name]
-        )
+            return values[located.rows]
+        return topology.kept(("blend", *places), lambda: topology.blend(located, *positions(places))).of(values)
 
     return read_field(spec, source, read)
 

@@ -6,8 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+import livesteer
 from livesteer import BadRequest, Field, UsageError, commands
 from livesteer.model import params
+from livesteer.model.pieces import make_pieces
 from livesteer.model.view import Again, load_view
 from livesteer.rank.declare import spatial_spec
 from livesteer.rank.device import reducing
@@ -273,3 +275,19 @@ def test_an_array_of_the_wrong_type_or_shape_is_named(library):
         rank.ask("max", field="u")
     with pytest.raises(BadRequest, match=r"has patches of shape \(402, 152\)"):
         rank.ask("probe", field="zone", at=(1, 1))
+
+
+@pytest.mark.parametrize(("association", "cells"), [("element", 1), ("vertex", 3)])
+def test_a_probe_of_triangles_fetches_only_its_cell(library, fetched, association, cells):
+    with livesteer.attach() as steering:
+        bay = steering.unstructured(
+            "bay", domain=(0, 0, 1, 1), fields={"u": Field(writable=False, association=association)}
+        )
+        bay.set_topology([(0, 0), (1, 0), (1, 1), (0, 1)], [(0, 1, 2), (0, 2, 3)])
+        values = library.array(np.array([0.0, 4, 4, 0] if association == "vertex" else [3.0, 9]))
+        bay["u"] = lambda: library.offered(values)
+        path, pieces = bay.spec.views["probe"].path, make_pieces(bay.spec, [bay.part()], 1, 0.0)
+        plan = load_view(path).plan(bay.spec, {"field": "u", "at": [0.75, 0.25]}, 1)
+        answers = batch.answer(batch.pack(1, "bay", path, plan), lambda _: pieces)
+        assert batch.finish(bay.spec, path, plan, batch.split([answers])[1], whole=True)["value"] == 3
+        assert fetched[-1] == cells
