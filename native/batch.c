@@ -135,6 +135,35 @@ static int take_body(Batch *batch, PyObject *result, RecordHead *record) {
     return status;
 }
 
+static int read_head(const char *data, size_t size, QuestionHead *head) {
+    *head = size < sizeof *head ? (QuestionHead){0} : LOAD(QuestionHead, data);
+    return head->size < sizeof *head + head->key_size || head->size > size ? malformed() : 0;
+}
+
+static int fill_record(Batch *batch, Mesh *mesh, int view, const Span *body, RecordHead *record);
+
+/* Most of them miss most ranks, so those that find nothing leave no record. */
+static int answer_several(Batch *batch, Mesh *mesh, const Span *questions) {
+    Output *out = &batch->out;
+    size_t first = out->size;
+    QuestionHead head;
+    if (!output_extend(out, sizeof(PartHead))) return -1;
+    for (size_t at = 0; at < questions->size; at += head.size) {
+        if (read_head(questions->data + at, questions->size - at, &head) || breathe(&batch->breath)) return -1;
+        if (head.view == SEVERAL || head.key_size) return malformed();
+        size_t start = out->size;
+        RecordHead record = {0, head.number};
+        Span body = {questions->data + at + sizeof head, head.size - sizeof head};
+        if (!output_extend(out, sizeof record) || fill_record(batch, mesh, head.view, &body, &record)) return -1;
+        record.size = out->size - start;
+        memcpy(out->data + start, &record, sizeof record);
+        if (record.holds == NOTHING && !record.area) out->size = start;
+    }
+    memcpy(out->data + first, &(PartHead){out->size - first, RECORDS}, sizeof(PartHead));
+    if (out->size == first + sizeof(PartHead)) out->size = first;
+    return 0;
+}
+
 static int fill_record(Batch *batch, Mesh *mesh, int view, const Span *body, RecordHead *record) {
     Output *out = &batch->out;
     size_t start = out->size;
@@ -144,7 +173,7 @@ static int fill_record(Batch *batch, Mesh *mesh, int view, const Span *body, Rec
         return take_body(batch, result, record);
     }
     uint64_t area = 0;
-    if (run_kernel(mesh, view, body, out, &area)) return -1;
+    if (view == SEVERAL ? answer_several(batch, mesh, body) : run_kernel(mesh, view, body, out, &area)) return -1;
     record->area = area, record->holds = out->size > start ? PARTS : NOTHING;
     return check_size(batch, start, out->size - start);
 }
@@ -192,8 +221,8 @@ static int answer_one(Batch *batch, const QuestionHead *head, const char *key) {
 /* Adds the questions' records to `batch->out`. */
 int batch_answer(Batch *batch, const char *data, size_t size) {
     for (size_t at = 0; at < size;) {
-        QuestionHead head = size - at < sizeof head ? (QuestionHead){0} : LOAD(QuestionHead, data + at);
-        if (head.size < sizeof head + head.key_size || head.size > size - at) return malformed();
+        QuestionHead head;
+        if (read_head(data + at, size - at, &head)) return -1;
         if ((at && breathe(&batch->breath)) || answer_one(batch, &head, data + at + sizeof head)) return -1;
         at += head.size;
     }

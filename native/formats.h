@@ -28,7 +28,9 @@ typedef struct PACKED {
     uint8_t view;
 } QuestionHead;
 
-enum { IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT };
+enum { IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT, SEVERAL };
+
+/* The body of SEVERAL is a batch about the same object, with empty keys. Its answers are a part of type RECORDS. */
 
 /* The body of a question for a kernel. After it come its edges, segments and covering boxes, and last its field and
  * its condition. Each of those is a name, or a program. */
@@ -95,7 +97,7 @@ typedef struct {
     uint32_t size, type;
 } PartHead;
 
-enum { SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD /* ids of points, as int64 */, ROUNDED /* see rounding.c */ };
+enum { SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD /* ids of points, as int64 */, ROUNDED /* see rounding.c */, RECORDS };
 
 /* After it come its blocks, and then the values of each, row by row. */
 typedef struct {

@@ -22,10 +22,17 @@ static int add_or_lend(Output *out, Loans *loans, Span part) {
     return output_add(loans->list, &(Loan){out->size, part}, sizeof(Loan));
 }
 
-/* Adds the parts of one question. Tallies become one, as do rows, and of parts that are all the same one is kept. */
+static int merge_records(const Span *answers, size_t count, Output *out) {
+    size_t start = out->size;
+    if (!output_extend(out, sizeof(PartHead)) || join(answers, count, out, NULL) < 0) return -1;
+    memcpy(out->data + start, &(PartHead){out->size - start, RECORDS}, sizeof(PartHead));
+    return 0;
+}
+
+/* Adds the parts of one question. Tallies, rows and records each become one, and of equal parts one is kept. */
 static int condense(const Span *bodies, size_t count, Output *out, Loans *loans) {
     Tally tally = tally_blank();
-    Output rows = {0};
+    Output rows = {0}, records = {0};
     size_t tallies = 0, alike = 0;
     int status = 0;
     for (const Span *body = bodies; !status && body < bodies + count; body++)
@@ -39,6 +46,8 @@ static int condense(const Span *bodies, size_t count, Output *out, Loans *loans)
                 tally_merge(&tally, &other), tallies++;
             } else if (type == ROWS) {
                 status = output_add(&rows, &(Span){part, size}, sizeof(Span));
+            } else if (type == RECORDS) {
+                status = output_add(&records, &(Span){part + sizeof(PartHead), size - sizeof(PartHead)}, sizeof(Span));
             } else if (type != SAME || !alike++) {
                 status = add_or_lend(out, loans, (Span){part, size});
             }
@@ -47,6 +56,8 @@ static int condense(const Span *bodies, size_t count, Output *out, Loans *loans)
     if (!status && tallies) status = output_add(out, &tally, sizeof tally);
     if (!status && rows.size == sizeof *lists) status = output_add(out, lists->data, lists->size);
     if (!status && rows.size > sizeof *lists) status = merge_rows(lists, rows.size / sizeof *lists, out);
+    if (!status && records.size) status = merge_records((Span *)records.data, records.size / sizeof(Span), out);
+    Py_XDECREF(records.owner);
     Py_XDECREF(rows.owner);
     return status;
 }

@@ -27,8 +27,8 @@ from saltmarsh.views import SPEED
 CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
 REFINES_PER_STEP = 3  # each may take a regrid
 RIDE_STEPS_MAX = 8  # with regrids this close together, a small refine waits for the next and costs none of its own
-# The coast is invented. This puts it on the North Sea, so that a GIS can show it.
-CRS = "+proj=tmerc +lat_0=54.45 +lon_0=8.8 +datum=WGS84 +units=m"
+# The coast is invented. West of Greenwich, no longitude of it can be mistaken for one of its own coordinates.
+CRS = "+proj=tmerc +lat_0=53.69 +lon_0=-3.05 +datum=WGS84 +units=m"
 
 _SPACE: dict[str, Any] = {"domain": DOMAIN, "unit": "m", "time_unit": "s", "crs": CRS}
 _VELOCITY: dict[str, Any] = {"low": -VELOCITY_MAX, "high": VELOCITY_MAX, "effects": ("dt",)}

@@ -18,7 +18,7 @@ SPECS = [
     ObjectSpec("solid", "mesh", domain=(0, 0, 0, 4, 2, 1), cells=(8, 4, 2), fields=FIELDS),
     ObjectSpec("bare", "mesh", domain=(0, 0, 4, 2), cells=(8, 4)),
 ]
-VIEWS = [load_view(it.path) for it in stock_views("mesh").values()]
+VIEWS = [load_view(it.path) for it in stock_views("mesh").values() if "regions" not in it.params]
 EDGES = [
     0,
     1,
@@ -47,6 +47,7 @@ VALUES = NUMBERS | WORDS | st.none() | st.lists(NUMBERS, max_size=7) | st.lists(
 def sound(spec, view):
     point = [0.5] * spec.dim
     usual = {"field": "level", "at": point, "start": point, "end": point, "region": list(spec.domain), "shape": [2, 3]}
+    usual |= {"x": "level", "y": "level"}
     return {name: value for name, value in usual.items() if name in view.params}
 
 

@@ -17,6 +17,7 @@ _FAMILIES = (
     "backup",
     "client",
     "define",
+    "gis",
     "bulk",
     "console",
     "config",

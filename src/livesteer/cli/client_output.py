@@ -146,7 +146,7 @@ def show_objects(specs: Sequence[ObjectSpec], in_full: bool) -> None:
 
 def show_reply(reply: Reply) -> None:
     columns = reply.value if isinstance(reply.value, dict) else {}
-    lengths = {len(column) if isinstance(column, np.ndarray) and column.ndim else -1 for column in columns.values()}
+    lengths = {len(it) if isinstance(it, list) or getattr(it, "ndim", False) else -1 for it in columns.values()}
     if len(lengths) != 1 or (count := lengths.pop()) < 0:
         return table(display.rows(reply), title=reply.title)
     rows = zip(*(map(display.summary, column[:ROWS_SHOWN_MAX]) for column in columns.values()), strict=True)

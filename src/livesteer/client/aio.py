@@ -22,12 +22,13 @@ from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
 from livesteer.client.topology import FileWatch
+from livesteer.model.cluster import split_address
 from livesteer.model.entries import ALARM, CANCEL, DEFINE, ENTRY_BYTES_MAX, FORGET, GROUP, RECORD, SCHEDULE, Outcome
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
-from livesteer.wire import api, blobs, codec
+from livesteer.wire import api, blobs, codec, public
 
 TIMEOUT_S = 10.0
 INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # a larger array is stored beside the log
@@ -105,6 +106,13 @@ class Object(Declared):
     async def tracked(self, name: str, **options: Any) -> Reply:
         """A track as a window's reply, with `when`, `since_step` and `steps_missed`. `stride` thins its samples."""
         return await self.run.tracked(self.name, name, **options)
+
+    @unless_declared
+    async def tiles(
+        self, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None
+    ) -> str:
+        """The address of an XYZ layer for a GIS. Whoever has it can see that layer for so long, and nothing else."""
+        return await self.run.tiles(self.name, field, limits, hours, timeout)
 
     async def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
@@ -284,6 +292,16 @@ class Run:
         return whole(
             await tracks.read(self.session, specs, args, seconds(timeout, self.timeout), last_kept), allow_partial
         )
+
+    async def tiles(
+        self, object: str, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None
+    ) -> str:
+        """As an object's `tiles`."""
+        answer = await self._ask(compound.tiles(object, {"field": field, "limits": limits, "hours": hours}), timeout)
+        gateways = self.session.gateways
+        address = max(gateways.peers, key=lambda peer: peer.ready and peer.link is gateways.link).place.address
+        is_local = public.is_loopback(split_address(address)[0])
+        return f"{'http' if is_local else 'https'}://{address}{answer.path}"
 
     async def orders(self, timeout: float | None = None) -> list[Order]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""

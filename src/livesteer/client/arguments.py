@@ -14,10 +14,11 @@ import numpy as np
 
 from livesteer.client import axes, meanings, scatters
 from livesteer.client.declared import Declared
+from livesteer.model import features
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 from livesteer.model.params import unrounded
-from livesteer.model.region import Region
+from livesteer.model.region import Region, load_geojson
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.wire import codec
 
@@ -108,6 +109,8 @@ def _sendable(spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any
             axes.check_placeless(name, value, params[name].unit)
         if kind == "region":
             args[name] = region(spec, value)
+        elif kind == "features":
+            args[name] = _features(value, args.get("by"))
         elif type(value) is not str:
             if kind == "point" and not params[name].unit:
                 axes.check_position(spec, name, value)
@@ -135,6 +138,12 @@ def region(spec: ObjectSpec, value: Any) -> Any:
     axes.check_unlabelled(value)
     meanings.check("the region", value, "")
     return _plain("the region", value, False)
+
+
+def _features(value: Any, by: Any) -> str:
+    if isinstance(value, os.PathLike) or (isinstance(value, str) and not value.lstrip().startswith("{")):
+        return load_geojson(Path(value).expanduser(), lambda layer: features.to_text(layer, by))
+    return value if isinstance(value, str) else features.to_text(value, by)
 
 
 def encoded(args: dict[str, Any]) -> bytes:

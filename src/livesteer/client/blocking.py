@@ -208,6 +208,11 @@ class Object(Declared):
         """A track as a window's reply, with `when`, `since_step` and `steps_missed`. `stride` thins its samples."""
         return self._worker.call(self._inner.tracked, name, **options)
 
+    @unless_declared
+    def tiles(self, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None) -> str:
+        """The address of an XYZ layer for a GIS. Whoever has it can see that layer for so long, and nothing else."""
+        return self._worker.call(self._inner.tiles, field, limits, hours, timeout)
+
     def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
         return self._worker.call(self._inner.gather, field, **options)
@@ -370,6 +375,12 @@ class Run:
         if object and object not in self._inner.known:
             self.objects(timeout)
         return self._worker.call(self._inner.tracked, object, name, **how)
+
+    def tiles(
+        self, object: str, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None
+    ) -> str:
+        """As an object's `tiles`."""
+        return self._worker.call(self._inner.tiles, object, field, limits, hours, timeout)
 
     def orders(self, timeout: float | None = None) -> list[Order]:
         """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""

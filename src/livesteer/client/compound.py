@@ -7,6 +7,7 @@ from itertools import islice
 from numbers import Real
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from livesteer.client import arguments
@@ -82,6 +83,14 @@ def schedule(find: Find, target: Any, command: Any, args: Any, at_step: Any, at_
     if not float(moment).is_integer():
         raise BadRequest(f"at_step must be a whole number, not {at_step!r}")
     return {"action": action, "at_step": int(at_step)}
+
+
+def tiles(name: str, args: dict[str, Any]) -> api.AskTiles:
+    try:
+        plain = msgspec.to_builtins(args, enc_hook=lambda it: it.tolist())
+        return msgspec.convert(plain | {"type": "AskTiles", "id": 0, "object": name}, api.AskTiles)
+    except (AttributeError, msgspec.ValidationError) as error:
+        raise BadRequest(f"tiles take a field, two limits and a number of hours: {error}") from None
 
 
 def _split(item: Any, wanted: str) -> tuple[str, str, dict[str, Any]]:

@@ -3,17 +3,15 @@
 from __future__ import annotations
 
 import base64
-import struct
-import zlib
 from typing import Any
 
 import numpy as np
 
 from livesteer.client.declared import html_table
+from livesteer.export.png import png, ramp
 
 ITEMS_SHOWN_MAX, GAPS_NAMED_MAX = 8, 5
 PIXELS_MAX = 480
-_RAMP = np.array([(68, 1, 84), (59, 82, 139), (33, 145, 140), (94, 201, 98), (253, 231, 37)])  # viridis
 _MISSING, _NOT_FINITE = (200, 200, 200), (255, 0, 80)
 
 
@@ -69,7 +67,7 @@ def rows(reply: Any) -> list[tuple[str, str]]:
 def to_html(reply: Any) -> str:
     html = html_table(reply.title, rows(reply))
     if "extent" in reply.result and np.ndim(reply.value) == 2 and reply.value.size:
-        picture = base64.b64encode(_png(_colours(reply.value))).decode()
+        picture = base64.b64encode(png(_colours(reply.value))).decode()
         style = f"width: {PIXELS_MAX}px; max-width: 100%; max-height: {PIXELS_MAX}px; image-rendering: pixelated"
         hint = "dark is low, yellow high, grey missing, red not finite"
         html += f'<img style="{style}; object-fit: contain" alt="{hint}" src="data:image/png;base64,{picture}">'
@@ -92,20 +90,7 @@ def _colours(value: np.ndarray) -> np.ndarray:
     data = np.asarray(value, float)
     finite = np.isfinite(data)
     halves = np.where(finite, data, data[finite].min() if finite.any() else 0) / 2  # so that the range can't overflow
-    place = (halves - halves.min()) / (np.ptp(halves) or 1) * (len(_RAMP) - 1)
-    colours = np.stack([np.interp(place, range(len(_RAMP)), channel) for channel in _RAMP.T], -1).astype(np.uint8)
+    colours = ramp((halves - halves.min()) / (np.ptp(halves) or 1))
     colours[~finite] = _NOT_FINITE
     colours[np.ma.getmaskarray(value)] = _MISSING
     return colours
-
-
-def _png(colours: np.ndarray) -> bytes:
-    """Written here so that showing a reply needs no imaging library."""
-
-    def chunk(tagged: bytes) -> bytes:
-        return struct.pack(">I", len(tagged) - 4) + tagged + struct.pack(">I", zlib.crc32(tagged))
-
-    height, width, _ = colours.shape
-    lines = np.pad(colours.reshape(height, -1), ((0, 0), (1, 0)))
-    head = b"IHDR" + struct.pack(">IIBBBBB", width, height, 8, 2, 0, 0, 0)
-    return b"\x89PNG\r\n\x1a\n" + chunk(head) + chunk(b"IDAT" + zlib.compress(lines.tobytes())) + chunk(b"IEND")

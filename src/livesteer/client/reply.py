@@ -9,7 +9,7 @@ import numpy as np
 
 from livesteer.client import display
 from livesteer.client.display import shortfall
-from livesteer.model.errors import Incomplete
+from livesteer.model.errors import BadRequest, Incomplete
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
 from livesteer.wire import api
@@ -63,6 +63,15 @@ class Reply:
         from livesteer.client import labelled
 
         labelled.save(self, path, overwrite)
+
+    def contours(self, levels: Any, lines: bool = False) -> Any:
+        """Of a picture, as GeoJSON with a `save`: the polygons above each level, or the `lines` at it."""
+        from livesteer.export.contours import contours
+
+        if (self.args.get("axis") or "z") != "z":
+            raise BadRequest("an upright plane is on no map, so it has no contours")
+        facts = {"field": self.args.get("field") or self.view, "step": self.step, "time": self.time}
+        return contours(self.spec, self.result, levels, lines, facts | {"complete": self.complete})
 
     def __getattr__(self, name: str) -> Any:
         result = self.__dict__.get("result", {})

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, cast
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.front.sessions import Sessions
 from livesteer.front.tokens import Keyring, Permit
@@ -307,6 +308,13 @@ class Connections:
         except Unauthorized:
             self.counters["bad_tokens"] += 1
             raise
+        return self._let_in(connection, permit)
+
+    def admit_watcher(self, connection: Connection, token_digest: str) -> Caller:
+        """The same for a tile's address, which has vouched for the digest."""
+        return self._let_in(connection, replace(self.keyring.check_digest(token_digest), can_steer=False))
+
+    def _let_in(self, connection: Connection, permit: Permit) -> Caller:
         if connection in self._strangers:
             self._give_place(connection)
         if permit != connection.permit:

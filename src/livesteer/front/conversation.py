@@ -10,6 +10,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.front import layers
 from livesteer.front.connections import NO_ROOM, Connection
 from livesteer.front.outlet import Outlet
 from livesteer.front.sessions import AskTicket, NewTicket
@@ -84,6 +85,8 @@ class Conversation:
             held = held_bytes(size)
         elif connections.keyring.revoked(connection.permit):
             return connections.revoke(connection)
+        elif type(request) is api.AskTiles:
+            return respond(layers.answer(connections.gateway, connection.permit.digest, request))
         else:
             held = _REQUEST_BYTES + 2 * size
         if type(request) in _OF_COMMANDS and size <= _REQUEST_BYTES and connection.reserve_for_command(held):

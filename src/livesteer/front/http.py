@@ -632,3 +632,6 @@ def _failure(
     wait = {"Retry-After": str(math.ceil(failure.retry_after_s or 1))} if status in (429, 503) else {}
     body = text.to_json(text.fields(failure) | more) + b"\n"
     return web.Response(body=body, status=status, headers=wait | (headers or {}), content_type=JSON)
+
+
+read_call, ask = _call, _ask  # for routes in other modules

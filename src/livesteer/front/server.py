@@ -14,6 +14,7 @@ from livesteer.front import http
 from livesteer.front.bulk import BulkFront
 from livesteer.front.connections import Connection, Connections, Inner, Limits
 from livesteer.front.conversation import Native
+from livesteer.front.gis import GisRoutes
 from livesteer.front.keys import GatewayKeys
 from livesteer.front.tar import TarRoute
 from livesteer.gateway import Caller, Gateway
@@ -44,6 +45,7 @@ class Front:
         self._bulk = BulkFront(gateway, self._admit_stream)
         app = http.make_app(self.connections)
         app.router.add_get(http.OBJECT + "/gather", TarRoute(gateway).handle, allow_head=False)
+        GisRoutes(gateway).add_to(app)
         self._runner = web.AppRunner(
             app,
             access_log=None,

@@ -26,6 +26,10 @@ _LIGHT_WEIGHT_MAX = 32  # A dearer expression could hold a rank up, so an agent'
 _LARGE_BYTES, _PLAIN_BYTES = 1 << 20, 256
 
 
+class NotReady(Exception):
+    """A view is still making its plan, in a thread."""
+
+
 class Item(Struct, eq=False, gc=False):
     """One view of one object. Items of one `kind` cost alike, for what their plans guess."""
 
@@ -92,7 +96,7 @@ class Flight(Struct, eq=False, gc=False):
     def is_large(self) -> bool:
         return self.reply_bytes > _LARGE_BYTES
 
-    def plan(self, run_state: RunState, nodes: int) -> None:
+    def plan(self, run_state: RunState, nodes: int, can_wait: bool = False) -> None:
         """Check it against the declarations as they are now. Raises BadRequest, or whatever a view's `plan` does."""
         request: Any = self.request
         questions = (request,) if type(request) is api.Query else request.questions
@@ -103,6 +107,9 @@ class Flight(Struct, eq=False, gc=False):
             spec, key, path, view = run_state.find_view(question.object, question.view, self.path)
             if question.key != key:
                 check_key(question.key, key)
+            if view.plans_slowly and can_wait and not view.is_ready(spec, question.args, nodes):
+                self.items = []
+                raise NotReady
             plan = view.among(spec, view.plan(spec, args := question.args, nodes), run_state.everyone.bit_count())
             size += plan.reply_bytes
             # A field's function is the simulation's own code, and so is its own view: no plan knows what they cost.

@@ -18,7 +18,7 @@ from livesteer.budget.lines import Turn
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.boarding import AGENTS, RANKS, Boarding
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.gateway.flight import Flight
+from livesteer.gateway.flight import Flight, NotReady
 from livesteer.gateway.flights import CUT_OFF, Flights
 from livesteer.gateway.lanes import NEXT_BOUNDARY, Lanes
 from livesteer.gateway.run_state import RunState
@@ -190,7 +190,10 @@ class Queries:
                 self._park(flight)
                 return None
             if not flight.items or again:
-                flight.plan(run_state, self._nodes)
+                flight.plan(run_state, self._nodes, can_wait=True)
+        except NotReady:
+            self._loop.call_later(SWEEP_S, self._try_again, flight)
+            return None
         except VIEW_ERRORS as error:
             self.fail(flight, error)
             return None
@@ -203,6 +206,12 @@ class Queries:
         self._refuse(self.admission.queue(flight, user, now))
         self._keep_sweeping()
         return None
+
+    def _try_again(self, flight: Flight) -> None:
+        if flight.caller.gone or self._loop.time() > flight.deadline:
+            self.fail(flight, Overloaded("the gateway is still checking this query's arguments; ask again", 1.0))
+        else:
+            self._admit(flight, self._loop.time())
 
     def _refuse(self, flights: list[Flight]) -> None:
         for flight in flights:

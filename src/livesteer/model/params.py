@@ -13,6 +13,7 @@ from typing import Annotated, Any, Literal, Union, get_args, get_origin, get_typ
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer.model import features
 from livesteer.model.coordinates import NUMBERS, box, brief, coordinates
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.region import Everywhere, Point, Region
@@ -360,6 +361,7 @@ _CHECKS: dict[Any, Callable[[ObjectSpec, str, Param, Any], Any]] = {
     "region": _region,
     "point": _point,
     "shape": _shape,
+    "features": lambda spec, name, param, value: features.encoded(value),
     "array": check_array,
 }
 

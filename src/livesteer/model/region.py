@@ -7,8 +7,9 @@ that share an edge never share a cell. A flat region reaches through the whole h
 from __future__ import annotations
 
 import json
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -23,6 +24,7 @@ FILE_BYTES_MAX = 16 << 20
 
 # Columns of `Region.edges`. Level edges are left out, and each of the others runs upwards.
 EDGE_Y0, EDGE_Y1, EDGE_X0, EDGE_SLOPE, EDGE_SIGN = range(5)
+_Read = TypeVar("_Read")
 _NO_EDGES = np.empty((0, 5))
 
 
@@ -89,16 +91,7 @@ class Region:
     @classmethod
     def load(cls, path: str | Path) -> Region:
         """From a GeoJSON file. Raises BadRequest."""
-        try:
-            with open(path, encoding="utf-8-sig") as file:
-                text = file.read(FILE_BYTES_MAX + 1)
-            if len(text) > FILE_BYTES_MAX:
-                raise BadRequest(f"it is over {FILE_BYTES_MAX >> 20} MiB; export only the outline that you need")
-            return cls.parse(json.loads(text))  # which takes the NaN that pandas leaves in properties
-        except UnicodeDecodeError as error:
-            raise BadRequest(f"cannot read the region in {path}: it is not UTF-8; save it as UTF-8 GeoJSON") from error
-        except (OSError, BadRequest, ValueError, RecursionError) as error:
-            raise BadRequest(f"cannot read the region in {path}: {error}") from error
+        return load_geojson(path, cls.parse)
 
     @property
     def is_box(self) -> bool:
@@ -196,6 +189,20 @@ class Everywhere(Region):
 
     def contains(self, x: ArrayLike, y: ArrayLike, z: ArrayLike | None = None) -> np.ndarray:
         return np.ones(np.broadcast_shapes(*map(np.shape, (x, y) if z is None else (x, y, z))), bool)
+
+
+def load_geojson(path: str | Path, read: Callable[[Any], _Read]) -> _Read:
+    """What `read` makes of a file's contents. Raises BadRequest."""
+    try:
+        with open(path, encoding="utf-8-sig") as file:
+            text = file.read(FILE_BYTES_MAX + 1)
+        if len(text) > FILE_BYTES_MAX:
+            raise BadRequest(f"it is over {FILE_BYTES_MAX >> 20} MiB; export only the outline that you need")
+        return read(json.loads(text))  # which takes the NaN that pandas leaves in properties
+    except UnicodeDecodeError as error:
+        raise BadRequest(f"cannot read the region in {path}: it is not UTF-8; save it as UTF-8 GeoJSON") from error
+    except (OSError, BadRequest, ValueError, RecursionError) as error:
+        raise BadRequest(f"cannot read the region in {path}: {error}") from error
 
 
 def _of(polygons: list[geojson.Polygon], system: str = "") -> Region:

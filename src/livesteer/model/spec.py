@@ -9,7 +9,7 @@ from msgspec import Struct, msgpack
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.kinds import TRAITS, Kind, Traits
 
-ParamType = Literal["float", "int", "bool", "str", "region", "point", "array", "shape", "field"]
+ParamType = Literal["float", "int", "bool", "str", "region", "point", "array", "shape", "field", "features"]
 
 
 class Param(Struct, frozen=True):

@@ -58,6 +58,11 @@ class View:
 
     params: ClassVar[dict[str, Param]] = {}
     in_ranks: ClassVar[bool] = False  # whether ranks may answer it from their live arrays, as they may stock views
+    plans_slowly: ClassVar[bool] = False  # If so, a gateway holds a query back until the view `is_ready` for it.
+
+    def is_ready(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> bool:
+        """Whether `plan` would be quick now. If not, this sees that it soon will be."""
+        return True
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         """Check a client's arguments against `params`, or raise BadRequest."""

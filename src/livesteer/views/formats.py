@@ -15,7 +15,7 @@ from livesteer.model.spec import Field
 Buffer = bytes | bytearray | memoryview
 
 QUESTION = struct.Struct("=IqHB")  # size, number, size of the key, and kernel
-IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT = range(6)
+IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT, SEVERAL = range(7)
 NESTED, WITH_OUTLINE, ONLY_OUTLINE, ON_GLOBE, ROUNDING = 1, 2, 4, 8, 16
 _BODY = struct.Struct("=6q6d8i5Ii")
 _GLOBE = struct.Struct("=3d")
@@ -26,7 +26,7 @@ RECORD = struct.Struct("=IqqfB")  # size, number, area, cost, and what it holds
 NOTHING, ERROR, VALUE, PARTS = range(4)
 
 PART = struct.Struct("=II")  # size and type
-SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD, ROUNDED = range(7)
+SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD, ROUNDED, RECORDS = range(8)
 CLAIMS = 32  # Only `cell_samples` opens these.
 ROUNDED_VALUES_AT = 36  # in what `_native.round_values` made, once it has been unrounded
 PROBED = [struct.Struct(f"=12xiH8x{code}") for code in "dfqQ"]  # by Kind: a probe's rank, level and value

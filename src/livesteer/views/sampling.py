@@ -140,17 +140,21 @@ class Line(PartsView):
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         basis = basis_of(spec)
-        args, grid = basis.check(self, args), basis.grid
-        via = args["via"] = [] if args["via"] is None else checked_via(spec, args["via"])
-        samples, (name, kind, _) = args["samples"], basis.fields[args["field"]]
-        segments, args["length"] = _segments([args["start"], *via, args["end"]], samples)
+        args = basis.check(self, args)
+        via = args["via"] = checked_via(spec, args["via"])
+        segments, args["length"] = _segments([args["start"], *via, args["end"]], args["samples"])
+        return self.along(basis, args, segments)
+
+    def along(self, basis: Basis, args: dict[str, Any], segments: formats.Lists) -> Plan:
+        grid, samples, (name, kind, _) = basis.grid, args["samples"], basis.fields[args["field"]]
+        bends = segments[0][1] - 1
         question = args["question"] = formats.question(
             grid.cells, formats.NO_BOX, name, kind, basis.nested, (samples, 1, 0, 1), segments
         )
         inside, tiles = _native.trace(grid.native, question)
         cost_s, size = (
-            QUERY_S * (1 + len(via)) + 8 * SAMPLE_S * inside,
-            SMALL_REPLY_BYTES + 17 * samples + 128 * len(via),
+            QUERY_S * (1 + bends) + 8 * SAMPLE_S * inside,
+            SMALL_REPLY_BYTES + 17 * samples + 128 * bends,
         )
         return Plan(args, int.from_bytes(tiles, "little"), None if basis.nested else inside, cost_s, size)
 
@@ -181,8 +185,8 @@ def _counting(count: int) -> np.ndarray:
     return np.arange(count, dtype=np.float64)
 
 
-def checked_via(spec: ObjectSpec, via: np.ndarray) -> list[list[float]]:
-    if not via.size:
+def checked_via(spec: ObjectSpec, via: np.ndarray | None) -> list[list[float]]:
+    if via is None or not via.size:
         return []
     if via.size % spec.dim or via.shape[1:] not in ((), (spec.dim,)):  # a shell gives x1,y1,x2,y2
         raise BadRequest(f"via must be a list of points with {spec.dim} numbers each, not of shape {via.shape}")

@@ -322,6 +322,19 @@ class Catalogue(Message):
     objects: list[ObjectSpec]
 
 
+class AskTiles(Message):
+    """Answered by Tiles."""
+
+    object: str
+    field: str
+    limits: tuple[float, float]  # the values at the ends of the colours
+    hours: float = 24.0
+
+
+class Tiles(Message):
+    path: str  # on any gateway, with {z}, {x} and {y} to fill in
+
+
 class ListOrders(Message):
     """Answered by OrderList, once it shows the commands that the client has seen applied."""
 
@@ -524,6 +537,7 @@ Request = (
     | Describe
     | ListOrders
     | AboutPast
+    | AskTiles
     | History
     | Inspect
     | SetBudget
@@ -543,6 +557,7 @@ Response = (
     | Series
     | Recorded
     | AlarmList
+    | Tiles
     | Records
     | Status
     | Failure

@@ -39,6 +39,8 @@ def wants_trial(run_state: RunState, request: api.Submit) -> bool:
     try:
         asked = _question(request.args)
         spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
+        if view.plans_slowly:
+            return False
         is_cheap = view.in_ranks and view.plan(spec, asked.args, run_state.everyone.bit_count()).cost_s < _CHEAP_S
     except VIEW_ERRORS:  # It is about to be refused.
         return False
@@ -98,6 +100,8 @@ def _order(
 ) -> Command:
     spec = with_definitions(run_state.spec(asked.object), run_state.expected_orders().of(DEFINE))
     view = run_state.find_view(asked.object, asked.view, None)[3]
+    if view.plans_slowly:  # Every rank would have to plan it.
+        raise BadRequest(f"a {kind} can't be of {asked.view}; make one for each region, or subscribe to it")
     given = {name: it for name, it in asked.args.items() if not (name == "packed" and view.in_ranks)}
     args = {"name": asked.name, "object": spec.name, "view": asked.view, "args": given} | more
     if defined := unattended.definitions_in(spec, given):

@@ -1,0 +1,124 @@
+"""The routes for a GIS: contours, and XYZ tiles. Threads do their drawing, so that other clients don't wait for it.
+
+A GIS asks for each tile by itself, and never says which belong together. So the first tile of a burst fetches windows
+for any screen that could hold it, in one query, and the rest of that burst is drawn from those.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from livesteer.client import compound
+from livesteer.client.reply import Reply, whole
+from livesteer.export.tiles import ZOOM_MAX, Tile
+from livesteer.front import http, layers
+from livesteer.gateway import Gateway
+from livesteer.model.errors import BadRequest, Overloaded
+from livesteer.model.params import check_names
+from livesteer.model.spec import Param
+from livesteer.wire import api
+
+PAUSE_S = 2.0  # with no tile asked for, which ends a screen
+SCREENS_MAX = 16  # of up to 12 MB each
+_TILE_BYTES = 2 << 20  # of memory, while it is drawn
+_TILE_TIMEOUT_S = 30.0
+
+
+@dataclass
+class _Screen:
+    replies: list[Reply] = field(default_factory=list)
+    fetching: asyncio.Lock = field(default_factory=asyncio.Lock)
+    tiles: int = 0  # that are being served
+    ends_at: float = math.inf
+
+
+class GisRoutes:
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._screens: dict[tuple[layers.Layer, int], _Screen] = {}  # by zoom
+        self._thread = ThreadPoolExecutor(1, "gis")
+
+    def add_to(self, app: web.Application) -> None:
+        app.router.add_get(http.OBJECT + "/contours", self._contours)
+        app.router.add_post(http.OBJECT + "/contours", self._contours)
+        app.router.add_get(http.OBJECT + "/tiles", self._address)
+        app.router.add_get("/tiles/{key}/{z:[0-9]{1,2}}/{x:[0-9]{1,10}}/{y:[0-9]{1,10}}.png", self._tile)
+
+    async def _contours(self, request: web.Request) -> web.StreamResponse:
+        spec = self._gateway.run_state.spec(request.match_info["object"])
+        params = spec.views["window"].params if "window" in spec.views else {}
+        options, args = await http.read_call(request, http.ReadOptions, params)
+        levels, lines = args.pop("levels", None), args.pop("lines", False)
+        if lines not in (True, False):
+            raise BadRequest("lines must be true or false")
+        [reply] = await self._windows(request, spec.name, [args], options)
+        body = await self._aside(lambda: msgspec.json.encode(reply.contours(levels, lines=lines)))
+        with http.reserved(http.connection_of(request), len(body), exists=True):
+            return web.Response(body=body, content_type="application/geo+json")
+
+    async def _address(self, request: web.Request) -> web.StreamResponse:
+        options, args = await http.read_call(request, http.Options, {"field": Param(type="field")})
+        check_names(dict.fromkeys(("field", "limits", "hours"), Param()), args)
+        asked = compound.tiles(request.match_info["object"], args)
+        if isinstance(answer := await http.ask(request, asked, options), api.Failure):
+            raise answer.error()
+        scheme = "https" if http.connection_of(request).is_tls else "http"
+        return web.json_response({"url": f"{scheme}://{request.host}{answer.path}"})
+
+    async def _tile(self, request: web.Request) -> web.StreamResponse:
+        connection = http.connection_of(request)
+        layer = layers.layer_of(self._gateway, request.match_info["key"])
+        connection.all.admit_watcher(connection, layer.token_digest.hex())
+        zoom, column, row = (int(request.match_info[it]) for it in "zxy")
+        if zoom > ZOOM_MAX or max(column, row) >= 1 << zoom:
+            raise BadRequest(f"there is no such tile; z is at most {ZOOM_MAX}, and x and y are below 2^z")
+        key = layer, zoom
+        if key not in self._screens and len(self._screens) >= SCREENS_MAX:
+            raise Overloaded("this gateway draws as many screens of tiles as it can", PAUSE_S)
+        screen, loop = self._screens.setdefault(key, _Screen()), asyncio.get_running_loop()
+        screen.tiles += 1
+        try:
+            with http.reserved(connection, _TILE_BYTES):
+                tile = await self._aside(Tile, self._gateway.run_state.spec(layer.object), zoom, column, row)
+                return await self._draw(request, layer, screen, tile)
+        finally:
+            screen.tiles -= 1
+            screen.ends_at = loop.time() + PAUSE_S
+            loop.call_later(PAUSE_S, self._end, key, screen.ends_at)
+
+    async def _draw(self, request: web.Request, layer: layers.Layer, screen: _Screen, tile: Tile) -> web.Response:
+        async with screen.fetching:
+            if not screen.replies and tile.inside.any():
+                asked = [it | {"field": layer.field, "dtype": "float32"} for it in await self._aside(tile.windows)]
+                screen.replies = await self._windows(request, layer.object, asked, http.ReadOptions(_TILE_TIMEOUT_S))
+        replies = screen.replies
+        body = await self._aside(tile.draw, [it.result for it in replies], layer.low, layer.high)
+        headers = {"Livesteer-Step": str(replies[0].step)} if replies else {}
+        return web.Response(body=body, headers=headers, content_type="image/png")
+
+    def _end(self, key: tuple[layers.Layer, int], ends_at: float) -> None:
+        if (screen := self._screens.get(key)) and not screen.tiles and screen.ends_at == ends_at:
+            del self._screens[key]
+
+    async def _windows(
+        self, request: web.Request, name: str, asked: list[dict[str, Any]], options: http.ReadOptions
+    ) -> list[Reply]:
+        """All from one step, and whole."""
+        spec = self._gateway.run_state.spec(name)
+        packed = {"packed": True} if "window" in spec.views and "packed" in spec.views["window"].params else {}
+        questions = [api.Question(name, "window", it | packed, self._gateway.run_state.keys[name]) for it in asked]
+        query = api.QueryAll(0, questions, options.timeout, options.newest_seen, last_kept=options.last_kept)
+        if isinstance(answer := await http.ask(request, query, options), api.Failure):
+            raise answer.error()
+        pairs = zip(answer.replies, asked, strict=True)
+        return await self._aside(lambda: [whole(Reply(it, spec, "window", args), False) for it, args in pairs])
+
+    def _aside(self, function: Any, *args: Any) -> asyncio.Future[Any]:
+        return asyncio.get_running_loop().run_in_executor(self._thread, function, *args)

@@ -1,0 +1,45 @@
+import numpy as np
+import pytest
+import shapely
+from msgspec.structs import replace
+
+from livesteer.export.contours import contours
+from livesteer.model.errors import BadRequest
+from livesteer.model.spec import ObjectSpec
+
+SPEC = ObjectSpec("it", "mesh", domain=(-2, -2, 2, 2), cells=(4, 4))
+AT = np.arange(-1.99, 2, 0.02)
+RADIUS = np.hypot(AT, AT[:, None])
+
+
+def shapes(values, levels, lines=False, spec=SPEC, **more):
+    found = contours(spec, {"value": values, "extent": spec.domain, **more}, levels, lines, {})
+    return [shapely.geometry.shape(it["geometry"]) for it in found["features"]]
+
+
+def test_polygons_have_holes_and_reach_the_edges():
+    everything, outside, nothing = shapes(RADIUS, [-1, 1, 9])
+    assert everything.equals(shapely.box(*SPEC.domain)) and nothing.is_empty
+    assert outside.area == pytest.approx(16 - np.pi, 1e-4) and outside.geoms[0].exterior.is_ccw
+    assert [it.length for it in shapes(RADIUS, [1, 9], lines=True)] == pytest.approx([2 * np.pi, 0], 1e-4)
+
+
+def test_missing_samples_are_in_no_polygon():
+    assert shapes(RADIUS, -1, mask=np.broadcast_to(AT < 0, RADIUS.shape))[0].bounds == pytest.approx((0.01, -2, 2, 2))
+
+
+def test_polygons_are_valid_where_samples_equal_the_level():
+    values = np.random.default_rng(0).choice([0, 1, 2, np.nan, np.inf], (30, 30))
+    assert all(it.is_valid and it.area for it in shapes(values, [0, 1]))
+
+
+@pytest.mark.parametrize(("west", "expected"), [(200, -160), (178, 178)])
+def test_longitudes_wrap_unless_that_would_tear_them(west, expected):
+    spec = replace(SPEC, domain=(west, 0, west + 4, 4), crs="EPSG:4326")
+    assert shapes(RADIUS, 1, spec=spec)[0].bounds == (expected, 0, expected + 4, 4)
+
+
+@pytest.mark.parametrize("levels", [[], None, [np.nan], [[1]], list(range(65)), "deep"])
+def test_bad_levels_are_refused(levels):
+    with pytest.raises(BadRequest, match="levels"):
+        shapes(RADIUS, levels)

@@ -1,0 +1,67 @@
+"""The flux through a line is the exact integral over the cells that it crosses."""
+
+from itertools import pairwise
+
+import numpy as np
+import pyproj
+import pytest
+from msgspec.structs import replace
+
+from livesteer.model.errors import BadRequest
+from tests.views.meshes import Mesh, ask, on_nodes
+from tests.views.test_mesh_cases import plain
+
+
+def integral(mesh, vertices):
+    """Cuts the line at every edge of the finest cells, and reads the middle of each piece."""
+    counts, flows = np.array(mesh.spec.cells) * mesh.refinement[-1], []
+    for start, end in pairwise(vertices):
+        way = end - start
+        edges = map(np.linspace, mesh.low, mesh.high, counts + 1)
+        cuts = [(it - start[axis]) / way[axis] for axis, it in enumerate(edges) if way[axis]]
+        cuts = np.unique(np.concatenate([[0, 1], *cuts]).clip(0, 1))
+        middles = start + (cuts[1:] + cuts[:-1])[:, None] / 2 * way
+        (u, _), (v, _), (level, _) = (mesh.sample(it, middles) for it in ("u", "v", "level"))
+        flows.append(np.diff(cuts) * (level * u * way[1] - v * way[0]))
+    return np.nansum(np.concatenate(flows))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_any_polyline(seed):
+    mesh = Mesh(seed, nested=seed % 2 == 1, uniform=seed % 4 < 2, ratio=3 if seed == 7 else 2)
+    nodes, rng = on_nodes(mesh.spec, mesh.deal(4), 3), mesh.rng
+    for turn in range(20):
+        vertices = mesh.low + (mesh.high - mesh.low) * rng.uniform(-0.3, 1.3, (rng.integers(2, 6), 2))
+        if turn % 2:  # along edges and walls, and through corners
+            vertices = mesh.low + mesh.spacing(0) * rng.integers(-1, 5, (6, 2))
+        for sign in (1, -1):
+            start, *via, end = vertices[::sign].tolist()
+            found = ask(nodes, "flux", x="level * u", y="v", start=start, end=end, via=via)
+            assert found["value"] == pytest.approx(sign * integral(mesh, vertices), abs=1e-8)
+
+
+def test_it_counts_towards_the_right_and_says_what_it_left_out():
+    nodes = on_nodes(*plain(8, 2, 2), 2)
+    found = ask(
+        nodes, "flux", x="where(level < 8, 0 / 0, where(level < 24, -1, 2))", y="0 / 0", start=[4, -5], end=[4, 20]
+    )
+    assert found == pytest.approx({"value": 8, "forward": 10, "length": 8, "nonfinite": 1, "unit": ""})
+
+
+def test_lengths_on_a_globe_are_in_metres():
+    spec, parts = plain(8, 2, 2)
+    nodes = on_nodes(replace(spec, domain=(10, 60, 10.08, 60.08), crs="EPSG:4326"), parts, 2)
+    found = ask(nodes, "flux", x="1", y="0", start=[10, 60], end=[10.07, 60.05])
+    distance = pyproj.Geod(ellps="WGS84").line_length
+    assert found["length"] == pytest.approx(distance([10, 10.07], [60, 60.05]))
+    assert found["value"] == pytest.approx(distance([10, 10], [60, 60.05]))
+
+
+@pytest.mark.parametrize(
+    ("change", "end", "message"),
+    [({}, [0, 0], "no length"), ({"levels": 30}, [8, 8], "split it"), ({"fields": {}}, [8, 8], "no field 'level'")],
+)
+def test_refusals(change, end, message):
+    spec, parts = plain(8, 2, 2)
+    with pytest.raises(BadRequest, match=message):
+        ask(on_nodes(replace(spec, **change), parts, 1), "flux", x="level", y="level", start=[0, 0], end=end)

@@ -1,0 +1,48 @@
+"""Each row of `totals` is what its view says of that polygon alone."""
+
+import numpy as np
+import pytest
+
+from livesteer.model.errors import BadRequest
+from tests.views.meshes import Mesh, ask, on_nodes
+
+
+def layer(*geometries):
+    features = [{"type": "Feature", "geometry": it, "properties": {"ward": f"w{n}"}} for n, it in enumerate(geometries)]
+    return {"type": "FeatureCollection", "features": features}
+
+
+@pytest.mark.parametrize("how", ["sum", "mean", "max", "min", "area"])
+@pytest.mark.parametrize("shape", [{}, {"nested": True}, {"dim": 3}])
+@pytest.mark.parametrize("silent", [(), [{1}] * 6], ids=["whole", "partial"])
+def test_rows_equal_single_views(how, shape, silent):
+    mesh = Mesh(3, **shape)
+    nodes, polygons = on_nodes(mesh.spec, mesh.deal(6), 3), [mesh.polygon() for _ in range(8)]
+    args = {"where": "wild > u", "silent": silent} | ({} if how == "area" else {"field": "level * speed"})
+    found = ask(nodes, "totals", regions=layer(*polygons, None), how=how, by="ward", **args)["value"]
+    singles = [ask(nodes, how, region=it, **args) for it in (*polygons, [1e3, 1e3, 2e3, 2e3])]
+    assert found.pop("name") == [f"w{n}" for n in range(9)]
+    for key, column in found.items():
+        blank = [None] * mesh.spec.dim if key == "position" else None
+        np.testing.assert_array_equal(
+            column, np.array([blank if it[key] is None else it[key] for it in singles], float)
+        )
+
+
+@pytest.mark.parametrize(
+    ("args", "message"),
+    [
+        ({"regions": [0, 0, 1, 1]}, "must be a GeoJSON FeatureCollection"),
+        ({"regions": "{"}, "not GeoJSON"),
+        ({"regions": layer()}, "there are 0 features"),
+        ({"regions": layer(*[None] * 2001)}, "there are 2001 features"),
+        ({"regions": layer(None, {"type": "Point", "coordinates": [0, 0]})}, "feature '1': .*made of polygons"),
+        ({"by": "name"}, r"no property 'name'; it has \['ward'\]"),
+        ({"field": "salt"}, "^water has no field 'salt'"),
+        ({"field": None}, "field is required"),
+    ],
+)
+def test_refusals(args, message):
+    mesh = Mesh(0)
+    with pytest.raises(BadRequest, match=message):
+        ask(on_nodes(mesh.spec, mesh.deal(1), 1), "totals", **{"regions": layer(None), "field": "u"} | args)
