@@ -33,6 +33,7 @@ from livesteer.launch.mpi import ON_THIS_MACHINE, under_mpi
 from livesteer.launch.output import Outlet
 from livesteer.launch.sentinel import Sentinel
 from livesteer.launch.system import WARNING_SIGNALS
+from livesteer.model.memory import memory_file
 from livesteer.wire import launcher
 from livesteer.wire.splice import F_SETPIPE_SZ
 
@@ -103,7 +104,7 @@ class Simulation:
         self._ending = False
         self._cut_down = False  # True if no rank handled our SIGTERM, which mpiexec then reports as a crash.
         self._killed = False
-        self._reports = open(os.memfd_create("statuses"), "rb")  # noqa: SIM115
+        self._reports = open(memory_file("statuses"), "rb")  # noqa: SIM115
         if ranks:
             argv = under_mpi(argv, ranks, nodes, f"/proc/{os.getpid()}/fd/{self._reports.fileno()}")
             env = {**ON_THIS_MACHINE, **env}

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import ctypes
+import os
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -34,3 +36,10 @@ def _left_in_groups(root: Path) -> Iterator[int]:
 def _left(group: Path, limit: str, used: str, cache: str) -> int:
     figures = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
     return int((group / limit).read_text()) - int((group / used).read_text()) + int(figures.get(cache, 0))
+
+
+def memory_file(name: str) -> int:
+    """As `os.memfd_create`, which conda-forge's Python lacks."""
+    if (fd := ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), 1)) < 0:  # 1 is MFD_CLOEXEC.
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return fd

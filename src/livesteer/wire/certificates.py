@@ -7,10 +7,8 @@ gateways' public port has an authority of its own, since researchers' tokens out
 
 from __future__ import annotations
 
-import ctypes
 import hmac
 import ipaddress
-import os
 import ssl
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
@@ -23,9 +21,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from livesteer.model.cluster import Cluster
+from livesteer.model.memory import memory_file
 
 Key = Ed25519PrivateKey | ec.EllipticCurvePrivateKey
-_MFD_CLOEXEC = 1
 _PEM = serialization.Encoding.PEM
 _ALWAYS = datetime(1970, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)  # whatever a machine's clock says
 _SIGNS = x509.KeyUsage(True, False, False, False, False, True, False, False, False)
@@ -48,9 +46,8 @@ class Identity(NamedTuple):
 
 
 def showing(pem: bytes, context: ssl.SSLContext) -> ssl.SSLContext:
-    """OpenSSL loads a key only from a file, so this one is in memory. conda-forge's Python has no `os.memfd_create`."""
-    if (fd := ctypes.CDLL(None, use_errno=True).memfd_create(b"key", _MFD_CLOEXEC)) < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    """OpenSSL loads a key only from a file, so this one is in memory."""
+    fd = memory_file("key")
     with open(fd, "wb", buffering=0) as file:
         file.write(pem)
         context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
