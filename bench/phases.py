@@ -10,7 +10,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -20,11 +20,11 @@ import numpy as np
 
 import livesteer
 import livesteer.aio
+from bench import history
 from bench.gatherer import Gatherer
 from bench.load import CONNECT_S, run_load
 from bench.overhead import Span, added_time
 from bench.record import Header, Record
-from bench.tracks import five_tracks
 from bench.turns import TURN_S, Follower, LoadClock, Plan
 from bench.waits import Steps, Waits, percentile
 from bench.workload import STORM_RATE, Load
@@ -49,6 +49,8 @@ LOADS: dict[str, dict[str, Any]] = {
     "upheavals": {},  # with three bouts of three regrids that each move 15%
     "gather": {},  # beside gathers back to back
     "whole-gather": {},  # beside one gather, however long it takes
+    "history": {},  # beside a record of 1,000 gauges at every tenth step, and five tracks of 500x500
+    "history-apart": {},  # the same, with a record for each gauge
     "tenfold": {"clients": 400, "rate": 8000},
     "gathers": {"clients": 400, "rate": 8000},
     "costly": {"mix": "costly", "rate": 1500},
@@ -170,7 +172,7 @@ class Driver:
                 await watching
 
         folder = self.folder / f"load{self.sent}"
-        with five_tracks(self.connection, gatherer.faults) if kind == "tracks" else nullcontext():
+        with history.held(self.connection, kind, load.seed, kept := dict[str, Any]()):
             record = run_load(
                 self.connection, load, folder, self.cores, lambda at: asyncio.run(beside(at)), connected, clock
             )
@@ -178,7 +180,7 @@ class Driver:
         if kind == "whole-gather" and gatherer.whole and not connected:
             end = min(end, begin + gatherer.whole[0]["seconds"])
         status.pop("nodes", None)
-        row = service(*without_bare_turns(record, steps, self.follower), (begin, end), gatherer)
+        row = service(*without_bare_turns(record, steps, self.follower), (begin, end), gatherer) | kept
         return Phase(row | {"seed": load.seed, "status": status}, record, gatherer.faults, (span[0], span[1])), steps
 
 

@@ -32,6 +32,10 @@ _EXTRAS = {
     "planted": "planted {}%",
     "gather_gb_s": "gathered {} GB/s",
     "runaway_per_s": "the runaway got {}/s",
+    "gauge_values": "{} gauge values",
+    "gaps": "{} gaps",
+    "steps_missed": "{} steps missed by tracks",
+    "refusal": "refused: {}",
     "field_copies": "{} fields of memory over bare",
 }
 

@@ -85,6 +85,8 @@ def misses(row: Row, peer: Row | None) -> Iterator[str]:
     served_min = SERVED_MIN_BY_LOAD.get(kind, 0 if kind in OVERLOADS and kind != "gather" else SERVED_MIN)
     if row.get("served") is not None and row["served"] < served_min:
         yield f"served under {served_min:g}%"
+    if row.get("gaps") or row.get("steps_missed") or row.get("orders_refused"):
+        yield "gauges or tracks were not all kept"
     if kind in ("standard", "commands", "gather") and row.get("ack_p99"):
         if row["ack_p99"] > ACK_MS_MAX:
             yield "ack p99 over 20 ms"

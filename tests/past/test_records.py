@@ -305,3 +305,67 @@ def test_bad_input_is_refused_and_nothing_is_logged():
         with pytest.raises(Overloaded):
             do(user, "record", "a", "row", "window", {"field": "level", "shape": (1000, 1000)})
         assert not user.call(lambda run: run.history())
+
+
+class Nested(Diarist):
+    """Rank 0 has a coarse patch. Rank 1 has a finer one, which moves over it, and a mesh that has holes."""
+
+    def declare(self):
+        super().declare()
+        named = {"domain": (0, 0, 4, 1), "cells": (4, 1), "levels": 2, "fields": {"u": "m"}}
+        self.meshes = [self.steering.mesh("nest", nested=True, **named), self.steering.mesh("holes", **named)]
+        for mesh in self.meshes:
+            mesh["u"] = lambda mesh=mesh: self.arrays[mesh]
+            mesh.view("total", f"{__name__}:Total")
+        self.arrays = {}
+
+    def _show(self):
+        super()._show()
+        for mesh, is_nested in zip(self.meshes, (True, False), strict=True):
+            at = 2 * (self.step // 3 % 4)
+            level, low, high, array = [1], [(at, 0)], [(at + 2, 2)], np.full((1, 2, 2), 100.0)
+            if self.rank == 0 and is_nested:
+                level, low, high, array = [0], [(0, 0)], [(4, 1)], np.arange(4.0).reshape(1, 1, 4)
+            elif self.rank != 1:
+                level, low, high, array = [], np.empty((0, 2), int), np.empty((0, 2), int), array[:0]
+            mesh.set_layout(level, low, high)
+            self.arrays[mesh] = array
+
+
+class Total(livesteer.View):
+    def evaluate(self, pieces, args):
+        if pieces.step % 10 == 0:
+            raise ValueError("not now")
+        return sum(float(it["u"].sum(where=it.mask)) * it.cell_area for it in pieces.stacks())
+
+    def merge(self, partials, args):
+        return sum(partials)
+
+
+def test_views_that_take_a_query_two_rounds_are_recorded_and_a_failing_one_leaves_gaps():
+    with World(replace(SHAPE, toy=Nested, lends=False)) as world:
+        user = start(world)
+        do(user, "record", "stock", "nest", "sum", {"field": "u"})
+        do(user, "record", "holes", "holes", "sum", {"field": "u"})
+        first = do(user, "record", "own", "nest", "total").step
+        world.run(3)
+        for name in ("stock", "own"):
+            series = read(user, name)
+            assert len(series) > 40 and series.values.tolist() == (106 - series.steps // 3 % 4).tolist()
+        assert series.gaps[:4] == [(it, it) for it in range(first, first + 40) if it % 10 == 0]
+        assert set(read(user, "holes").values) == {100} and not read(user, "stock").gaps
+        world.until(lambda: "not now" in str(world.roles["gateway0"].past.problems()), "no problem is named")
+
+
+def test_a_full_disk_is_named_and_costs_no_step_once_it_has_room(monkeypatch):
+    with World(SHAPE) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE).step
+        with monkeypatch.context() as patch:
+            patch.setattr("livesteer.past.store.FREE_BYTES_MIN", 1 << 62)
+            world.run(2)
+            assert "nearly full" in str(user.call(lambda run: run.status()).problems)
+            with pytest.raises(livesteer.Unavailable, match="nearly full"):
+                read(user, timeout=1)
+        check_exact(world, series := read(user), first)
+        assert len(series) > 60 and not series.gaps

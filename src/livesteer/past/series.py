@@ -77,8 +77,7 @@ def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tupl
     since = -STEP_MAX if request.since_step is None else request.since_step
     until = STEP_MAX if request.until_step is None else request.until_step
     kept_from = first_kept(store, subject)
-    earlier = [store.step_before(subject.order, attempt, min(since, last + 1)) for attempt, last in subject.lineage]
-    start = max([it for it in earlier if it is not None], default=-STEP_MAX)
+    start = _reply_before(store, subject, since)
     gaps = _Gaps(subject.first_step if kept_from == subject.first_step else None)
     shown: list[Stretch] = []
     size, more_from = 0, None
@@ -138,6 +137,16 @@ def read_reply(store: Store, subject: Subject, request: api.ReadRecorded) -> api
         cause = "was dropped, for the store's size" if first > subject.first_step else "was not recorded"
         raise BadRequest(f"{subject.name!r} has no reply that early, or none yet; all before step {first} {cause}")
     return _reply_at(store, subject, found[0].attempt, steps_of(found[0]).item(found[1]))
+
+
+def _reply_before(store: Store, subject: Subject, step: int) -> int:
+    """An earlier step that has a reply, and that few others lie between. It is before all if there is none."""
+    while step > -STEP_MAX:
+        earlier = [store.step_before(subject.order, attempt, min(step, last + 1)) for attempt, last in subject.lineage]
+        step = max([it for it in earlier if it is not None], default=-STEP_MAX)
+        if any([not it.form.lack for it in walk(store, subject, step, step, STEPS)]):
+            break
+    return step
 
 
 def _reply_at(store: Store, subject: Subject, attempt: int, step: int) -> api.Reply:

@@ -82,6 +82,9 @@ def frame_response(response: Any) -> tuple[tuple[Any, ...], int]:
             data = frame(_with_gaps(response, apart := []))
     elif type(response) is api.Replies:
         data = frame(api.Replies(response.id, [_with_gaps(reply, apart) for reply in response.replies]))
+    elif type(response) is api.Series:
+        arrays = {name: getattr(response, name) for name in ("steps", "times", "values", "mask")}
+        data = frame(replace(response, **_set_values_apart(arrays, apart)))
     else:
         data = frame(response)
     if apart:
