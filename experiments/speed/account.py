@@ -69,7 +69,13 @@ def show(counts: Counter[tuple[str, ...]], each_us: float, depth: int = 0) -> No
 
 def main(case: str, rate: str, seconds: str = "12", ranks: str = "4") -> None:
     warm_up()
-    sizes = {"nodes": 1, "ranks_per_node": int(ranks), "patches": 488 * int(ranks), "work": 3.6, "budget": 0.15}
+    sizes = {
+        "nodes": 1,
+        "ranks_per_node": int(ranks),
+        "patches": 488 * int(ranks),
+        "work": 3.6,
+        "budget": 0.1 if float(rate) else 0.05,
+    }
     setting = Setting(**sizes, **CASES[ALIASES.get(case, case)])
     with scratch(None) as folder:
         build = ["cc", "-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), HERE / "sampler.c"]
