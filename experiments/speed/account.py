@@ -27,7 +27,7 @@ from bench.waits import Steps
 from bench.workload import Load
 
 HERE = Path(__file__).with_name("sampler")
-PERIOD_NS = 250_000
+PERIOD_NS = 200_000
 SHOWN_US_MIN = float(os.environ.get("SHOWN_US_MIN", "3"))
 
 
