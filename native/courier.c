@@ -158,6 +158,7 @@ INLINE const Label *label_at(const Rounds *it, Py_ssize_t place, uint64_t turn) 
 
 /* How many labels each rank has left, if they are the same on all and can go as they are. Otherwise 0. */
 static int64_t count_labels(const Rounds *it) {
+    if (!it->outboxes || !PyTuple_Check(it->outboxes)) return 0;
     int64_t count = 0, bytes = 0;
     for (Py_ssize_t place = 0; place < PyTuple_GET_SIZE(it->outboxes); place++) {
         const Py_buffer *memory = buffer_of(PyTuple_GET_ITEM(it->outboxes, place));
@@ -254,11 +255,14 @@ static void send_messages(const Rounds *it, const Output *out, const Output *loa
     if ((size_t)sent < size) post_rest(it, pieces, count, sent, size);
 }
 
-static int add_rider(const Rounds *it, Output *out, double now) {
-    if (!(now >= member(it->link, NAME("rider_at")))) return PyErr_Occurred() ? -1 : 0;
-    PyObject *rider = PyObject_CallMethod(it->link, "take_rider", "d", now);
-    int status = rider ? output_add(out, PyByteArray_AsString(rider), PyByteArray_Size(rider)) : -1;
-    Py_XDECREF(rider);
+static int add_posted(const Rounds *it, Output *out, double now) {
+    PyObject *posted = PyObject_CallMethod(it->link, "take_posted", "d", now);
+    Buffers pieces = {0};
+    int status = posted ? buffers_open(&pieces, posted) : -1;
+    for (const Span *piece = pieces.spans; !status && piece < pieces.spans + pieces.count; piece++)
+        status = output_add(out, piece->data, piece->size);
+    buffers_close(&pieces);
+    Py_XDECREF(posted);
     return status;
 }
 
@@ -280,16 +284,14 @@ static void charge(const Rounds *it) {
 }
 
 /* False if the boundary is not a usual one. A rank rings only once its words show all that its labels imply. */
-static bool send_answers(Rounds *it) {
-    if (!it->outboxes || !PyTuple_Check(it->outboxes)) return false;
+static bool send_answers(Rounds *it, bool has_posted) {
     int64_t count = count_labels(it);
-    double now = called(it->time);
-    if (!count || !(now < it->sends_until) || has_news(it) || called(it->is_closing) || called(it->unsent_bytes))
-        return false;
+    double now = count ? called(it->time) : NAN;
+    if (!(now < it->sends_until) || has_news(it) || called(it->is_closing) || called(it->unsent_bytes)) return false;
     char room[16 << 10];
     Loan usual[32];
     Output out = {room, 0, sizeof room}, loans = {(char *)usual, 0, sizeof usual};
-    int status = add_rider(it, &out, now);
+    int status = has_posted || now >= member(it->link, NAME("rider_at")) ? add_posted(it, &out, now) : 0;
     for (int64_t turn = 0; !status && turn < count; turn++) status = add_message(it, turn, &out, &loans);
     if (!status) send_messages(it, &out, &loans, now);
     Py_XDECREF(out.owner);
@@ -304,12 +306,22 @@ static bool send_answers(Rounds *it) {
     return true;
 }
 
+static PyObject *has_usual_answers(Rounds *it, PyObject *unused) {
+    bool has = count_labels(it);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(has);
+}
+
+static PyObject *send_now(Rounds *it, PyObject *unused) {
+    bool is_done = send_answers(it, true);
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(is_done);
+}
+
 static PyObject *hear(Rounds *it, PyObject *given) {
     char rings[4096];
     long bell = PyLong_AsLong(given);
     if (PyErr_Occurred()) return NULL;
     bool newcomer = memchr(rings, NEWCOMER, most(read(bell, rings, sizeof rings), 0));
-    bool is_done = bell >= 0 && !newcomer && send_answers(it);
+    bool is_done = bell >= 0 && !newcomer && send_answers(it, false);
     if (PyErr_Occurred()) return NULL;
     return is_done ? Py_NewRef(Py_None) : PyObject_CallOneArg(it->rung, newcomer ? Py_True : Py_False);
 }
@@ -346,8 +358,14 @@ static void release(Rounds *it) {
 }
 
 static PyMethodDef methods[] = {
-    METHOD(buffer_updated, METH_O), METHOD(data_received, METH_O), METHOD(get_buffer, METH_O),
-    METHOD(hear, METH_O),           METHOD(watch, METH_O),         {NULL},
+    METHOD(buffer_updated, METH_O),
+    METHOD(data_received, METH_O),
+    METHOD(get_buffer, METH_O),
+    METHOD(has_usual_answers, METH_NOARGS),
+    METHOD(hear, METH_O),
+    METHOD(send_now, METH_NOARGS),
+    METHOD(watch, METH_O),
+    {NULL},
 };
 
 static PyTypeObject rounds_type = {

@@ -212,6 +212,9 @@ class Rounds:
         """Remember what these hold now. `hear` sends nothing once any has changed."""
     def hear(self, bell: int, /) -> None:
         """Silence a doorbell or a timer, and send the ranks' answers."""
+    def has_usual_answers(self) -> bool: ...
+    def send_now(self) -> bool:
+        """Send usual answers, after whatever the link has posted. False if it has sent nothing."""
     def data_received(self, data: Any, /) -> None: ...
 
 # A track is its way of folding, its rows and columns, its tiles' memory and their states.

@@ -72,7 +72,7 @@ async def post(tmp_path):
     meter = Meter(node.ranks, shared=False)
     courier = Courier(node.ranks, meter, rung.append)
     courier.take_over(link)
-    node.answer([200_000])  # so that the outboxes have grown
+    node.answer([800_000])  # so that the outboxes have grown
     node.ranks.take_answers()
     meter.charge()
     courier.note_words(node.readers)
@@ -105,7 +105,7 @@ async def test_it_sends_what_the_agent_would_have_even_if_the_socket_takes_only_
 @pytest.mark.parametrize("news", ["a late rank", "a command", "a receipt", "the state", "too much"])
 async def test_it_leaves_an_unusual_boundary_untouched(post, news):
     node = post.node
-    node.answer([190_000 if news == "too much" else 10], range(news == "a late rank", RANKS))
+    node.answer([750_000 if news == "too much" else 10], range(news == "a late rank", RANKS))
     node.readers[-1].ints[control.APPLIED] += news == "a command"
     node.readers[1].control.receipts.newest[1] += news == "a receipt"
     if news == "the state":

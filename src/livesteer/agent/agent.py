@@ -177,6 +177,7 @@ class Agent:
     def _look(self, in_full: bool = False) -> None:
         """Catch up with the ranks."""
         frames, ranks, courier = self.frames, self._ranks, self._courier
+        is_usual = courier.has_usual_answers()
         courier.stop_sending()
         if not frames.readers:
             return
@@ -190,32 +191,30 @@ class Agent:
             self.meter.place(frames.readers)
             self._show_budget()
             courier.stop_staging()
+            is_usual = False
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
-        answers, link = ranks.take_answers(), self._uplink.link
+        answers = [] if is_usual else ranks.take_answers()
         for message in answers:
             if message.serial == tree.TURN:
                 self._backlog.keep(message)
-        reported = True
-        if answers:
+        if is_usual or answers:
             courier.note_words(frames.readers)
-        if link:
-            reported = self._speak(link, answers, in_full)
-        else:
-            self._want()
         if answers and ranks.board:
             ranks.board.ints[board.WARY] = self._wariness.hear(answers, courier.take_count())
-        if not reported:
+        if not self._speak(answers, is_usual, in_full):
+            courier.stop_sending()
             self._look(in_full)
-        elif answers:
+        elif is_usual or answers:
             self.meter.charge()
-            if not self._reporter.stall:
-                courier.send_until(self._ticks_from)
         else:
             self.meter.charge_reports()
 
-    def _speak(self, link: Link, answers: list[tree.Answers], in_full: bool) -> bool:
-        """Say all in one write, unless it is large. False if the report needs another look."""
+    def _speak(self, answers: list[tree.Answers], is_usual: bool, in_full: bool) -> bool:
+        """Say all in one write, unless it is large. The courier adds usual answers. False if it needs another look."""
+        if not (link := self._uplink.link):
+            self._want()
+            return not is_usual
         link.corked = True
         try:
             reported = self._reporter.report(self._uplink, in_full)  # first, or outcomes would wait behind megabytes
@@ -225,10 +224,12 @@ class Agent:
                     link.flush()
                     self.meter.charge()  # which may move the agent, so that no one core pays for all of them
                 send_up(link, message)
+            if (is_usual or answers) and reported and not self._reporter.stall:
+                self._courier.send_until(self._ticks_from)
+            return self._courier.send_now() if is_usual else reported
         finally:
             link.corked = False
             link.flush()
-        return reported
 
     def _want(self) -> None:
         stager, frames = self._stager, self.frames

@@ -29,6 +29,7 @@ from livesteer.wire import codec, tree
 from livesteer.wire.link import Link
 
 _READ_BYTES = 128 << 10
+_LOCAL_BYTES_MAX = 4 << 20  # Within a machine these take a millisecond, so nothing is gained by portions.
 _STAGING_S, _SHORT_STAGING_S = 4.0, 0.25  # Then the agent takes a batch itself, and renews the signals that it implies.
 _REPORTED = (control.NEWEST, control.HAVE, control.APPLIED, control.ENDED)
 _HOLE = os.urandom(16)
@@ -66,6 +67,7 @@ class Courier(Rounds):
         self._decode = link.decode
         self._is_between_messages = False
         self._plain_socket = stream.fileno() if stream else -1
+        self._bytes_max = _LOCAL_BYTES_MAX if stream else portions.WHOLE_BYTES_MAX
         self._is_closing = transport.is_closing
         self._unsent_bytes = transport.get_write_buffer_size
         transport.set_protocol(_Intake(self, link))
@@ -99,7 +101,6 @@ class Courier(Rounds):
             self._described = described
             self._template = _template(ranks.attempt, bits.pack(bits.of(ranks.outboxes)), allowance)
         self._outboxes = tuple([it.memory for it in ranks.outboxes.values()])
-        self._bytes_max = portions.WHOLE_BYTES_MAX
         self._table = board.cores
         self._record, self._share, self._words_by_core = self._meter.terms()
         self._sends_until = until

@@ -280,26 +280,25 @@ class Link(asyncio.BufferedProtocol):
         self.sent_messages += 1
 
     def send_bytes(self, data: bytes) -> None:
-        """For a caller that frames its own messages, and has led them with any rider."""
+        """For a caller that frames its own messages, and has led them with `take_posted`."""
         if self._can_send():
             self.sent_at = self._loop.time()
             self.sent_bytes += len(data)
             self.transport.write(data)
 
-    def take_rider(self, now: float) -> bytearray:
-        return frame(self.rider(now))
+    def take_posted(self, now: float) -> list[Any]:
+        """All that waits for the next write, after any rider."""
+        pieces, self._posted = self._posted, []
+        self.posted_bytes = 0
+        return [frame(self.rider(now)), *pieces] if now >= self.rider_at else pieces
 
     def flush(self) -> None:
-        pieces, size = self._posted, self.posted_bytes
-        if pieces:
-            self._posted = []
-            self.posted_bytes = 0
+        if self._posted:
+            now = self._loop.time()
+            pieces = self.take_posted(now)
             if self._can_send():
-                self.sent_at = self._loop.time()
-                if self.sent_at >= self.rider_at:
-                    pieces.insert(0, self.take_rider(self.sent_at))
-                    size += len(pieces[0])
-                self.sent_bytes += size
+                self.sent_at = now
+                self.sent_bytes += sum(map(len, pieces))
                 self.transport.writelines(pieces)
 
     def _can_send(self) -> bool:
