@@ -68,6 +68,9 @@ class Library:
         array.put(self.upload(places, array), self.upload(values, array))
         return array
 
+    def run(self, program: Any, operands: list[Any]) -> Any:
+        return program.evaluate(operands, self.xp)
+
     def compiled(self, function: Callable[..., Any]) -> Callable[..., Any]:
         """Its first two arguments are constants."""
         return function

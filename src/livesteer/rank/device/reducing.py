@@ -6,64 +6,20 @@ Each job is laid in a row as long as a whole tile, so one program serves any reg
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
 from functools import lru_cache
 from typing import Any
 
 import numpy as np
-from numpy.lib.mixins import NDArrayOperatorsMixin
 
-from livesteer.model.programs import Program
-from livesteer.model.remote import SUMMARY, Recipe, Reduction
+from livesteer.model.remote import SUMMARY, Reduction
 from livesteer.model.stacks import quietly
+from livesteer.rank.device import cuda
 from livesteer.rank.device.libraries import Library
+from livesteer.rank.device.recipes import evaluate, inputs_of
 
 _CELLS_MAX = 1 << 22  # in one pass, whose temporaries then take a few hundred MB of the device's memory
 _WEIGHT_USUAL = 8  # A longer expression has more temporaries, and so smaller passes.
 _JOBS_MIN = 64
-# Those that mean the same in every library.
-_FUNCTIONS = frozenset(
-    {"less", "equal", "less_equal", "greater", "not_equal", "greater_equal", "isfinite", "isinf", "isnan"}
-    | {"logical_and", "logical_or", "logical_not", "logical_xor"}
-    | {"add", "subtract", "multiply", "divide", "negative", "absolute", "square", "sqrt", "hypot", "power", "where"}
-    | {"maximum", "minimum", "fmax", "fmin", "clip", "floor", "ceil", "bitwise_and", "bitwise_or", "invert"}
-    | {"exp", "log", "log2", "log10", "sin", "cos", "tan", "tanh", "arcsin", "arccos", "arctan", "arctan2"}
-)
-_TORCH_NAMES = {"equal": "eq", "power": "pow", "invert": "bitwise_not"}
-
-
-class _OnDevice(NDArrayOperatorsMixin):
-    """Lets a function that was written for NumPy run on a device. Whatever else it tries raises."""
-
-    def __init__(self, library: Library, array: Any) -> None:
-        self.library = library
-        self.array = array
-
-    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, out: Any = (), **options: Any) -> Any:
-        if method != "__call__" or not all([isinstance(it, _OnDevice) for it in out]):
-            return NotImplemented
-        result = self.__array_function__(ufunc, (), inputs, options)
-        if out and result is not NotImplemented:
-            out[0].array = result.array
-            return out[0]
-        return result
-
-    def __array_function__(self, function: Any, types: Any, inputs: Any, options: Any) -> Any:
-        library, name = self.library, function.__name__
-        if options or name not in _FUNCTIONS:
-            return NotImplemented
-        operands = [
-            it.array if isinstance(it, _OnDevice) else library.number(np.asarray(it).item(), self.array)
-            for it in inputs
-        ]
-        name = _TORCH_NAMES.get(name, name) if library.module == "torch" else name
-        return _OnDevice(library, getattr(library.xp, name)(*operands))
-
-    def __bool__(self) -> bool:
-        raise TypeError("the values are on a device")
-
-    def __array__(self, *_: Any, **__: Any) -> np.ndarray:
-        raise TypeError("the values are on a device")
 
 
 def summarise(
@@ -76,14 +32,12 @@ def summarise(
 ) -> np.ndarray:
     """For each of the reduction's inputs there is an array, and each job's first place in that."""
     tile = _tile(tuple(jobs["sides"][0].tolist()), tuple(jobs["pitch"][0].tolist()))
-    table, run = np.column_stack([jobs["size"], *firsts]), library.compiled(_reduce)
-    step = max(_CELLS_MAX // math.ceil(reduction.weight / _WEIGHT_USUAL) // tile.shape[1], 1)
-    there = library.upload(tile, arrays[0])
-    passes = [
-        run(library, reduction, numbers, arrays, there, library.upload(library.padded(some, _JOBS_MIN), arrays[0]))
-        for some in np.split(table, range(step, len(table), step))
-    ]
-    count, bad, bad_at, *found = np.concatenate([library.download(it)[:, :step] for it in passes], 1)[:, : len(jobs)]
+    table = np.column_stack([jobs["size"], *firsts])
+    if library.module == "cupy" and all([it.flags.c_contiguous for it in arrays]):
+        rows = cuda.reduce(library.xp, reduction, numbers, arrays, jobs[0], library.upload(table, arrays[0])).get()
+    else:
+        rows = _in_passes(library, reduction, numbers, arrays, tile, table)
+    count, bad, bad_at, *found = rows
     summaries = np.zeros(len(jobs), SUMMARY)
     summaries["count"] = count
     summaries["bad"] = bad
@@ -93,28 +47,22 @@ def summarise(
         summaries["value"] = found[0] if found else 0.0
     else:  # The host derives each winner again, so that it has the bits that a probe gives.
         summaries["at"] = _within(jobs, tile, found[0])
-        known = dict(zip(_inputs_of(reduction.field), found[1:], strict=True)) | dict(enumerate(numbers))
-        values = quietly(_evaluate, reduction.field, lambda it: np.full(len(jobs), known[it]), None)
+        known = dict(zip(inputs_of(reduction.field), found[1:], strict=True)) | dict(enumerate(numbers))
+        values = quietly(evaluate, reduction.field, lambda it: np.full(len(jobs), known[it]), None)
         summaries["value"] = reduction.sign * values
     return summaries
 
 
-def _inputs_of(recipe: Any) -> list[Any]:
-    if isinstance(recipe, Recipe):
-        return sorted({name for it in recipe.operands for name in _inputs_of(it)})
-    return [recipe] if isinstance(recipe, str) else []
-
-
-def _evaluate(recipe: Any, given: Callable[[Any], Any], library: Library | None) -> Any:
-    """With no library, on the host."""
-    if not isinstance(recipe, Recipe):
-        return given(recipe)
-    make, operands = recipe.make, [_evaluate(it, given, library) for it in recipe.operands]
-    if isinstance(make, Program):
-        return make.evaluate(operands, library and library.xp)
-    if library:
-        return library.widen(make(*[_OnDevice(library, it) for it in operands]).array)
-    return np.array(make(*operands), np.float64)
+def _in_passes(
+    library: Library, reduction: Reduction, numbers: list[float], arrays: list[Any], tile: np.ndarray, table: np.ndarray
+) -> np.ndarray:
+    step = max(_CELLS_MAX // math.ceil(reduction.weight / _WEIGHT_USUAL) // tile.shape[1], 1)
+    run, there = library.compiled(_reduce), library.upload(tile, arrays[0])
+    passes = [
+        run(library, reduction, numbers, arrays, there, library.upload(library.padded(some, _JOBS_MIN), arrays[0]))
+        for some in np.split(table, range(step, len(table), step))
+    ]
+    return np.concatenate([library.download(it)[:, :step] for it in passes], 1)[:, : len(table)]
 
 
 @lru_cache(16)
@@ -154,18 +102,18 @@ def _reduce(
     given.update(enumerate([library.number(it, arrays[0]) for it in numbers]))
     counted, found = kept, []
     if reduction.where:
-        holds = _evaluate(reduction.where, given.get, library)
+        holds = evaluate(reduction.where, given.get, library)
         kept = kept & (holds != 0)
         counted = kept & (holds == holds)
     good = counted
     if reduction.field:
-        values = _evaluate(reduction.field, given.get, library)
+        values = evaluate(reduction.field, given.get, library)
         counted, good = counted & (values == values), good & xp.isfinite(values)
         if reduction.sign:
             best = (xp.amax if reduction.sign > 0 else xp.amin)(xp.where(counted, values, -reduction.sign * np.inf), 1)
             at = first_of(counted & (values == best[:, None]))
             winners = offsets[at][:, None]
-            found = [at, *[read(name, winners)[:, 0] for name in _inputs_of(reduction.field)]]
+            found = [at, *[read(name, winners)[:, 0] for name in inputs_of(reduction.field)]]
         else:
             found = [xp.where(counted, values, 0.0).sum(1)]
     bad = kept ^ good
