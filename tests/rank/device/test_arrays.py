@@ -15,6 +15,7 @@ from livesteer.rank.declare import spatial_spec
 from livesteer.rank.device import reducing
 from livesteer.rank.device.arrays import DeviceArrays
 from livesteer.rank.device.asking import foresee
+from livesteer.rank.device.recipes import IN_C
 from livesteer.rank.live import LiveMesh
 from livesteer.rank.objects import Mesh
 from livesteer.rank.publisher import Publisher
@@ -45,6 +46,16 @@ def froude(u, v):
     return np.where(v > 0.1, np.sqrt(u / np.maximum(v, 0.1)), 0.0)
 
 
+def everything(u, v):
+    """Each function that a device knows, with a weight of its own."""
+    a, b, total = abs(u) / (2 + abs(u)) + 1e-3, np.clip(v, 0.1, 0.9), 0
+    for weight, (name, form) in enumerate(IN_C.items(), 1):
+        is_logical = name.startswith(("logical", "bitwise", "invert"))
+        operands = (a > b, a, b) if name == "where" else (u > 0, v > 0) if is_logical else (a, b)
+        total = total + weight / 7 * getattr(np, name)(*operands[: 1 + ("{1}" in form) + ("{2}" in form)])
+    return total + ((u > 0) + (v > 0))
+
+
 def tabulated(u):
     return np.interp(u, [-1, 1], [0, 10])
 
@@ -56,6 +67,7 @@ FIELDS = {
     "id": Field(dtype="int64"),
     "speed": Field(derive="numpy:hypot", inputs=("u", "v")),
     "froude": Field(derive="tests.rank.device.test_arrays:froude", inputs=("u", "v")),
+    "everything": Field(derive="tests.rank.device.test_arrays:everything", inputs=("u", "v")),
     "tabulated": Field(derive="tests.rank.device.test_arrays:tabulated", inputs=("u",)),
 }
 

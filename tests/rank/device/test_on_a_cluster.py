@@ -9,6 +9,7 @@ import pytest
 
 from livesteer import BadRequest
 from tests.rank.device.libraries import LIBRARIES
+from tests.support import wait_until
 
 
 @pytest.mark.parametrize("library", LIBRARIES)
@@ -38,6 +39,10 @@ def test_clients_see_and_change_the_solvers_own_values(start_cluster, library):
         window, whole = plate.window("heat", shape=(200, 200)), plate.gather("heat")
         assert np.array_equal(window.value - window.step, first[2::5, 2::5])
         assert np.array_equal(whole.value.reshape(first.shape) - whole.step, first)
+
+        assert plate.track("peak", "heat + bed", shape=(10, 10)).wait().status == "applied"
+        peak = wait_until(lambda: np.isfinite((it := plate.tracked("peak")).value).all() and it)
+        assert np.array_equal(peak.value, peak.when) and peak.value.min() >= whole.step
 
         assert wells.set("flow", 3, ids=[1]).wait().status == "applied"
         assert wells.sum("flow").value == 3
