@@ -33,10 +33,19 @@ Tiles that a polygon or a finer level cuts are fetched.
 An array doesn't say which streams are working on it. `__cuda_array_interface__` and DLPack give the stream that is current when they are asked, which is wrong for a solver that has left its `with stream:` block.
 An option to name the stream would be one more thing to get wrong in silence. So we wait for the whole device, before reading and after writing. The wait is timed with the fetch, so answers are spaced out for a solver that runs ahead of its device.
 
+A stand-in with four 64 MB fields and 100 ms steps slept in that wait, while one client probed. No whole field was fetched in 300 steps.
+
+| The wait | Probes a second | Added step time |
+|---|---|---|
+| 0.1 ms | 9.9, which is one a step | 1.0% |
+| 20 ms | 1.1 | 2.3% |
+
 ## Writes
 
 A gateway knows only the declaration, and the solver's function can't be called when it is bound. So to refuse a write before its ack, a field that can't take one must say `writable=False`, and the first step raises if it doesn't.
 Changing the declaration for the solver was rejected, since a rank with no patches would then disagree with the others. What a setter is given is read back through the getter.
+
+Writes first went by places too, which doubles what crosses. A box of one patch is now a slice. With PyTorch on the CPU and 4,096 cells each way, adding to 9% of the cells fell from 27 to 13 ms, and setting all from 48 to 7 ms.
 
 ## Frames and audits
 

@@ -122,8 +122,7 @@ class Remote:
         places = self._places(index)
         new = np.empty(places.shape, self.dtype)
         new[...] = values
-        self.whole = None
-        self._foreseen.clear()
+        self._forget()
         self._write(places.ravel(), new.ravel())
 
     def check_writable(self) -> None:
@@ -142,6 +141,11 @@ class Remote:
     ) -> np.ndarray | None:
         """A SUMMARY for each job, or None if the cells must be fetched. The `inputs` are all of this class."""
         return None
+
+    def _forget(self) -> None:
+        """Before a write."""
+        self.whole = None
+        self._foreseen.clear()
 
     def _read(self, places: np.ndarray) -> np.ndarray:
         raise NotImplementedError

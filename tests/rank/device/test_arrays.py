@@ -81,8 +81,9 @@ def library(request, monkeypatch):
 @pytest.fixture
 def fetched(monkeypatch):
     """The cells of each transfer to the host, apart from summaries."""
-    sizes, read, read_all = [], DeviceArrays._read, DeviceArrays._read_all
+    sizes, read, read_all, index = [], DeviceArrays._read, DeviceArrays._read_all, DeviceArrays.__getitem__
     monkeypatch.setattr(DeviceArrays, "_read", lambda it, places: sizes.append(len(places)) or read(it, places))
+    monkeypatch.setattr(DeviceArrays, "__getitem__", lambda *given: sizes.append((it := index(*given)).size) or it)
     monkeypatch.setattr(DeviceArrays, "_read_all", lambda it: sizes.append(it.starts[-1]) or read_all(it))
     return sizes
 

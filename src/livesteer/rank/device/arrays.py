@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Callable, Hashable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -59,6 +59,16 @@ class DeviceArrays(Remote):
         self.is_writable = self.library.is_mutable or binding.setter is not None
         if self.library.is_on_host(first):
             self.fetch()
+
+    def __getitem__(self, index: Any) -> np.ndarray:
+        return super().__getitem__(index) if (box := self._box(index)) is None else np.array(self.library.download(box))
+
+    def __setitem__(self, index: Any, values: Any) -> None:
+        if (box := self._box(index)) is None:
+            return super().__setitem__(index, values)
+        self._forget()
+        with self._writing(lambda it: it[index], new := np.ascontiguousarray(values, self.dtype)):
+            box[...] = self.library.upload(new, box)
 
     def is_at(self, given: Any) -> bool:
         """Whether that is the same memory, which can be written to."""
@@ -124,26 +134,45 @@ class DeviceArrays(Remote):
         return copies if self.is_listed else copies[0].reshape(self.shape)
 
     def _write(self, places: np.ndarray, values: np.ndarray) -> None:
-        """It is read back through the binding, until one that changed something has lasted, or always with a setter."""
-        binding, library = self._binding, self.library
-        proves = binding.writes_may_fail and not binding.setter and self._read(places).tobytes() != values.tobytes()
-        for row, chosen, own in self._by_array(places):
-            with library.using(self._arrays[row]):
-                self._arrays[row] = library.put(self._arrays[row], own, values[chosen])
+        with self._writing(lambda it: it._read(places), values):
+            for row, chosen, own in self._by_array(places):
+                self._arrays[row] = self.library.put(self._arrays[row], own, values[chosen])
+
+    @contextmanager
+    def _writing(self, read: Callable[[DeviceArrays], np.ndarray], values: np.ndarray) -> Iterator[None]:
+        """A write is read back through the binding: with a setter always, and otherwise until a change has lasted."""
+
+        def has_them(arrays: DeviceArrays) -> bool:
+            bits = f"u{self.dtype.itemsize}"
+            return arrays.shape == self.shape and bool((read(arrays).view(bits) == values.view(bits)).all())
+
+        binding = self._binding
+        proves = binding.writes_may_fail and not binding.setter and not has_them(self)
+        with self.library.using(self._first):
+            yield
         self._wait()
         if binding.setter:
             binding.setter(list(self._arrays) if self.is_listed else self._arrays[0])
         if binding.writes_may_fail:
             with suppress(Unusable):
-                again = self._like(binding.ask())
-                if again.shape == self.shape and again._read(places).tobytes() == values.tobytes():
+                if has_them(self._like(binding.ask())):
                     binding.writes_may_fail = not proves
                     return
             raise self._misfit(_LOST if binding.setter else COPY)
 
+    def _box(self, index: Any) -> Any:
+        """A view of the cells, if they are a box of one patch that can be written in place. It needs no places."""
+        if type(index) is not tuple or len(index[0]) > 1 or self._binding.setter or not self.library.is_mutable:
+            return None
+        return self.as_given()[index[0][0]][(None, *index[1:])]
+
+    @property
+    def _first(self) -> Any:
+        return next(it for it in self._arrays if it is not None)
+
     def _wait(self) -> None:
         """The solver's next kernel may be on any stream."""
-        self.library.wait(next(it for it in self._arrays if it is not None))
+        self.library.wait(self._first)
 
     def _like(self, given: Any) -> DeviceArrays:
         return DeviceArrays(given, self.dtype, self._binding, self._lone_ndim, self._misfit)
