@@ -48,7 +48,25 @@ def test_every_reply_is_of_one_step_while_cells_are_refined_and_change_ranks(run
         probe, line = bay.probe("depth - number * 0", (1.3, 6.1)), bay.line("heat", (0, 4), (8, 4), 9)
         assert probe.value == pytest.approx(plane(np.array(probe.position)) + probe.step, rel=1e-14)
         assert line.value.tolist() == [None if x == 4 else 1 + 2 * x + line.step for x in range(9)]
+        several = bay.probe("heat", [(8, 8), (4, 4)])
+        assert several.value.tolist() == [15 + several.step, None]
         wait_until(lambda: bay.area().step > line.step)  # noqa: B023
+
+
+def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run):
+    bay, gauges = run["bay"], [(0, 0), (4, 4), (6, 2), (8, 8)]
+    began = bay.track("coldest", "heat * 2", "min", shape=(8, 8)).wait().step
+    run.record("gauges", "bay", "probe", {"field": "heat", "at": gauges}).wait()
+    run.record("mean", "bay", "mean", {"field": "heat", "where": "heat > -9"}).wait()
+    wait_until(lambda: len(run.series("mean").steps) > 6)
+    means, gauged, coldest = run.series("mean"), run.series("gauges"), bay.tracked("coldest")
+    for name in ("coldest", "gauges", "mean"):
+        run.forget(name).wait()
+    np.testing.assert_allclose(means.values, 9 + means.steps, rtol=1e-13)
+    expected = np.add.outer(gauged.steps, [3, np.nan, 14, 15])
+    np.testing.assert_array_equal(np.ma.filled(gauged.values, np.nan), expected)
+    np.testing.assert_array_equal(coldest.mask, ISLAND)
+    np.testing.assert_allclose(coldest.value[~ISLAND], 2 * (plane(CENTRES[~ISLAND]) + began), rtol=1e-14)
 
 
 def test_a_gather_opens_in_vtk_and_gdal_with_the_same_integrals(run, tmp_path):
@@ -102,6 +120,11 @@ def test_writes_reach_owners_and_ghosts_alike(run):
     labelled = xarray.DataArray([[7.0, 8], [9, 10]], {"y": [7.5, 6.5], "x": [5.5, 6.5]})
     bed.scatter("heat", labelled).wait()
     assert [bed.probe("heat", at).value for at in ((5, 6), (6, 6), (5, 8), (6, 7), (7, 7))] == [9, 10, 7, 8, 5]
+    run.command_all(
+        [("bed", "set", {"field": "heat", "value": 1}), ("bed", "add", {"field": "heat", "value": 2})]
+    ).wait()
+    districts = {"type": "FeatureCollection", "features": [{"type": "Feature", "properties": {}, "geometry": wedge}]}
+    assert bed.totals(districts, "heat", "mean").value["value"].tolist() == [pytest.approx(3)]
     assert bed.max("strays").value == 0
 
 

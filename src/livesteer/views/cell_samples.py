@@ -182,8 +182,11 @@ class _Sampling(PartsView):
         return result | sampling.masked(values, missing)  # type: ignore[arg-type]
 
 
-def _cover_of(spec: ObjectSpec, box: Any) -> int:
-    (x0, y0, x1, y1), reach = box, _reach(spec.domain)
+def _cover_of(spec: ObjectSpec, places: Places) -> int:
+    reach = _reach(spec.domain)
+    if places[0] != "grid":
+        return cover.of_tiles(cover.tiles_near(spec.domain, *positions(places)[:2], reach))
+    x0, y0, x1, y1 = places[1:5]
     return cover.of_box(spec, (x0 - reach, y0 - reach, x1 + reach, y1 + reach))
 
 
@@ -192,20 +195,25 @@ def _reach(domain: Any) -> float:
 
 
 class Probe(_Sampling):
-    """The value at a point."""
+    """The value at a point, or the values at a list of points."""
 
     params: ClassVar = sampling.Probe.params
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        args = check(spec, self.params, args)
-        (x, y), (x0, y0, x1, y1) = args["at"], spec.domain
-        if max(x0 - x, x - x1) > margin_of(x0, x1) or max(y0 - y, y - y1) > margin_of(y0, y1):
-            raise BadRequest(f"the point {args['at']} is outside the domain of {spec.name}, {list(spec.domain)}")
-        tiles = _cover_of(spec, (x, y, x, y))
-        args = self.ask(spec, args, ("points", struct.pack("2d", x, y)), tiles)
-        return Plan(args, tiles, 1, 10 * QUERY_S, SMALL_REPLY_BYTES)
+        several = sampling.several_points(spec, args.get("at"))
+        args = check(spec, self.params, args | {"at": several[0]} if several else args)
+        points, (x0, y0, x1, y1) = several or [args["at"]], spec.domain
+        across, up = margin_of(x0, x1), margin_of(y0, y1)
+        for x, y in points:
+            if max(x0 - x, x - x1) > across or max(y0 - y, y - y1) > up:
+                raise BadRequest(f"the point {[x, y]} is outside the domain of {spec.name}, {list(spec.domain)}")
+        places = "points", np.array(points, np.float64).tobytes()
+        args = self.ask(spec, args | {"several": bool(several)}, places, tiles := _cover_of(spec, places))
+        return Plan(args, tiles, len(points), 10 * QUERY_S, SMALL_REPLY_BYTES + 64 * len(points))
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
+        if args["several"]:
+            return self.unpacked(self.packed(spec, partials, args, silent), -1)
         result, formula = self.unpacked(self.packed(spec, partials, args, silent), ()), resolve(spec, args["field"])
         result = {key: it.item() if isinstance(it, np.ndarray) else it for key, it in result.items()}
         if result.get("mask"):
@@ -228,7 +236,7 @@ class Line(_Sampling):
         corners, samples = [args["start"], *via, args["end"]], args["samples"]
         places = "line", np.array(corners, np.float64).tobytes(), samples
         args["length"] = sum(map(math.dist, corners, corners[1:]))
-        tiles = cover.of_tiles(cover.tiles_near(spec.domain, *positions(places)[:2], _reach(spec.domain)))
+        tiles = _cover_of(spec, places)
         cost_s, size = 10 * QUERY_S + 8 * SAMPLE_S * samples, SMALL_REPLY_BYTES + 18 * samples + 128 * len(via)
         return Plan(self.ask(spec, args, places, tiles), tiles, samples, cost_s, size)
 
@@ -261,7 +269,8 @@ class Window(_Sampling):
         region = args["region"]
         frame, (rows, columns) = list(Region.from_wire(region).bounds), args["shape"]
         args |= {"frame": frame, "cut": (region, 0.0, (0, 1, 2)) if type(region) is dict else None, "plane": {}}
-        args = self.ask(spec, args, ("grid", *frame, rows, columns), tiles := _cover_of(spec, frame))
+        places = ("grid", *frame, rows, columns)
+        args = self.ask(spec, args, places, tiles := _cover_of(spec, places))
         args["asked"][2:4] = kind, _ = window.form_of(args, args["asked"][2])
         cost_s = 10 * QUERY_S + SAMPLE_S * rows * columns / likely_nodes(tiles, nodes)
         size = (10 if args["dtype"] == "exact" or kind != formats.FLOAT32 else 6) * rows * columns

@@ -70,6 +70,9 @@ class _OverCells(reductions.OverCells):
         share = min(1.0, nodes * tiles.bit_count() / cover.SIDE**2)
         return Plan(args, tiles, None, 10 * QUERY_S + _SCAN_S * share, SMALL_REPLY_BYTES)
 
+    def in_one_round(self, spec: ObjectSpec, plan: Plan, covering: bytes) -> Plan:
+        return plan
+
     def answer(self, pieces: CellsPieces, args: dict[str, Any]) -> tuple[Any, int]:
         (field, where), on_vertices, region = args["sources"], args["on_vertices"], args["region"]
         how, tallies = (on_vertices, not self.sign, args["globe"] and tuple(args["globe"])), []
