@@ -349,20 +349,19 @@ PyObject *py_trace(PyObject *module, PyObject *args);
 typedef struct {
     int32_t level, first[2], end[2];     /* columns, and then rows */
     const int32_t *sources, *source_rows; /* each one's slot in the block, or NULL if the slots are the samples */
-    const char *values;
-    size_t pitch;
-    Kind kind;
+    size_t start, pitch;                  /* the part's slots before its first, and its slots in a row */
 } Spread;
 
-INLINE const char *spread_row(const Spread *block, int32_t row) {
+INLINE size_t spread_row(const Spread *block, int32_t row) {
     row -= block->first[1];
-    return block->values + block->pitch * (block->source_rows ? block->source_rows[row] : row);
+    return block->start + block->pitch * (block->source_rows ? block->source_rows[row] : row);
 }
 
 typedef int BlockTaker(void *task, const Spread *block);
 
-/* `window` is a tuple of a grid, a question of this shape, and its parts. */
+/* `window` is a tuple of a grid, a question of this shape, and parts from `py_sample`. */
 int spread_blocks(PyObject *window, Py_ssize_t rows, Py_ssize_t columns, BlockTaker *take, void *task);
+PyObject *py_sample(PyObject *module, PyObject *args);
 PyObject *py_paint(PyObject *module, PyObject *args);
 int round_part(Output *out, size_t start, size_t width, double step);
 PyObject *py_unround(PyObject *module, PyObject *args);
@@ -370,7 +369,7 @@ PyObject *py_unround(PyObject *module, PyObject *args);
 /* ---- tracks.c ---- */
 
 PyObject *py_fold(PyObject *module, PyObject *args);
-PyObject *py_fold_points(PyObject *module, PyObject *args);
+PyObject *py_route(PyObject *module, PyObject *args);
 PyObject *py_block_places(PyObject *module, PyObject *args);
 PyObject *py_merge_tiles(PyObject *module, PyObject *args);
 

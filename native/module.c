@@ -24,11 +24,12 @@ SHIELDED(cover_points)
 SHIELDED(cut)
 SHIELDED(evaluate)
 SHIELDED(fold)
-SHIELDED(fold_points)
 SHIELDED(join)
 SHIELDED(match_points)
 SHIELDED(merge_tiles)
 SHIELDED(paint)
+SHIELDED(route)
+SHIELDED(sample)
 SHIELDED(select)
 SHIELDED(tally_points)
 SHIELDED(trace)
@@ -66,7 +67,6 @@ static PyMethodDef functions[] = {
     {"extent", (PyCFunction)(void (*)(void))py_extent, METH_FASTCALL},
     {"fingerprint", py_fingerprint, METH_O},
     {"fold", shielded_fold, METH_VARARGS},
-    {"fold_points", shielded_fold_points, METH_VARARGS},
     {"grid", py_grid, METH_VARARGS},
     {"guard_forks", py_guard_forks, METH_O},
     {"held_s", py_held_s, METH_NOARGS},
@@ -79,6 +79,8 @@ static PyMethodDef functions[] = {
     {"queued_s", py_queued_s, METH_NOARGS},
     {"rows", py_rows, METH_O},
     {"same_cells", py_same_cells, METH_VARARGS},
+    {"route", shielded_route, METH_VARARGS},
+    {"sample", shielded_sample, METH_VARARGS},
     {"select", shielded_select, METH_VARARGS},
     {"spans", py_spans, METH_O},
     {"split", py_split, METH_VARARGS},

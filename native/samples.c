@@ -62,6 +62,7 @@ struct Sampling {
     int64_t *offsets;      /* room for two rows */
     Output items;
     uint64_t samples;
+    PyObject *sources, *columns; /* for `py_sample`, which reads these in place of the question's field */
 };
 
 INLINE size_t width_of(Kind kind) { return kind == F4 ? 4 : 8; }
@@ -168,21 +169,23 @@ static int read_items(const Sampling *sampling, Field *field, Kind kind, char *t
 
 static int gather(void *sampling, Field *field, char *to) { return read_items(sampling, field, F8, to); }
 
+/* Of a field that is no expression. */
+static int read_input(Sampling *sampling, Field *field, Kind kind, size_t count, char *to) {
+    Py_buffer derived;
+    if (!field_has_function(field)) return read_items(sampling, field, kind, to);
+    if (field_derive(field, gather, sampling, count, &derived)) return -1;
+    for (size_t at = 0; at < count; at++) convert(F8, (char *)derived.buf + 8 * at, kind, to + at * width_of(kind));
+    PyBuffer_Release(&derived);
+    return 0;
+}
+
 static int work_out(Sampling *sampling, Program *program, size_t count, char *to) {
     Kind kind = sampling->question->body.kind;
     Input *inputs = program->inputs, *end = inputs + program->head.inputs;
     for (Input *input = inputs; input < end; input++) {
         char *values = scratch_take(&sampling->question->scratch, count, sizeof(double));
-        Py_buffer derived;
-        if (!values) return -1;
+        if (!values || read_input(sampling, input->field, input->kind, count, values)) return -1;
         input->values = (double *)values, input->ahead = 0;
-        if (!field_has_function(input->field)) {
-            if (read_items(sampling, input->field, input->kind, values)) return -1;
-        } else {
-            if (field_derive(input->field, gather, sampling, count, &derived)) return -1;
-            memcpy(values, derived.buf, derived.len);
-            PyBuffer_Release(&derived);
-        }
     }
     double values[SAMPLES_A_BREATH];
     for (size_t some; (some = least(count, SAMPLES_A_BREATH)); count -= some, to += some * width_of(kind)) {
@@ -200,13 +203,47 @@ static int read_values(Sampling *sampling, size_t count, char *to) {
     const Question *question = sampling->question;
     Kind kind = question->body.kind;
     Field *field = field_named(sampling->mesh, question->names, question->body.name_size);
-    Py_buffer derived;
     if (!field) return -1;
     if (field_program(field)) return work_out(sampling, field_program(field), count, to);
-    if (!field_has_function(field)) return read_items(sampling, field, kind, to);
-    if (field_derive(field, gather, sampling, count, &derived)) return -1;
-    for (size_t at = 0; at < count; at++) convert(F8, (char *)derived.buf + 8 * at, kind, to + at * width_of(kind));
-    PyBuffer_Release(&derived);
+    return read_input(sampling, field, kind, count, to);
+}
+
+/* Fills `sampling->columns` with a column of doubles for each source. A field that several use is read once. */
+static int read_columns(Sampling *sampling, size_t count) {
+    Py_ssize_t sources = PyTuple_GET_SIZE(sampling->sources), room = 0, known = 0, size;
+    Field **fields = scratch_take(&sampling->question->scratch, sources + 1, sizeof *fields);
+    for (Py_ssize_t at = 0; fields && at < sources; at++) {
+        char *text;
+        if (PyBytes_AsStringAndSize(PyTuple_GET_ITEM(sampling->sources, at), &text, &size) ||
+            !(fields[at] = field_named(sampling->mesh, text, size)))
+            return -1;
+        room += 1 + (field_program(fields[at]) ? field_program(fields[at])->head.inputs : 0);
+    }
+    Input *read = fields ? scratch_take(&sampling->question->scratch, room + 1, sizeof *read) : NULL;
+    size = room * count * sizeof(double);
+    if (!read || (PyByteArray_GET_SIZE(sampling->columns) < size && PyByteArray_Resize(sampling->columns, 2 * size)))
+        return -1;
+    double *columns = (double *)PyByteArray_AS_STRING(sampling->columns), *spare = columns + sources * count;
+    for (Py_ssize_t at = 0; at < sources; at++) {
+        if (field_program(fields[at])) continue;
+        read[known++] = (Input){F8, .field = fields[at], .values = columns + at * count};
+        if (read_input(sampling, fields[at], F8, count, (char *)(columns + at * count))) return -1;
+    }
+    for (Py_ssize_t at = 0; at < sources; at++) {
+        Program *program = field_program(fields[at]);
+        if (!program) continue;
+        for (Input *input = program->inputs; input < program->inputs + program->head.inputs; input++) {
+            Input *same = read;
+            while (same < read + known && (same->field != input->field || same->kind != input->kind)) same++;
+            if (same == read + known) {
+                if (read_input(sampling, input->field, input->kind, count, (char *)spare)) return -1;
+                read[known++] = (Input){input->kind, .field = input->field, .values = spare};
+                spare += count;
+            }
+            input->values = same->values, input->ahead = 0;
+        }
+        program_run(program, 0, count, columns + at * count);
+    }
     return 0;
 }
 
@@ -243,7 +280,7 @@ static int add_part(Sampling *sampling, Output *out) {
             item->pitch = it->box.hi[0] - it->box.lo[0];
             item->offset = values + (item->first[1] - it->box.lo[1]) * item->pitch + item->first[0] - it->box.lo[0];
         }
-    size_t size = sizeof(SamplesHead) + blocks * sizeof(Block) + values * width;
+    size_t size = sizeof(SamplesHead) + blocks * sizeof(Block) + (sampling->sources ? 0 : values * width);
     if (size > 1 << 27) return usage_error("the answer would take %zu bytes; ask for fewer samples", size);
     char *to = output_extend(out, size);
     if (!to) return -1;
@@ -253,7 +290,8 @@ static int add_part(Sampling *sampling, Output *out) {
         Block block = {it->level, {it->box.lo[0], it->box.lo[1]}, {it->box.hi[0] - 1, it->box.hi[1] - 1}};
         to = mempcpy(to, &block, sizeof block);
     }
-    return read_values(sampling, values, to);
+    if (!sampling->sources) return read_values(sampling, values, to);
+    return read_columns(sampling, sampling->samples = values);
 }
 
 static int conclude(Sampling *sampling, int status, Output *out, uint64_t *area) {
@@ -594,10 +632,12 @@ static int drop_covered(Sampling *sampling) {
     return status;
 }
 
-int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
+static int sample_window(Mesh *mesh, Question *question, PyObject *sources, PyObject *columns, Output *out,
+                         uint64_t *area) {
     Item usual[ITEMS_USUAL];
     int64_t origins[LEVELS_MAX][2];
     Sampling sampling = {mesh, question, read_window, .origins = origins, .items = {(char *)usual, 0, sizeof usual}};
+    sampling.sources = sources, sampling.columns = columns;
     if (!next_patch(mesh->table, NULL, &question->body.reach)) return 0;
     int status = lay_axes(mesh->table->grid, question, sampling.axes);
     if (status <= 0) return status;
@@ -614,6 +654,30 @@ int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     return round_part(out, start, width_of(question->body.kind), ldexp(1, question->body.exponent));
 }
 
+int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
+    return sample_window(mesh, question, NULL, NULL, out, area);
+}
+
+PyObject *py_sample(PyObject *module, PyObject *args) {
+    PyObject *pieces, *sources, *columns;
+    const char *data;
+    Py_ssize_t size;
+    Question question;
+    if (!PyArg_ParseTuple(args, "Oy#O!Y", &pieces, &data, &size, &PyTuple_Type, &sources, &columns) ||
+        question_open(&question, data, size))
+        return NULL;
+    Breath breath = {Py_None};
+    Mesh mesh = {Py_NewRef(pieces), attribute(pieces, NAME("table")), .breath = &breath};
+    Output out = {0};
+    uint64_t slots = 0;
+    question.body.flags &= ~ROUNDING;
+    if (mesh.table_owner && (mesh.table = table_of(mesh.table_owner)))
+        sample_window(&mesh, &question, sources, columns, &out, &slots);
+    mesh_close(&mesh);
+    scratch_free(&question.scratch);
+    return Py_BuildValue("NK", output_finish(&out), (unsigned long long)slots);
+}
+
 /* ---- Making the picture ---- */
 
 typedef struct {
@@ -622,8 +686,8 @@ typedef struct {
     int32_t *sources; /* room for a row and a column */
     BlockTaker *take;
     void *task;
-    Kind kind;
     size_t width;
+    const char *slots; /* of the part that is being painted */
     char *values;
     uint8_t *levels;    /* of each sample: one more than its cell's, or 0 if it is missing */
     const char *silent; /* the cover of the nodes that did not answer, or NULL */
@@ -640,7 +704,7 @@ static int paint_spread(void *task, const Spread *block) {
     int32_t count = block->end[0] - block->first[0];
     const char *before = NULL;
     for (int32_t row = block->first[1]; row < block->end[1]; row++) {
-        const char *slots = spread_row(block, row);
+        const char *slots = canvas->slots + width * spread_row(block, row);
         size_t at = row * columns + block->first[0];
         char *to = canvas->values + at * width;
         if (!block->sources || slots == before)
@@ -658,7 +722,7 @@ static int paint_spread(void *task, const Spread *block) {
     return 0;
 }
 
-static int spread_block(Canvas *canvas, const Block *block, const char *values) {
+static int spread_block(Canvas *canvas, const Block *block, size_t start) {
     const Level *level = &canvas->grid->level[block->level];
     int64_t origin[2];
     int32_t first[2], end[2];
@@ -682,9 +746,8 @@ static int spread_block(Canvas *canvas, const Block *block, const char *values) 
             slots[at - first[side]] = coarsen(level, axis->axis, axis->cells[at]) - origin[side];
         sources[side] = slots;
     }
-    size_t pitch = (block->last[0] - block->first[0] + 1) * canvas->width;
-    Spread spread = {block->level, {first[0], first[1]}, {end[0], end[1]}, sources[0], sources[1], values, pitch,
-                     canvas->kind};
+    size_t pitch = block->last[0] - block->first[0] + 1;
+    Spread spread = {block->level, {first[0], first[1]}, {end[0], end[1]}, sources[0], sources[1], start, pitch};
     return canvas->take(canvas->task, &spread);
 }
 
@@ -694,14 +757,15 @@ static int paint_part(Canvas *canvas, const char *data, size_t size, int level) 
     SamplesHead head = LOAD(SamplesHead, data);
     size_t at = sizeof head + (size_t)head.blocks * sizeof(Block);
     if (at > size) return malformed();
-    for (size_t number = 0; number < head.blocks; number++) {
+    canvas->slots = data + at;
+    for (size_t number = 0, start = 0; number < head.blocks; number++) {
         Block block = LOAD(Block, data + sizeof head + number * sizeof block);
         int64_t columns = block.last[0] - block.first[0] + 1, rows = block.last[1] - block.first[1] + 1;
         if (block.level >= canvas->grid->levels || columns < 1 || rows < 1 ||
             columns * rows * canvas->width > size - at)
             return malformed();
-        if ((level < 0 || block.level == level) && spread_block(canvas, &block, data + at)) return -1;
-        at += columns * rows * canvas->width;
+        if ((level < 0 || block.level == level) && spread_block(canvas, &block, start)) return -1;
+        start += columns * rows, at += columns * rows * canvas->width;
     }
     return 0;
 }
@@ -745,7 +809,6 @@ static void withdraw(const Canvas *canvas, const Question *question) {
 
 static int spread_question(Canvas *canvas, Question *question, PyObject *parts, bool by_level) {
     const QuestionBody *body = &question->body;
-    canvas->kind = body->kind, canvas->width = width_of(body->kind);
     canvas->axes[0].count = body->samples[0], canvas->axes[1].count = body->samples[1];
     int status = body->segments ? 1 : lay_axes(canvas->grid, question, canvas->axes);
     if (status <= 0) return status;
@@ -779,6 +842,7 @@ static int paint_question(Canvas *canvas, Question *question, PyObject *parts, P
     Py_ssize_t count = (Py_ssize_t)body->samples[0] * body->samples[1];
     if (levels->len != count || values->len != count * (Py_ssize_t)width_of(body->kind)) return malformed();
     canvas->values = values->buf, canvas->levels = levels->buf, canvas->take = paint_spread, canvas->task = canvas;
+    canvas->width = width_of(body->kind);
     memset(canvas->levels, 0, count);
     return spread_question(canvas, question, parts, body->flags & NESTED);
 }

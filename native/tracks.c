@@ -4,6 +4,7 @@
 #define TILE_COLUMNS 32
 #define TILE_ROWS 8
 #define TILE_SAMPLES (TILE_ROWS * TILE_COLUMNS)
+#define ROUTES_AHEAD 64
 
 typedef enum { MAX, MIN, FIRST, DURATION } How;
 enum { BLANK, USED, FRESH };
@@ -12,30 +13,27 @@ typedef struct {
     double value[TILE_SAMPLES], other[TILE_SAMPLES];
 } Tile;
 
+/* Where one sample is read, and where its `value` is, in doubles from the first tile. */
+typedef struct {
+    uint32_t slot, place;
+} Route;
+
 typedef struct {
     int how;
     Py_ssize_t rows, columns;
     Py_buffer memory, states;
-    double time, elapsed;
-    int min_level;
-    Py_buffer finest; /* the level that counts at each sample, if that isn't the only one there */
-    double *line;     /* room for a row */
 } Track;
 
 static int track_check(const Track *track) {
-    Py_ssize_t samples = track->rows * track->columns, count = track->states.len;
+    Py_ssize_t count = track->states.len;
     bool sound = track->how >= MAX && track->how <= DURATION && track->rows > 0 && track->columns > 0 &&
                  track->rows <= 1 << 16 && track->columns <= 1 << 16 &&
                  count == ((track->rows - 1) / TILE_ROWS + 1) * ((track->columns - 1) / TILE_COLUMNS + 1) &&
-                 track->memory.len == count * (Py_ssize_t)sizeof(Tile) &&
-                 (!track->finest.len || track->finest.len == samples);
+                 track->memory.len == count * (Py_ssize_t)sizeof(Tile);
     return sound ? 0 : malformed();
 }
 
-static PyObject *track_close(Track *track, int status) {
-    PyBuffer_Release(&track->memory), PyBuffer_Release(&track->states), PyBuffer_Release(&track->finest);
-    return status ? NULL : Py_NewRef(Py_None);
-}
+static void track_close(Track *track) { PyBuffer_Release(&track->memory), PyBuffer_Release(&track->states); }
 
 #define TRACK_FORMAT "(innw*w*)"
 #define TRACK_MEMBERS(track) &track.how, &track.rows, &track.columns, &track.memory, &track.states
@@ -49,10 +47,6 @@ INLINE Tile *open_tile(const Track *track, size_t number, uint8_t state) {
     return tile;
 }
 
-INLINE size_t tile_number(const Track *track, int64_t row, int64_t column) {
-    return row / TILE_ROWS * ((track->columns - 1) / TILE_COLUMNS + 1) + column / TILE_COLUMNS;
-}
-
 /* Nothing is rounded away, so the order of the terms doesn't matter. */
 INLINE void add_exactly(double *sum, double *rest, double term) {
     double total = *sum + term, taken = total - *sum;
@@ -60,104 +54,121 @@ INLINE void add_exactly(double *sum, double *rest, double term) {
     *sum = total;
 }
 
-INLINE void fold_one(How how, double time, double elapsed, double sample, double *value, double *other) {
-    if (how == MAX || how == MIN) {
-        if (how == MAX ? sample <= *value : sample >= *value) return;
-        if (!isnan(sample))
-            *value = sample, *other = time;
-        else if (isnan(*other))
-            *other = INFINITY;
-        return;
+/* Notes that these samples have been sampled. */
+static int open_routes(const Track *track, const Route *routes, size_t count) {
+    for (const Route *it = routes; it < routes + count; it++) {
+        size_t number = it->place / (2 * TILE_SAMPLES), at = it->place % TILE_SAMPLES;
+        if (number >= (size_t)track->states.len) return malformed();
+        if (it + ROUTES_AHEAD < routes + count)
+            __builtin_prefetch((double *)track->memory.buf + it[ROUTES_AHEAD].place + TILE_SAMPLES);
+        Tile *tile = open_tile(track, number, FRESH);
+        if (!isnan(tile->other[at])) continue;
+        if (track->how == DURATION) tile->value[at] = 0;
+        tile->other[at] = track->how == DURATION ? 0 : INFINITY;
     }
-    if (isnan(*other)) *value = how == FIRST ? NAN : 0, *other = how == FIRST ? INFINITY : 0;
-    if (!islessgreater(sample, 0.0)) return;
-    if (how == DURATION)
-        add_exactly(value, other, elapsed);
-    else if (*other == INFINITY)
-        *value = 1, *other = time;
+    return 0;
 }
 
-INLINE void fold_row(const Track *track, How how, int64_t row, int64_t first, int64_t end, const char *samples) {
-    double time = track->time, elapsed = track->elapsed;
-    size_t number = tile_number(track, row, first);
-    for (int64_t column = first, count; column < end; column += count, samples += count * sizeof(double)) {
-        Tile *tile = open_tile(track, number++, FRESH);
-        size_t start = row % TILE_ROWS * TILE_COLUMNS + column % TILE_COLUMNS;
-        double *value = tile->value + start, *other = tile->other + start;
-        count = least(end - column, TILE_COLUMNS - column % TILE_COLUMNS);
-        for (int64_t at = 0; at < count; at++)
-            fold_one(how, time, elapsed, LOAD(double, samples + at * sizeof(double)), value + at, other + at);
-    }
-}
+typedef struct {
+    const Route *routes;
+    size_t count, slots;
+    double time, elapsed;
+} Step;
 
-/* Of doubles that lie side by side. */
-static void fold_run(const Track *track, int64_t row, int64_t first, int64_t end, const char *samples) {
-    switch (track->how) {
-    case MAX: return fold_row(track, MAX, row, first, end, samples);
-    case MIN: return fold_row(track, MIN, row, first, end, samples);
-    case FIRST: return fold_row(track, FIRST, row, first, end, samples);
-    default: return fold_row(track, DURATION, row, first, end, samples);
-    }
-}
-
-static int fold_block(void *task, const Spread *block) {
-    const Track *track = task;
-    int32_t first = block->first[0], end = block->end[0];
-    const char *before = NULL, *samples = NULL;
-    for (int32_t row = block->first[1]; block->level >= track->min_level && row < block->end[1]; row++) {
-        const char *slots = spread_row(block, row);
-        if (!block->sources && block->kind == F8) {
-            samples = slots;
-        } else if (slots != before) {
-            size_t width = block->kind == F4 ? 4 : 8;
-            for (int32_t at = 0; at < end - first; at++)
-                track->line[at] = load(block->kind, slots + width * (block->sources ? block->sources[at] : at));
-            before = slots, samples = (char *)track->line;
-        }
-        if (!track->finest.len) {
-            fold_run(track, row, first, end, samples);
-            continue;
-        }
-        const uint8_t *finest = (uint8_t *)track->finest.buf + row * track->columns;
-        for (int32_t from = first, to; from < end; from = to + 1) {
-            for (to = from; to < end && finest[to] <= block->level;) to++;
-            if (from < to) fold_run(track, row, from, to, samples + (from - first) * sizeof(double));
+INLINE int fold_as(How how, const Track *track, Step step, const double *samples) {
+    double *values = track->memory.buf, *others = values + TILE_SAMPLES;
+    size_t places = track->memory.len / sizeof(double) - TILE_SAMPLES;
+    for (size_t at = 0; at < step.count; at++) {
+        Route it = step.routes[at];
+        if (it.slot >= step.slots || it.place >= places) return malformed();
+        size_t later = step.routes[least(at + ROUTES_AHEAD, step.count - 1)].place;
+        __builtin_prefetch((how == FIRST ? others : values) + later);
+        if (how == DURATION) __builtin_prefetch(others + later);
+        double sample = samples[it.slot], *value = values + it.place, *other = others + it.place;
+        if (how == MAX || how == MIN) {
+            if (!(how == MAX ? sample <= *value : sample >= *value) && !isnan(sample))
+                *value = sample, *other = step.time;
+        } else if (islessgreater(sample, 0.0)) {
+            if (how == DURATION)
+                add_exactly(value, other, step.elapsed);
+            else if (*other == INFINITY)
+                *value = 1, *other = step.time;
         }
     }
     return 0;
 }
 
-PyObject *py_fold(PyObject *module, PyObject *args) {
-    Track track;
-    PyObject *window;
-    if (!PyArg_ParseTuple(args, TRACK_FORMAT "ddOiy*", TRACK_MEMBERS(track), &track.time, &track.elapsed, &window,
-                          &track.min_level, &track.finest))
-        return NULL;
-    Scratch *scratch = NULL;
-    int status = track_check(&track) || !(track.line = scratch_take(&scratch, track.columns, sizeof(double))) ||
-                 spread_blocks(window, track.rows, track.columns, fold_block, &track);
-    scratch_free(&scratch);
-    return track_close(&track, status);
+static int fold_track(const Track *track, Step step, const double *samples) {
+    switch (track->how) {
+    case MAX: return fold_as(MAX, track, step, samples);
+    case MIN: return fold_as(MIN, track, step, samples);
+    case FIRST: return fold_as(FIRST, track, step, samples);
+    default: return fold_as(DURATION, track, step, samples);
+    }
 }
 
-PyObject *py_fold_points(PyObject *module, PyObject *args) {
-    Track track = {0};
-    Py_buffer places, samples;
-    if (!PyArg_ParseTuple(args, TRACK_FORMAT "ddy*y*", TRACK_MEMBERS(track), &track.time, &track.elapsed, &places,
-                          &samples))
+PyObject *py_fold(PyObject *module, PyObject *args) {
+    PyObject *tracks;
+    Py_buffer routes, columns;
+    Py_ssize_t slots;
+    Step step;
+    int opening;
+    if (!PyArg_ParseTuple(args, "O!y*py*ndd", &PyTuple_Type, &tracks, &routes, &opening, &columns, &slots, &step.time,
+                          &step.elapsed))
         return NULL;
-    int status = places.len == samples.len && places.len % 8 == 0 ? track_check(&track) : malformed();
-    for (Py_ssize_t at = 0, count; !status && at < places.len; at += 8 * count) {
-        int64_t place = LOAD(int64_t, (char *)places.buf + at), column = place % track.columns;
-        for (count = 1; at + 8 * count < places.len && column + count < track.columns; count++)
-            if (LOAD(int64_t, (char *)places.buf + at + 8 * count) != place + count) break;
-        if (place < 0 || place >= track.rows * track.columns)
-            status = malformed();
-        else
-            fold_run(&track, place / track.columns, column, column + count, (char *)samples.buf + at);
+    step.routes = routes.buf, step.count = routes.len / sizeof(Route), step.slots = slots;
+    Py_ssize_t count = PyTuple_GET_SIZE(tracks);
+    bool sound = slots >= 0 && slots <= columns.len / 8 / most(count, 1) && (uintptr_t)columns.buf % 8 == 0;
+    int status = sound && (uintptr_t)routes.buf % 4 == 0 ? 0 : malformed();
+    for (Py_ssize_t at = 0; !status && at < count; at++) {
+        Track track;
+        if ((status = !PyArg_Parse(PyTuple_GET_ITEM(tracks, at), TRACK_FORMAT, TRACK_MEMBERS(track)))) break;
+        status = track_check(&track) || (opening && open_routes(&track, step.routes, step.count)) ||
+                 fold_track(&track, step, (double *)columns.buf + at * slots);
+        track_close(&track);
     }
-    PyBuffer_Release(&places), PyBuffer_Release(&samples);
-    return track_close(&track, status);
+    PyBuffer_Release(&routes), PyBuffer_Release(&columns);
+    return status ? NULL : Py_NewRef(Py_None);
+}
+
+typedef struct {
+    Py_ssize_t columns;
+    int min_level;
+    Py_buffer finest;
+    Output out;
+} Routing;
+
+static int route_block(void *task, const Spread *block) {
+    Routing *routing = task;
+    uint32_t first = block->first[0], end = block->end[0], across = (routing->columns - 1) / TILE_COLUMNS + 1;
+    if (block->level < routing->min_level || first >= end || block->first[1] >= block->end[1]) return 0;
+    size_t room = (size_t)(end - first) * (block->end[1] - block->first[1]);
+    Route *to = (Route *)output_extend(&routing->out, room * sizeof *to);
+    if (!to) return -1;
+    for (uint32_t row = block->first[1]; row < (uint32_t)block->end[1]; row++) {
+        const uint8_t *finest = routing->finest.len ? (uint8_t *)routing->finest.buf + row * routing->columns : NULL;
+        uint32_t slot = spread_row(block, row);
+        uint32_t place = row / TILE_ROWS * across * 2 * TILE_SAMPLES + row % TILE_ROWS * TILE_COLUMNS;
+        for (uint32_t column = first; column < end; column++)
+            if (!finest || finest[column] <= block->level)
+                *to++ = (Route){slot + (block->sources ? (uint32_t)block->sources[column - first] : column - first),
+                                place + column / TILE_COLUMNS * 2 * TILE_SAMPLES + column % TILE_COLUMNS};
+    }
+    routing->out.size = (char *)to - routing->out.data;
+    return 0;
+}
+
+PyObject *py_route(PyObject *module, PyObject *args) {
+    PyObject *window;
+    Py_ssize_t rows;
+    Routing it = {0};
+    if (!PyArg_ParseTuple(args, "Onniy*", &window, &rows, &it.columns, &it.min_level, &it.finest)) return NULL;
+    if (it.finest.len && it.finest.len != rows * it.columns)
+        malformed();
+    else
+        spread_blocks(window, rows, it.columns, route_block, &it);
+    PyBuffer_Release(&it.finest);
+    return output_finish(&it.out);
 }
 
 static int list_block(void *out, const Spread *block) {
@@ -200,5 +211,6 @@ PyObject *py_merge_tiles(PyObject *module, PyObject *args) {
                       tile->other + at);
     }
     PyBuffer_Release(&numbers), PyBuffer_Release(&tiles);
-    return track_close(&track, status);
+    track_close(&track);
+    return status ? NULL : Py_NewRef(Py_None);
 }

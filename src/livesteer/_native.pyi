@@ -218,12 +218,15 @@ class Rounds:
     def data_received(self, data: Any, /) -> None: ...
 
 # A track is its way of folding, its rows and columns, its tiles' memory and their states.
-# A window is a grid, a question and the parts that answer it.
-def fold(track: Any, time: float, elapsed: float, window: Any, min_level: int, finest: Any, /) -> None:
-    """Unless `finest` is empty, it has a level for each sample, and coarser cells are left out there."""
+# A window is a grid, a question and a list of parts from `sample`.
+def sample(pieces: Any, question: bytes, sources: tuple[bytes, ...], columns: bytearray, /) -> tuple[bytes, int]:
+    """A window's part with no values, and how many slots it has. `columns` gets so many doubles for each source."""
 
-def fold_points(track: Any, time: float, elapsed: float, places: Any, samples: Any, /) -> None:
-    """`places` number the samples row by row, as int64."""
+def route(window: Any, rows: int, columns: int, min_level: int, finest: Any, /) -> bytes:
+    """Each sample's slot, and its place in the tiles. `finest` is empty, or has each sample's least level."""
+
+def fold(tracks: Any, routes: Any, are_new: bool, columns: Any, slots: int, time: float, elapsed: float, /) -> None:
+    """Fold each column into its track."""
 
 def block_places(window: Any, rows: int, columns: int, /) -> bytes:
     """Five int32 for each block: its level, its first and end rows, and its first and end columns."""

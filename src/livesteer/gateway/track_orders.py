@@ -39,7 +39,7 @@ def make(run_state: RunState, call: api.Call) -> Command:
         raise BadRequest(f"no sample of that region is in the domain of {spec.name}, {list(spec.domain)}")
     args |= {"axis": args.get("axis", "z"), "offset": None} | plan.args["plane"]
     args["unit"] = formula.field.unit if args["how"] in ("max", "min") else spec.time_unit
-    args |= {"extent": plan.args["frame"], "form": windows.form_of(spec)}
+    args |= {"extent": plan.args["frame"], "form": windows.form_of(spec), "calls": list(formula.calls)}
     units = {it: spec.fields[it].unit for it in formula.stored} | {COORDINATES: spec.unit}
 
     samples, crowding = math.prod(args["shape"]), max(run_state.allowance.crowding, 1.0)

@@ -10,27 +10,24 @@ A patch that moves takes nothing along, since shares merge in any order. The ran
 from __future__ import annotations
 
 import contextlib
-import math
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer import _native
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
 from livesteer.model.orders import Orders
-from livesteer.model.view import blame
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
 from livesteer.rank.duties import Duty, Mark, PiecesOf
 from livesteer.rank.exchange import exchange, is_so_anywhere
+from livesteer.rank.sampler import Sampler, samplers_of
 from livesteer.rank.track import Track, homes_of
 from livesteer.tracks import snapshot, windows
 from livesteer.tracks.snapshot import Account
 from livesteer.tracks.tiles import FRESH, USED
-from livesteer.views import batch as batches
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -38,7 +35,6 @@ if TYPE_CHECKING:
 
 _SWEEP_STEPS = 64
 _STRAYS_MIN = 64  # So many tiles are not worth a meeting.
-_ANSWER_BYTES_MAX = 1 << 28
 _Saved = dict[int, tuple[Account, list[memoryview]]]  # by the track's index
 
 
@@ -49,10 +45,9 @@ class Tracks(Duty):
         super().__init__(orders, objects, comm, saved)
         self._kept: dict[int, Track] = {}  # By index. It has the last few that were forgotten too.
         self._live: list[Track] = []
-        self._nested: list[Track] = []
+        self._samplers: list[Sampler] = []
         self._node: Node | None = None
         self._files: dict[int, set[Path]] = {}  # The snapshots of each.
-        self._room = memoryview(bytearray(0))  # For one window's samples.
         self._gap = 1  # Between the last two steps that were published.
         self.follow()
         if self._kept:
@@ -67,15 +62,23 @@ class Tracks(Duty):
         self.orders.let_go(
             [it.name for it in self.orders.ended.values() if it.kind == TRACK and it.index not in self._kept]
         )
-        self._live = [self._kept[it.index] for it in self.orders.of(TRACK)]
-        self._nested = [it for it in self._live if it.order.args["form"] == windows.NESTED]
+        if (live := [self._kept[it.index] for it in self.orders.of(TRACK)]) != self._live:
+            self._live, self._samplers = live, samplers_of(live, self.objects, self.comm)
         for index in self._files.keys() - self._kept.keys():
             for path in self._files.pop(index):
                 path.unlink(missing_ok=True)
         return bool(self._live)
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
-        _native.without_traps(self._serve, (mark, pieces_of))
+        step, time, index, _ = mark
+        sweeps = pieces_of and self.comm.size > 1 and self.orders.published % _SWEEP_STEPS == _SWEEP_STEPS - 1
+        self._gap = max(step - self._live[0].account.step, 1)
+        for sampler in self._samplers:
+            if sweeps:
+                sampler.age_tiles()
+            sampler.serve(step, time, index, pieces_of)
+        if sweeps:
+            self._sweep()
         return False
 
     def join(self, node: Node) -> None:
@@ -103,6 +106,8 @@ class Tracks(Duty):
 
     def save(self) -> bytes:
         comm, saved = self.comm, {}
+        for sampler in self._samplers:
+            sampler.age_tiles()
         for index, track in self._kept.items():
             track.send_home(comm, np.flatnonzero(track.tiles.states))
             account, parts = track.account, exchange(comm, {0: b"".join(track.tiles.part())})
@@ -111,7 +116,7 @@ class Tracks(Duty):
             comm.minimum(missed := np.array([account.missed], float))
             account = replace(account, missed=int(missed[0]))
             if track in self._live and self.step >= account.step + self._gap * (account.time is not None):
-                _miss(account, "a checkpoint was taken before publish")
+                account = replace(account, missed=account.missed + 1, problem="a checkpoint came before publish")
             saved[index] = account, parts
         return codec.encode(saved) if saved and comm.rank == 0 else b""
 
@@ -129,64 +134,6 @@ class Tracks(Duty):
                 track.tiles.merge(part)
             track.send_home(comm, np.flatnonzero(track.tiles.states))
 
-    def _serve(self, mark: Mark, pieces_of: PiecesOf | None) -> None:
-        step, time, index, _ = mark
-        sweeps = pieces_of and self.comm.size > 1 and self.orders.published % _SWEEP_STEPS == _SWEEP_STEPS - 1
-        self._gap = max(step - self._live[0].account.step, 1)
-        last: tuple[bytes, list[Any]] = b"", []
-        for track in self._live:
-            account = track.account
-            elapsed = 0.0 if account.time is None else time - account.time
-            if sweeps:
-                np.minimum(track.tiles.states, USED, out=track.tiles.states)
-            if not pieces_of:
-                _miss(account, "the budget was short")
-            else:
-                last = self._fold(track, pieces_of, time, elapsed, last)
-            account.step, account.index = step, index
-            if math.isfinite(time) and elapsed >= 0:
-                account.time = time
-        if sweeps:
-            self._sweep()
-
-    def _fold(
-        self, track: Track, pieces_of: PiecesOf, time: float, elapsed: float, last: tuple[bytes, list[Any]]
-    ) -> tuple[bytes, list[Any]]:
-        """`last` is the question whose samples are still at hand, with those. Returns the same for the next track."""
-        parts: list[Any] = []
-        try:
-            if key := self.objects.query_key(track.object):
-                if not (math.isfinite(time) and elapsed >= 0):
-                    raise BadRequest(f"the model time went from {track.account.time} to {time}")
-                if key != track.key:
-                    track.plan(self.objects.own[track.object].spec, key)
-                if not track.question:
-                    track.fold_pieces(pieces_of(key), time, elapsed)
-                else:
-                    parts = last[1] if last[0] == track.question else self._sample(track.question, pieces_of)
-            elif not self.objects.is_listed(track.object):
-                _miss(track.account, f"{track.object} had been deleted")
-        except Exception as error:
-            track.account.failed += 1
-            track.account.problem = str(error) if isinstance(error, BadRequest) else blame("sampling raised", error)
-        if track in self._nested and is_so_anywhere(self.comm, [track.has_moved(parts)])[0]:
-            track.share_places(self.comm)
-        if not parts:
-            return b"", []
-        track.fold_blocks(parts, time, elapsed)
-        return track.question, parts
-
-    def _sample(self, question: bytes, pieces_of: PiecesOf) -> list[Any]:
-        records = batches.answer_large(question, pieces_of, self._room, _ANSWER_BYTES_MAX)
-        if isinstance(records, int):
-            answer = batches.split([self._room[:records]])[0]
-        else:
-            answer = batches.split([records])[0]
-            self._room = memoryview(bytearray(len(records) * 5 // 4))
-        if answer.error:
-            raise BadRequest(answer.error)
-        return answer.partials
-
     def _sweep(self) -> None:
         """Send home the tiles that this step has not used, if some rank has more of those than of the others."""
         strays, crowded = [], []
@@ -197,8 +144,3 @@ class Tracks(Duty):
         for track, numbers, due in zip(self._live, strays, is_so_anywhere(self.comm, crowded), strict=True):
             if due:
                 track.send_home(self.comm, numbers)
-
-
-def _miss(account: Account, why: str) -> None:
-    account.missed += 1
-    account.problem = why

@@ -44,7 +44,6 @@ __all__ = [
     "Abort",
     "Answer",
     "answer",
-    "answer_large",
     "answer_staged",
     "condense",
     "finish",
@@ -138,11 +137,6 @@ def answer(
     About every millisecond the kernels let other threads run, and call `pause`, which may raise `Abort`.
     """
     return _native.answer(questions, pieces_of, _in_python, _failed, pause, PARTIAL_BYTES_MAX, bytes_max, into)
-
-
-def answer_large(questions: Buffer, pieces_of: PiecesOf, into: memoryview, bytes_max: int) -> bytes | int:
-    """As `answer`, for answers that stay in this process."""
-    return _native.answer(questions, pieces_of, _in_python, _failed, None, bytes_max, bytes_max, into)
 
 
 def answer_staged(
