@@ -45,7 +45,9 @@ class Sampler:
         self._tracks = tracks
         self._objects = objects
         self._comm = comm
-        self._object, self._shape, self._min_level = args["object"], args["shape"], args["min_level"]
+        self._object = args["object"]
+        self._shape: tuple[int, int] = args["shape"]
+        self._min_level = args["min_level"]
         self._is_nested = args["form"] == windows.NESTED
 
         # For one declaration of the object.
