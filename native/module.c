@@ -88,10 +88,12 @@ static PyMethodDef functions[] = {
     {"staged", py_staged, METH_VARARGS},
     {"stream", py_stream, METH_VARARGS},
     {"table", py_table, METH_VARARGS},
+    {"take_sigterm", py_take_sigterm, METH_NOARGS},
     {"tally_points", shielded_tally_points, METH_VARARGS},
     {"trace", shielded_trace, METH_VARARGS},
     {"uncover", py_uncover, METH_VARARGS},
     {"unround", shielded_unround, METH_VARARGS},
+    {"watch_sigterm", py_watch_sigterm, METH_NOARGS},
     {"without_traps", py_without_traps, METH_VARARGS},
     CELL_FUNCTIONS(LISTED){NULL},
 };

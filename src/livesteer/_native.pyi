@@ -115,6 +115,10 @@ def stream(to: np.ndarray | memoryview, source: np.ndarray, rows: np.ndarray = .
 def spans(arrays: Sequence[np.ndarray], /) -> bytes:
     """The first address of each array that has any cells, and the one after its last, as int64."""
 
+def watch_sigterm() -> None:
+    """Note each SIGTERM on its way to the solver's handler, if that has one."""
+
+def take_sigterm() -> bool: ...
 def guard_forks(ranges: _Buffer, /) -> object:
     """While the result lives, a forked child gets copies of the memory in this table of addresses and sizes."""
 

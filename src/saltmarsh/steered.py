@@ -153,6 +153,8 @@ class Steered:
         return self._model.patches.fields[name]
 
     def _gauge_column(self, name: str) -> np.ndarray:
+        if self._is_commanded:  # The run is paused in `apply`, before this step's reading, which will replace this one.
+            self._model.gauges.record(self._model.step)
         return self._model.gauges.table[name]
 
     def _declare_turns(self, seconds: float) -> None:

@@ -19,7 +19,8 @@ TRIANGLE = {"type": "Polygon", "coordinates": [[[0.1, 0.1], [1.9, 0.1], [0.1, 0.
 def start(start_cluster, folder, mpiexec, program):
     """One rank on each of two nodes, with the program's files going to `folder`."""
     ranks = [[":", "-n", "1", "-wdir", folder, "env", f"LIVESTEER_NODE=node{n}", folder / program] for n in (0, 1)]
-    return start_cluster(nodes=2, command=list(map(str, [mpiexec, *ranks[0][1:], *ranks[1]])))
+    command = list(map(str, [mpiexec, *ranks[0][1:], *ranks[1]]))
+    return start_cluster(nodes=2, command=command, settings={"allow_pause": True})
 
 
 def save(run, owner):
@@ -115,6 +116,12 @@ def test_the_fortran_example_is_built_by_cmake_steered_and_resumed(start_cluster
         assert client["gauges"].values("level").value.tolist() == q[::200, 9, 0].tolist()
 
         paddle.set(paused=False)
+        stood = client.pause().wait()
+        assert paddle.follow("depth", stood.time + np.arange(1e5), np.linspace(3, 9, 100_000)).wait().step == stood.step
+        client.advance(5).wait()
+        now = paddle.values()
+        assert (now.step, now.value["depth"]) == (stood.step + 5, pytest.approx(3 + 6e-5 * (now.time - stood.time)))
+        client.proceed()
         splashed = water.splash(at=(5, 5)).wait()
         wait_until(lambda: paddle.values().step > splashed.step)
         stopped = paddle.stop().wait()

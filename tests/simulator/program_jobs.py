@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 from dataclasses import dataclass
 from random import Random
@@ -33,6 +34,8 @@ class Generated(Toy):
     def __init__(self, job: Job, rank: int) -> None:
         self.names_last = self.launch.names_last
         self.trace: dict[tuple[int, bool], State] = {}
+        self.indices: dict[int, int] = {}  # by step
+        self.shown: dict[tuple[int, int], float] = {}  # the sum of its levels in a pause, by step and index
         super().__init__(job, rank)
 
     def _main(self) -> None:
@@ -57,6 +60,7 @@ class Generated(Toy):
         self.phase = "stepping"
         saved = job.resume.states if job.resume else first_state()
         solver = Solver(self.launch.program, self.steering, self.rank, len(job.nodes), self._exchange, saved)
+        self._note_pauses(solver)
         while self.step < job.last_step:
             self.step = shape.step_after(self.step)
             if not job.replays:
@@ -66,6 +70,7 @@ class Generated(Toy):
                 self.phase = "ending"
             solver.boundary(self.step, last)
             self.states = self.trace[self.step, False] = solver.state()
+            self.indices[self.step] = self.steering.index
             if solver.steps % shape.checkpoint_every == 0:
                 self._checkpoint(job.checkpoints)
         self.states = solver.state()
@@ -74,6 +79,17 @@ class Generated(Toy):
         solver.end()
         self.states = self.trace[self.step, True] = solver.state()
         self._checkpoint(job.around_closing)
+
+    def _note_pauses(self, solver: Solver) -> None:
+        commands = self.steering._commands
+        tell = commands.tell_standing
+
+        def note() -> None:
+            levels = [value for key, value in solver.state().items() if key[0] == "level"]
+            self.shown[self.step, self.steering.index] = sum(levels)
+            tell()
+
+        commands.tell_standing = note
 
     def _exchange(self, share: State) -> State:
         pooled = self.job.in_transit.setdefault(self.comm.calls, {})
@@ -88,7 +104,7 @@ class Generated(Toy):
 
 
 async def steer(user: User, random: Random, told: list[Outcome]) -> None:
-    """Send one command, group, schedule or cancellation, and note what the user is told of it."""
+    """Send one command, group, schedule, plan, pause or cancellation, and note what the user is told of it."""
     run, world = user.run, user.world
     with contextlib.suppress(SteeringError):
         if random.random() < 0.5:
@@ -96,7 +112,17 @@ async def steer(user: User, random: Random, told: list[Outcome]) -> None:
         draw = random.random()
         parts = _draw_group(random) if random.random() < 0.35 else [_draw_command(random)]
         action = [parts] if len(parts) > 1 else parts[0]
-        if draw < 0.6 and len(parts) > 1:
+        now = world.job.ranks[0].states.get("time", 0.0)
+        if draw < 0.04:
+            return await _pause(user, random, told)
+        if draw < 0.12:
+            times = [now + it / 8 for it in sorted(random.sample(range(-8, 60), random.randint(1, 4)))]
+            values = [random.choice((7.0, random.uniform(0, 1000))) for _ in times]
+            ticket = await run.follow(*random.choice([("knobs", "tide"), ("tally", "rain")]), times, values)
+            if random.random() < 0.3:
+                await asyncio.sleep(random.uniform(0, 8 * world.shape.step_s))
+                ticket = await run.cancel(ticket)
+        elif draw < 0.6 and len(parts) > 1:
             ticket = await run.command_all(parts)
         elif draw < 0.6:
             name, command, args = parts[0]
@@ -104,11 +130,20 @@ async def steer(user: User, random: Random, told: list[Outcome]) -> None:
         elif draw < 0.75:
             ticket = await run.schedule(*action, at_step=world.job.step + random.randint(0, 10 * world.shape.stride))
         elif draw < 0.9 or not (waiting := await run.schedules()):
-            now = world.job.ranks[0].states.get("time", 0.0)
             ticket = await run.schedule(*action, at_time=now + random.randint(0, 16) / 8)
         else:
             ticket = await run.cancel(random.choice(waiting).index)
         told.append(await ticket.wait(30))
+
+
+async def _pause(user: User, random: Random, told: list[Outcome]) -> None:
+    """The others go on steering meanwhile. Some pauses are left to run out."""
+    run, step_s = user.run, user.world.shape.step_s
+    told.append(await (await run.pause(0.1 + random.uniform(1, 4) * step_s)).wait(30))
+    for _ in range(random.randint(0, 2)):
+        await asyncio.sleep(random.uniform(0, 2 * step_s))
+        ticket = await (run.advance(random.randint(1, 3)) if random.random() < 0.7 else run.proceed())
+        told.append(await run.outcome(ticket.index, 30))
 
 
 async def ask(user: User, replies: list[Any]) -> None:
@@ -130,7 +165,8 @@ def _draw_stock(random: Random) -> tuple[str, str, dict[str, Any]]:
     left, right = sorted(random.sample(range(width + 1), 2))
     value = random.randrange(1, 1000)
     write = (name, random.choice(("add", "set")), {"field": field, "value": value, "region": (left, 0, right, 1)})
-    return random.choice([write] * 4 + [("knobs", "set", {"gain": value}), ("tally", "set", {"count": value})])
+    knob, count = random.choice([("gain", "count")] * 2 + [("tide", "rain")])
+    return random.choice([write] * 4 + [("knobs", "set", {knob: value}), ("tally", "set", {count: value})])
 
 
 def _draw_stumble(random: Random) -> tuple[str, str, dict[str, Any]]:

@@ -266,10 +266,16 @@ class ProgramTrial(Trial):
             require(now.status == told.status or may_change, "told", f"{told} became {now}")
 
     def _check_replies(self) -> None:
+        """One from a pause may show a step before some of its commands, and its index then says so."""
         for reply in self._replies:
             (job,) = [it for it in self.world.jobs if it.attempt == reply.attempt]
             if all((reply.step, False) in it.trace for it in job.ranks):  # Or else a rank was killed in that step.
-                require(reply.value == _level(job, reply.step), "wrong answer", repr(reply))
+                is_early = reply.index < job.ranks[0].indices[reply.step]
+                self.world.mark("reply from a pause", is_early)
+                level = _level(job, reply.step)
+                if is_early:
+                    level = sum(it.shown[reply.step, reply.index] for it in job.ranks)
+                require(reply.value == level, "wrong answer", repr(reply))
 
     def _check_replays(self) -> None:
         """From the beginning, and from checkpoints of any attempt."""

@@ -104,7 +104,7 @@ class Solver:
         program, fields = self.program, self._fields
         self.steps += 1
         self.time += self._dt / 8
-        forcing = self._knobs["gain"] + self._dt + self._mixed
+        forcing = self._knobs["gain"] + int(self._knobs["tide"]) + self._dt + self._mixed
         self._replace("level", (3 * fields["level"] + fields["bed"] + forcing) % MODULUS)
         self._mass = (5 * self._mass + forcing) % MODULUS
         if self.steps % program.move_every == 0:
@@ -139,8 +139,10 @@ class Solver:
         state |= {"regrids": self._regrids, "renewals": self._renewals, "gone_steps": self._gone_steps}
         state |= self._cells() | {("mass", id): mass for id, mass in zip(self._ids, self._mass.tolist(), strict=True)}
         state["gain"] = self._knobs["gain"]
+        state["tide"] = self._knobs["tide"]
         if not self._gone_steps:
             state["count"] = self._tally["count"]
+            state["rain"] = self._tally["rain"]
             if self._holds_pond():
                 state["depth"] = self._depth.item()
         return state
@@ -257,7 +259,9 @@ class Solver:
             floats["mass"] = lambda: self._mass
 
     def _declare_knobs(self) -> None:
-        knobs = self._knobs = self.steering.parameters("knobs", effects=("dt",), gain=livesteer.Param(0))
+        knobs = self._knobs = self.steering.parameters(
+            "knobs", effects=("dt",), gain=livesteer.Param(0), tide=livesteer.Param(0.0)
+        )
         knobs.command(lambda target: None, name="renew_later", effects=("renew",))
         knobs.command(lambda target: self._renew(), name="renew_now")
 
@@ -265,7 +269,7 @@ class Solver:
         return self._renewals % self._size == self._rank
 
     def _declare_passing(self, depth: float) -> None:
-        self._tally = self.steering.parameters("tally", count=livesteer.Param(0))
+        self._tally = self.steering.parameters("tally", count=livesteer.Param(0), rain=livesteer.Param(0.0))
         self._tally.command(self._count, name="count", check=self._check_count)
         if self._holds_pond():
             self._depth = np.full((1, 1, 1), float(depth))

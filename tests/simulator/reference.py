@@ -101,6 +101,8 @@ class Reference:
         self._effects: set[str] = set()
         self._reaction_failed = False
         self._batches = _batches(records)
+        self._plans: dict[tuple[str, str], Record] = {}  # by key and parameter
+        self._time = 0.0
 
     def has_closing(self) -> bool:
         return (self.step, True) in self._batches
@@ -127,6 +129,9 @@ class Reference:
 
     def apply(self, step: int, time: float, last: bool) -> frozenset[str]:
         self.step = step
+        self._time = time
+        for plan in self._plans.values():
+            self._force(plan, is_new=False)
         self._run_batch(closing=False)
         return self._take_effects()
 
@@ -150,8 +155,21 @@ class Reference:
             if record.command.key or record.command.name == "all":
                 self.index = record.index
                 self._run_record(record)
+            elif record.command.name == "follow":
+                (first,) = record.command.parts
+                self._plans[first.key, *first.args] = record
+                self._force(record, is_new=True)
+            elif record.command.name == "cancel":
+                self._plans = {at: it for at, it in self._plans.items() if it.index != record.command.args["index"]}
         if self._reaction_failed:
             raise RuntimeError(f"a reaction has failed {PLANNED}")
+
+    def _force(self, plan: Record, is_new: bool) -> None:
+        (first,), series = plan.command.parts, plan.command.args
+        (name,), value = first.args, float(np.interp(self._time, series["times"], series["values"]))
+        if first.key in self._objects and (is_new or self._objects[first.key][name] != value):
+            self._objects[first.key][name] = value
+            self._effects.update(("applied", *first.effects))
 
     def _run_record(self, record: Record) -> None:
         parts, outcome = record.command.parts or (record.command,), record.outcome
@@ -163,11 +181,13 @@ class Reference:
         insist(all(it.key in self._objects for it in parts), "ran on an object that was gone")
         insist(all(self._objects[it.key].accepts(it) for it in parts), "ran, though its check refuses")
         put_backs = [it.keep() for it in self._objects.values()]
+        plans = self._plans.copy()
         failed_at = next((place for place, part in enumerate(parts, 1) if not self._run_part(part)), 0)
         insist(bool(failed_at) == (outcome.status == "failed"), "fails" if failed_at else "does not fail")
         insist(len(parts) == 1 or not failed_at or outcome.part == failed_at, f"fails at part {failed_at}")
         if outcome.undone:
             insist(all(it.stock for it in parts[: failed_at - 1]), "has undone the solver's own work")
+            self._plans = plans
             for put_back in put_backs:
                 put_back()
 
@@ -175,6 +195,8 @@ class Reference:
         if part.key not in self._objects:
             return False
         succeeded = True
+        for name in part.args if part.stock else ():
+            self._plans.pop((part.key, name), None)
         try:
             self._objects[part.key].run(part)
         except RuntimeError:

@@ -155,6 +155,9 @@ def installed(world: World) -> Iterator[None]:
     patches = [
         *(patch.object(it, key, getattr(clocks, name) if name else clocks) for it, key, name in _clock_users()),
         patch("livesteer.wire.link.exchange", exchange),
+        # A paused rank may sleep. It does so for longer here, which keeps a trial quick.
+        patch.multiple("livesteer.rank.pauses", sleep=lambda _: world.scheduler.running.sleep(0.04), _POLLS=0),
+        patch.multiple("livesteer._native", watch_sigterm=lambda: None, take_sigterm=bool),
         # This watchdog runs in real time, and a killed rank would leave it to end the whole test process.
         patch("livesteer.rank.failures.Failures.watch", lambda *_: None),
         patch.multiple("livesteer.wire.secure", listen=_listen, connect=_connect),

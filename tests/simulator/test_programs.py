@@ -9,7 +9,7 @@ from typing import Any
 
 import pytest
 
-from livesteer.rank import schedules, undo
+from livesteer.rank import pauses, plans, schedules, undo
 from livesteer.rank.commands import Commands
 from livesteer.rank.ending import Sealer
 from livesteer.rank.repeats import Repeats
@@ -22,6 +22,8 @@ SEEDS_MIN, SEEDS_MAX = 15, 200  # `python -m tests.simulator --programs` runs an
 RARE = {"kill", "skip", "revision", "replay refused", "difference refused", "cured by revise"}
 RARE |= {"closing not passed", "closing repeated", "replay in parts", "last step shown", "ended in a blackout"}
 RARE |= {"undone", "action undone", "failed in handler", "failed in reaction", "action cancelled"}
+RARE |= {"follow applied", "follow deleted", "pause applied", "advance applied", "advance rejected", "proceed applied"}
+RARE |= {"reply from a pause"}
 RARE |= {
     f"{kind} {status}"
     for kind in ("command", "all", "action")
@@ -57,7 +59,7 @@ def watch_calls(monkeypatch: pytest.MonkeyPatch, module: ModuleType) -> set[str]
 
 
 def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_branches(monkeypatch):
-    unreached = [watch_calls(monkeypatch, it) for it in (undo, schedules)]
+    unreached = [watch_calls(monkeypatch, it) for it in (undo, schedules, plans, pauses)]
     marks = set()
     for result in map(trial, range(SEEDS_MAX)):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
@@ -76,6 +78,7 @@ def test_they_agree_too_if_the_program_does_not_vouch(seed):
 
 BUGS = {
     "a group is said to be taken back, and is not": (Undo, "run", lambda *_: None, "state"),
+    "a set leaves its parameter's plan in force": (plans.Plans, "note_run", lambda *_: None, "state"),
     "a closing may be passed": (Repeats, "closing_step", float("inf"), "state"),
     "the log is never sealed": (Sealer, "seal", lambda *_: None, "lost"),
     "the last apply leaves its work to close": (Commands, "apply_rest", Commands.take_effects, "closing"),

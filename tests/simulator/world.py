@@ -105,6 +105,7 @@ class World(contextlib.ExitStack):
             [f"node{number}" for number in range(shape.nodes)],
             shared_cores=shape.shared_cores,
             shm_dir=str(self.folder),
+            allow_pause=True,
         )
         (self.folder / FILE_NAME).write_bytes(msgspec.json.encode(self.cluster))
         self.token = tokens.issue(self.folder, "user", can_steer=True)

@@ -31,7 +31,7 @@ from livesteer.wire.link import Link
 _READ_BYTES = 128 << 10
 _LOCAL_BYTES_MAX = 4 << 20  # Within a machine these take a millisecond, so nothing is gained by portions.
 _STAGING_S, _SHORT_STAGING_S = 4.0, 0.25  # Then the agent takes a batch itself, and renews the signals that it implies.
-_REPORTED = (control.NEWEST, control.HAVE, control.APPLIED, control.ENDED)
+_REPORTED = (control.NEWEST, control.HAVE, control.APPLIED, control.ENDED, control.PAUSED)
 _HOLE = os.urandom(16)
 
 

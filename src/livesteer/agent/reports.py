@@ -51,7 +51,8 @@ class Reporter:
                 it for it in ("dead", "stopped", "answering", "commanded", "working", "waiting") if it in states
             )
         self._dead = self.deaths.among(frames.readers) if self.stall == "dead" else ()
-        self._meter.free = bool(ended) or self.stall not in ("", "answering", "commanded", "working")
+        rests = bool(ended or frames.least(control.PAUSED))
+        self._meter.free = rests or self.stall not in ("", "answering", "commanded", "working")
 
     def report(self, uplink: Uplink, in_full: bool = False) -> bool:
         """Send what the station must know at once, or `in_full` any change. False if it needs another look."""
@@ -62,6 +63,7 @@ class Reporter:
         # In this order: a step that is reported as applied, or as fresh, has its frame and its objects before it.
         ended, applied, state = frames.least(control.ENDED), frames.least(control.APPLIED), self._ranks.newest_state()
         newest = frames.least(control.NEWEST)
+        paused = frames.least(control.PAUSED) == state.step + 1 > 0
         for serial in range(max(self.reported + 1, newest - 1, 1), newest + 1):
             if frame := frames.frame(frames.attempt, serial):
                 summaries.append(frames.summary(frame))
@@ -79,6 +81,7 @@ class Reporter:
             uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
         receipts, news = self.receipts.take(), (applied, bool(ended), state.regular_from)
         urgent = summaries or receipts or not before or news != (before.applied, before.ended, before.regular_from)
+        urgent = urgent or (before is not None and paused != before.paused)
         if not (urgent or in_full):
             return True
         vitals = tree.Vitals(
@@ -96,6 +99,8 @@ class Reporter:
             frames.most(control.REVISED),
             self._ranks.board.staged() if self._ranks.board else [],
             state.allowance,
+            paused=paused,
+            untimed=bool(first.ints[control.UNTIMED]),
         )
         if urgent or vitals != before:
             self._vitals = vitals
@@ -113,6 +118,7 @@ class Reporter:
             and words[control.NEWEST] == self.reported
             and words[control.APPLIED] == before.applied
             and words[control.ENDED] == before.ended
+            and bool(words[control.PAUSED]) == before.paused
             and self._roster[1:4] == (self.stall, self._problem, self._dead)
             and self._roster[4] is self._ranks.catalogue()
             and self._ranks.state().regular_from == before.regular_from

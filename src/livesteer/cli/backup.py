@@ -80,7 +80,7 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
     note_attempt(folder, seed.run_id, seed.attempt)
     kept = {
         name: getattr(old, name)
-        for name in ("budget", "shared_cores", "gather_dir", "store_bytes")
+        for name in ("budget", "shared_cores", "gather_dir", "store_bytes", "allow_pause")
         if old and not options.is_given(name)
     }
     if old:

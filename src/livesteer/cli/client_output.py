@@ -28,6 +28,7 @@ _COLOURS = {
     "ok": "green",
     "running": "green",
     "ended": "cyan",
+    "paused": "cyan",
     "waiting": "yellow",
     "silent": "yellow",
     "slow": "yellow",

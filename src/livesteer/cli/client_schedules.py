@@ -61,7 +61,7 @@ def schedules(run: Run, as_json: bool) -> None:
 @wait_option
 @connected
 def cancel(run: Run, as_json: bool, index: int, wait: bool) -> None:
-    """Cancel a schedule, by the index that `livesteer schedules` shows."""
+    """Cancel a schedule or a `follow`, by the index that `livesteer history` shows."""
     follow(run, lambda: run.cancel(index), wait, as_json)
 
 

@@ -62,6 +62,7 @@ ASK_S = 5.0
 @options.shared_cores
 @options.shm_dir
 @options.gather_dir
+@options.allow_pause
 @options.store_size
 @click.option(
     "--resume", is_flag=True, help="Move the folder's run to these hosts, keeping its log, tokens and budget."
@@ -127,7 +128,11 @@ def _moved(old: Cluster, new: Cluster) -> Cluster:
         raise UsageError(f"the run has {len(old.gateways)} gateways, and resumes only with as many. {cure}")
     if new.log.endpoints and not old.log.endpoints:
         raise UsageError(f"the run's log is in SQLite, and can't be moved to etcd. {cure}")
-    kept = [name for name in ("budget", "shared_cores", "gather_dir", "store_bytes") if not options.is_given(name)]
+    kept = [
+        name
+        for name in ("budget", "shared_cores", "gather_dir", "store_bytes", "allow_pause")
+        if not options.is_given(name)
+    ]
     kept += [
         "run_id",
         "secret",

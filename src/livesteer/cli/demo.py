@@ -134,9 +134,11 @@ _run_id = click.option("--run", "run_id", metavar="ID", help="Resume this earlie
 def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_dir: Path, **given: Any) -> None:
     """Run a flood model and all the steering processes on this machine, until Ctrl-C."""
     pins = Pins(*(given.pop(f"pin_{role}") for role in ("ranks", "agents", "stations", "gateways")))
-    settings = {"shm_dir": str(shm_dir)} | ({} if shared_cores is None else {"shared_cores": shared_cores})
+    settings = {"shm_dir": str(shm_dir), "allow_pause": True}
+    settings |= {} if shared_cores is None else {"shared_cores": shared_cores}
     if given["resume"] or given["run_id"] or holds_new_branch(folder):
         given |= _as_last_time(folder, given["run_id"], given["saltmarsh"])
+        del given["allow_pause"]
     cluster = LocalCluster(folder, pins=pins, settings=settings | given.pop("settings", {}), **given)
     click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes.")
     with suppress(_Interrupted), _started(cluster) as terminal:
@@ -159,6 +161,7 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
 @options.store_size
 @options.shm_dir
 @options.gather_dir
+@options.allow_pause
 @click.argument("command", nargs=-1, required=True)
 def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None, shm_dir: Path, **given: Any) -> None:
     """Run your own simulation and all the steering processes on this machine, until it ends or Ctrl-C.
@@ -181,7 +184,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None
         beside.append(str(Path.cwd()))
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), *beside]))
     given["saltmarsh"] = None
-    settings = {"shm_dir": str(shm_dir), "gather_dir": given.pop("gather_dir")}
+    settings = {"shm_dir": str(shm_dir), "gather_dir": given.pop("gather_dir"), "allow_pause": given.pop("allow_pause")}
     cluster = LocalCluster(folder, settings=settings | given.pop("settings", {}), tentative=True, **given)
     click.echo("Starting the steering processes.", err=True)
     with suppress(_Interrupted), _started(cluster, wraps_a_command=True) as terminal:
@@ -289,6 +292,7 @@ def _as_last_time(folder: Path, run_id: str | None, saltmarsh: tuple[str, ...]) 
         "budget": saved.cluster.budget,
         "store_bytes": saved.cluster.store_bytes,
         "ranks": saved.ranks,
+        "allow_pause": saved.cluster.allow_pause,
         "cell_size": saved.cell_size,
     }
     kept = {name: value for name, value in last.items() if not options.is_given(name)}

@@ -95,6 +95,9 @@ shared_cores = click.option(
     default=None,
     help="Whether agents take CPU from ranks, and so are charged in full. By default this is worked out.",
 )
+allow_pause = click.option(
+    "--allow-pause/--no-allow-pause", default=False, help="Let steering clients pause the simulation, and step it."
+)
 gather_dir = click.option(
     "--gather-dir",
     type=click.Path(exists=True, file_okay=False, resolve_path=True),

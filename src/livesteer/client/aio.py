@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.client import arguments, compound, past, tracks
+from livesteer.client import arguments, compound, forcing, past, tracks
 from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.follow import Follower
 from livesteer.client.pipeline import PendingCommand
@@ -23,7 +23,22 @@ from livesteer.client.session import Session, seconds
 from livesteer.client.ticket import Ticket
 from livesteer.client.topology import FileWatch
 from livesteer.model.cluster import split_address
-from livesteer.model.entries import ALARM, CANCEL, DEFINE, ENTRY_BYTES_MAX, FORGET, GROUP, RECORD, SCHEDULE, Outcome
+from livesteer.model.entries import (
+    ADVANCE,
+    ALARM,
+    CANCEL,
+    DEFINE,
+    ENTRY_BYTES_MAX,
+    FOLLOW,
+    FORGET,
+    GROUP,
+    PAUSE,
+    PAUSE_S_DEFAULT,
+    PROCEED,
+    RECORD,
+    SCHEDULE,
+    Outcome,
+)
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
@@ -113,6 +128,11 @@ class Object(Declared):
     ) -> str:
         """The address of an XYZ layer for a GIS. Whoever has it can see that layer for so long, and nothing else."""
         return await self.run.tiles(self.name, field, limits, hours, timeout)
+
+    @unless_declared
+    def follow(self, parameter: str, times: Any, values: Any, timeout: float | None = None) -> asyncio.Future[Ticket]:
+        """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
+        return self.run._follow(self.spec, parameter, times, values, timeout)
 
     async def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
@@ -204,9 +224,33 @@ class Run:
         return self._send(api.Call("", SCHEDULE, given), {}, timeout)
 
     def cancel(self, schedule: Any, timeout: float | None = None) -> asyncio.Future[Ticket]:
-        """Cancel a schedule, given its index, ticket or record. That is rejected if its action has run."""
+        """Cancel a schedule or a `follow`, given its index, ticket or record. That is rejected if it is over."""
         index = _whole_number("a schedule's index", getattr(schedule, "index", schedule))
         return self._send(api.Call("", CANCEL, {"index": index}), {}, timeout)
+
+    def follow(
+        self, object: str, parameter: str, times: Any, values: Any, timeout: float | None = None
+    ) -> asyncio.Future[Ticket]:
+        """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
+        return self._follow(self[object].spec, parameter, times, values, timeout)
+
+    def _follow(
+        self, spec: ObjectSpec, parameter: str, times: Any, values: Any, timeout: float | None
+    ) -> asyncio.Future[Ticket]:
+        args = forcing.request([it.spec for it in self.known.values()], spec, parameter, times, values)
+        return self._send(api.Call("", FOLLOW, args, spec.incarnation), {"": args}, timeout)
+
+    def pause(self, at_most_s: float = PAUSE_S_DEFAULT, timeout: float | None = None) -> asyncio.Future[Ticket]:
+        """Have the run stand, if it has --allow-pause. It goes on by itself `at_most_s` after each stop."""
+        return self._send(api.Call("", PAUSE, {"at_most_s": at_most_s}), {}, timeout)
+
+    def advance(self, steps: int = 1, timeout: float | None = None) -> asyncio.Future[Ticket]:
+        """Have a paused run stand again so many steps later. Within its timeout, `wait` waits for that too."""
+        return self._send(api.Call("", ADVANCE, {"steps": steps}), {}, timeout)
+
+    def proceed(self, timeout: float | None = None) -> asyncio.Future[Ticket]:
+        """Let a paused run go on."""
+        return self._send(api.Call("", PROCEED, {}), {}, timeout)
 
     async def schedules(self, timeout: float | None = None) -> list[api.Record]:
         """The schedules whose actions are still to run, in the order of the log."""

@@ -209,6 +209,10 @@ def _float(text: str) -> float:
     return value
 
 
+def array(name: str, value: Any) -> Any:
+    return _plain(name, value, True)
+
+
 def _plain(name: str, value: Any, is_array: bool) -> Any:
     if not is_array and not hasattr(value, "__array__"):
         return value.to_wire() if hasattr(value, "to_wire") else value

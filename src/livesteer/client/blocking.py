@@ -24,7 +24,7 @@ from livesteer.client.declared import Declared, no_such_object, unless_declared
 from livesteer.client.places import Target
 from livesteer.client.reply import Reply, whole
 from livesteer.client.session import seconds
-from livesteer.model.entries import Outcome
+from livesteer.model.entries import PAUSE_S_DEFAULT, Outcome
 from livesteer.model.errors import Overloaded, SteeringError, Unavailable, UsageError
 from livesteer.model.orders import Order
 from livesteer.wire import api
@@ -213,6 +213,11 @@ class Object(Declared):
         """The address of an XYZ layer for a GIS. Whoever has it can see that layer for so long, and nothing else."""
         return self._worker.call(self._inner.tiles, field, limits, hours, timeout)
 
+    @unless_declared
+    def follow(self, parameter: str, times: Any, values: Any, timeout: float | None = None) -> Ticket:
+        """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
+        return Ticket(self._worker, self._worker.call(self._inner.follow, parameter, times, values, timeout))
+
     def gather(self, field: str | list[str], **options: Any) -> Any:
         """Fetch a whole field, or a list of them, all from one step."""
         return self._worker.call(self._inner.gather, field, **options)
@@ -292,8 +297,27 @@ class Run:
         return Ticket(self._worker, self._worker.call(self._inner.schedule, object, command, args, **named))
 
     def cancel(self, schedule: Any, timeout: float | None = None) -> Ticket:
-        """Cancel a schedule, given its index, ticket or record. That is rejected if its action has run."""
+        """Cancel a schedule or a `follow`, given its index, ticket or record. That is rejected if it is over."""
         return Ticket(self._worker, self._worker.call(self._inner.cancel, schedule, timeout))
+
+    def follow(self, object: str, parameter: str, times: Any, values: Any, timeout: float | None = None) -> Ticket:
+        """Have a float parameter follow a series, linearly in model time, until it is cancelled, set or replaced."""
+        (find := _Finder(self, timeout))(object)
+        return Ticket(
+            self._worker, self._worker.call(self._inner.follow, object, parameter, times, values, find.left())
+        )
+
+    def pause(self, at_most_s: float = PAUSE_S_DEFAULT, timeout: float | None = None) -> Ticket:
+        """Have the run stand, if it has --allow-pause. It goes on by itself `at_most_s` after each stop."""
+        return Ticket(self._worker, self._worker.call(self._inner.pause, at_most_s, timeout))
+
+    def advance(self, steps: int = 1, timeout: float | None = None) -> Ticket:
+        """Have a paused run stand again so many steps later. Within its timeout, `wait` waits for that too."""
+        return Ticket(self._worker, self._worker.call(self._inner.advance, steps, timeout))
+
+    def proceed(self, timeout: float | None = None) -> Ticket:
+        """Let a paused run go on."""
+        return Ticket(self._worker, self._worker.call(self._inner.proceed, timeout))
 
     def schedules(self, timeout: float | None = None) -> list[api.Record]:
         """The schedules whose actions are still to run, in the order of the log."""

@@ -163,7 +163,7 @@ class Follower:
             return False
         status = await self._status()
         is_resuming = status.state == "waiting" and status.attempt > self._last.attempt
-        return is_resuming or status.state in ("running", "stalled")
+        return is_resuming or status.state in ("running", "paused", "stalled")
 
     def _leave(self) -> None:
         self._waiting.clear()

@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import asyncio
+from contextlib import suppress
 
 from livesteer.client.pipeline import PendingCommand
 from livesteer.client.session import Session, seconds
-from livesteer.model.entries import Outcome
+from livesteer.model.entries import ADVANCE, PAUSING, Outcome
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.wire import api
+
+_LOOK_S = 0.01
 
 
 class TicketBase:
@@ -44,6 +47,9 @@ class Ticket(TicketBase):
     def __init__(self, order: PendingCommand, session: Session, timeout_s: float) -> None:
         super().__init__(order)
         self._session, self._timeout_s = session, timeout_s
+        submit = order.submit
+        self._pausing = submit.command if not submit.object and submit.command in PAUSING else ""
+        self._steps = submit.args["steps"] if self._pausing == ADVANCE else 0
 
     async def settle(self, timeout: float | None = None) -> int:
         """The index of a command that was in doubt, once it is known. Raises its refusal if it was refused."""
@@ -68,10 +74,26 @@ class Ticket(TicketBase):
         index = self.index or await self.settle(timeout_s)
         try:
             request = api.Await(0, index, client=self.client, seq=self.seq, proof=self._order.proof)
-            return (await self._session.insist(request, max(deadline - clock(), 1e-3))).outcome
+            outcome: Outcome = (await self._session.insist(request, max(deadline - clock(), 1e-3))).outcome
         except SteeringError as error:
             reason = f"it is logged as {index}, but is not known to be applied yet: {error}"
             raise self._unknown(reason, Unavailable if isinstance(error, Overloaded) else type(error)) from None
+        if self._pausing and outcome.status == "applied":
+            with suppress(SteeringError):  # The outcome is known, whatever happens here.
+                await self._see_it_obeyed(outcome, deadline)
+        return outcome
+
+    async def _see_it_obeyed(self, outcome: Outcome, deadline: float) -> None:
+        """Wait until the status shows the run standing where it was told to, or beyond."""
+        session = self._session
+        stop = (outcome.step or 0) + self._steps
+        while (left_s := deadline - session.loop.time()) > 0:
+            status = await session.request(api.Inspect(0), left_s)
+            step = -1 if status.step is None else status.step
+            has_arrived = not self._steps or step > stop or status.state not in ("running", "stalled")
+            if has_arrived and (status.applied >= outcome.index or status.state in ("dead", "ended")):
+                return session.note(status.attempt, step) if status.state == "paused" else None
+            await asyncio.sleep(_LOOK_S)
 
     async def withdraw(self, timeout: float | None = None) -> bool:
         """Give up on a command in doubt. True if it will never apply; False if it had been logged after all."""

@@ -34,6 +34,9 @@ ANSWERING = 13  # the rank is at work on queries (1), or on commands and their e
 SINGLE_FRAME_UNTIL = 14
 STEP_S, RESERVED_UNTIL = 15, 16
 WORK_S = 17  # a step, less this rank's waits for the others
+# More integer words.
+PAUSED = 22  # 1 more than the step at which the rank stands, or 0
+UNTIMED = 23  # `apply` is given no time
 PROTOCOL = 63  # This integer word keeps its place in every release.
 
 _PROBLEM = struct.Struct("<II")  # its length and checksum

@@ -25,7 +25,7 @@ from msgspec import Struct
 from livesteer._native import checksum
 from livesteer.frames import edits, head
 from livesteer.frames.arena import Arena, attach_file, private_memory
-from livesteer.frames.control import FRAME_RING, FRAME_ROW, REVISED, Control, span_of
+from livesteer.frames.control import FRAME_RING, FRAME_ROW, UNTIMED, Control, span_of
 from livesteer.frames.fence import fence, full_fence
 from livesteer.frames.head import INLINE, Block, Form, Head, Ref
 from livesteer.model.errors import UsageError
@@ -243,7 +243,7 @@ def words_of(readers: list[RankReader]) -> list[memoryview]:
     memory = private_memory(mmap.PAGESIZE * (len(readers) or 1), writable=False)[: mmap.PAGESIZE * len(readers)]
     for at, reader in enumerate(readers):
         attach_file(memory[at * mmap.PAGESIZE :][: mmap.PAGESIZE], reader.fd, 0)
-    return [memory.cast("q")[word :: mmap.PAGESIZE // 8] if readers else memory for word in range(REVISED + 1)]
+    return [memory.cast("q")[word :: mmap.PAGESIZE // 8] if readers else memory for word in range(UNTIMED + 1)]
 
 
 def _table(block: Block, data: bytes) -> Any:

@@ -30,7 +30,19 @@ from livesteer.front.connections import IN_THE_CLEAR, NO_ROOM, Connection, Conne
 from livesteer.front.conversation import Conversation
 from livesteer.front.lines import Lines
 from livesteer.gateway import Caller
-from livesteer.model.entries import CANCEL, DEFINE, FORGET, GROUP, SCHEDULE, SCHEDULES_MAX, TRACK
+from livesteer.model import series
+from livesteer.model.entries import (
+    CANCEL,
+    DEFINE,
+    ENTRY_BYTES_MAX,
+    FOLLOW,
+    FORGET,
+    GROUP,
+    SCHEDULE,
+    SCHEDULES_MAX,
+    TRACK,
+    Blob,
+)
 from livesteer.model.errors import BadRequest, Incomplete, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.model.spec import Param
 from livesteer.views.common import FIELD, REGION
@@ -158,6 +170,9 @@ def make_app(connections: Connections) -> web.Application:
             web.get(OBJECT + "/tracks/{name:[^/]+}", _tracked),
             web.get("/api/orders", _orders),
             web.delete("/api/orders/{name:[^/]+}", _forget),
+            web.post("/api/plans", _follow),
+            web.delete("/api/plans/{index:[0-9]{1,18}}", _cancel),
+            web.post("/api/{kind:pause|advance|proceed}", _pausing),
             web.get("/api/commands/{index:[0-9]{1,18}}", _outcome),
             web.post("/api/{kind:record|alarm}s", _kept_view),
             web.get("/api/records/{name:[^/]+}", _recorded),
@@ -446,6 +461,22 @@ async def _forget(request: web.Request) -> web.StreamResponse:
     return await _submit(request, options, "", FORGET, dict(request.match_info))
 
 
+async def _follow(request: web.Request) -> web.StreamResponse:
+    """A series that is too long for an entry is stored as the Python client would upload it."""
+    options, args = await _call(request, CommandOptions, {})
+    lengths = [len(it) for name in series.COLUMNS if isinstance(it := args.get(name), list)]
+    uploads = []
+    if 8 * sum(lengths) > ENTRY_BYTES_MAX // 2 and caller_of(request).can_steer and _name_of(request, options):
+        store = connection_of(request).all.gateway.blobs
+        uploads = [await store.put(name, series.column(name, args.pop(name, None))) for name in series.COLUMNS]
+    return await _submit(request, options, "", FOLLOW, args, uploads=uploads)
+
+
+async def _pausing(request: web.Request) -> web.StreamResponse:
+    options, args = await _call(request, CommandOptions, {})
+    return await _submit(request, options, "", request.match_info["kind"], args)
+
+
 async def _submit(
     request: web.Request,
     options: CommandOptions,
@@ -453,6 +484,7 @@ async def _submit(
     name: str,
     args: dict[str, Any],
     untyped: dict[str, Any] | None = None,
+    uploads: list[Blob] | None = None,
 ) -> web.StreamResponse:
     """Once the command is logged there is no error, since that would invite a second one."""
     log = connection_of(request).all.gateway.log
@@ -466,6 +498,7 @@ async def _submit(
         0, client, options.born, seq, target, name, args, options.incarnation, void=options.void, untyped=untyped or {}
     )
     submit.seen = options.newest_seen
+    submit.uploads = uploads or []
     again = {"client": client, "seq": seq, "born": options.born} if options.client else {}
     head_before = log.head
     ack = await _ask(request, submit, options)

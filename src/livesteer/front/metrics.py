@@ -14,7 +14,7 @@ from livesteer.front.connections import Connections
 from livesteer.wire import api
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-RUN_STATES = ("waiting", "running", "stalled", "dead", "unreachable", "ended")
+RUN_STATES = ("waiting", "running", "paused", "stalled", "dead", "unreachable", "ended")
 NODE_STATES = ("ok", "silent", "lost", "never seen")
 
 

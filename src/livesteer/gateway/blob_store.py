@@ -10,6 +10,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import hashlib
+import io
 import logging
 import os
 import shutil
@@ -20,7 +21,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from types import SimpleNamespace
+from typing import Any, NamedTuple, cast
 
 import google_crc32c
 import numpy as np
@@ -82,6 +84,28 @@ class BlobStore:
 
     def vouch(self, spec: ObjectSpec, name: str, args: dict[str, Any], blob: Blob) -> None:
         """Raises unless the array is safely stored and fits the command. Only Unavailable leaves the fate open."""
+        summary = self._require(blob)
+        commands.check_blob(spec, name, args, blob.param, summary.extremes, summary.rising)
+
+    def read(self, blob: Blob) -> np.ndarray:
+        """An array of a few megabytes. It raises as `vouch` does."""
+        self._require(blob)
+        try:
+            return np.fromfile(self._folder / blob.digest, blob.dtype).reshape(blob.shape)
+        except OSError as error:
+            raise Unavailable(f"this gateway can't read its copy of {blob.param}") from error
+
+    async def put(self, param: str, array: np.ndarray) -> Blob:
+        """Store an array that has come in a request, as if it had been uploaded."""
+        data = array.tobytes()
+        blob = Blob(param, hashlib.sha256(data).hexdigest(), array.dtype.str, array.shape)
+        file = io.BytesIO(data)
+        stream = SimpleNamespace(recv_into=lambda buffer, *_: file.readinto(buffer))
+        await self._in_thread(partial(self.receive, stream=cast(socket.socket, stream), announce=False), blob)
+        await self.uploaded(blob)
+        return blob
+
+    def _require(self, blob: Blob) -> BlobSummary:
         size = blobs.size_of(blob)
         verdict = self.verdict(blob)
         if verdict.done() and isinstance(verdict.exception(), Overloaded) and self.has(blob):  # it has come since
@@ -97,7 +121,7 @@ class BlobStore:
             raise Unavailable(f"this gateway has lost its copy of {blob.param}") from error
         if stored != size:
             raise BadRequest(f"the upload has {stored} bytes, which don't make {blob.dtype} of shape {blob.shape}")
-        commands.check_blob(spec, name, args, blob.param, summary.extremes, summary.rising)
+        return summary
 
     def verdict(self, blob: Blob) -> asyncio.Task[BlobSummary]:
         """Ends when the array is on a majority of gateways and has been read through."""

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from livesteer import commands
 from livesteer.commands import reach
-from livesteer.gateway import orders, track_orders
+from livesteer.gateway import control, orders, track_orders
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.past import defining
@@ -21,15 +21,19 @@ from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
 from livesteer.model.definitions import define, with_definitions
 from livesteer.model.entries import (
+    ADVANCE,
     ALARM,
     CANCEL,
     DEFINE,
     ENTRY_BYTES_MAX,
+    FOLLOW,
     FORGET,
     FORMAT,
     GROUP,
     KINDS,
     ORDER_KINDS,
+    PAUSE,
+    PROCEED,
     RECORD,
     SCHEDULE,
     TRACK,
@@ -44,6 +48,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _Args = TypeVar("_Args", bound=Struct)
+_PAUSING: dict[str, Any] = {PAUSE: api.Pause, ADVANCE: api.Advance, PROCEED: api.Proceed}
 
 
 class BodyEncoder:
@@ -70,11 +75,15 @@ class BodyEncoder:
             return self._for_object(call, uploads)
         if call.command == GROUP:
             return self._group([_within(call, it) for it in _read(call, api.Group).commands], uploads)
+        if call.command == FOLLOW:
+            return control.follow(self._run_state, self._blobs, _read(call, api.Follow), call.incarnation, uploads)
         if uploads:
             raise BadRequest(f"{call.command[:100]} takes no large array, since checkpoints would have to hold it")
         if call.command == SCHEDULE:
             schedule = _read(call, api.Schedule)
             return self._schedule(replace(schedule, action=_within(call, schedule.action)))
+        if call.command in _PAUSING:
+            return control.pausing(self._run_state, call.command, _read(call, _PAUSING[call.command]))
         if call.command == CANCEL:
             return Command("", CANCEL, {"index": _read(call, api.Cancel).index})
         if call.command == DEFINE:

@@ -112,6 +112,8 @@ class CommandBills:
         if not is_new or receipt.fate == "scheduled" or receipt.revises:
             return
         job = self._jobs.pop((receipt.series == ACTIONS, receipt.index), None)
+        if not receipt.cost_s:  # It ran in a pause, so it is free, and shows nothing of what its kind costs.
+            return self.scheduler.withdraw(job) if job and receipt.series != ACTIONS else None
         self._ran.append(_Ran(receipt.step, receipt.cost_s, job))
         if not job:
             return

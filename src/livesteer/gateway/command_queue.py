@@ -159,7 +159,7 @@ class CommandQueue:
         if request.cancels in self._log.scheduled and request.cancels not in self._cancelling:
             job.tier = Tier.DEAR
             return True
-        return self._bills.scheduler.has_room(job)
+        return self._run_state.paused or self._bills.scheduler.has_room(job)
 
     def _is_within_bounds(self, caller: Caller, request: Request, job: Job | None) -> bool:
         log, guess = self._log, request.guess

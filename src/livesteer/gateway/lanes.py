@@ -41,6 +41,8 @@ class Lanes:
             mark = self._last_kept(flight)
             if mark and flight.request.last_kept and run_state.stops_at(mark):
                 return mark
+        elif run_state.vitals.paused:
+            return self._while_paused(flight)
         elif run_state.regular and flight.losses < _LOSSES_MAX and not flight.path:
             if mark and (mark.serial <= flight.lost_serial or mark.serial == self.gone_serial):
                 return None
@@ -49,6 +51,17 @@ class Lanes:
         else:
             return NEXT_BOUNDARY if self._is_near(flight, now) else None
         return mark if mark and flight.accepts(run_state.attempt, mark, ended and run_state.ends_with(mark)) else None
+
+    def _while_paused(self, flight: Flight) -> tree.Mark | None:
+        """The ranks keep a frame after each batch of commands. They answer what it can't, as if it found no room."""
+        run_state = self._run_state
+        mark = run_state.mark
+        if flight.request.step_min > run_state.step:
+            return None
+        is_usable = mark and mark.step == run_state.step and flight.accepts(run_state.attempt, mark, False)
+        if mark and is_usable and (flight.needs_frame or mark.serial > flight.lost_serial):
+            return mark
+        return None if flight.needs_frame else NEXT_BOUNDARY
 
     def _last_kept(self, flight: Flight) -> tree.Mark | None:
         """The newest frame that the query has not found gone. No other will come."""

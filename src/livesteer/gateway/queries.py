@@ -84,6 +84,7 @@ class Queries:
         state = (
             run_state.mark,
             run_state.lasting,
+            run_state.vitals.paused,
             run_state.regular,
             run_state.applied,
             run_state.specs,

@@ -110,7 +110,15 @@ class RunState:
     @property
     def is_idle(self) -> bool:
         """Whether no rank is computing, so that there is no step to slow down."""
-        return self.dead or self.vitals.ended or self.held_up_idly
+        return self.dead or self.vitals.ended or self.vitals.paused or self.held_up_idly
+
+    @property
+    def paused(self) -> bool:
+        return self.vitals.paused and not self.stuck
+
+    @property
+    def may_pause(self) -> bool:
+        return self._cluster.allow_pause
 
     @property
     def held_up_by_itself(self) -> bool:
@@ -297,6 +305,8 @@ class RunState:
         return news
 
     def watch(self, now: float) -> None:
+        if self.vitals.paused and not any(self._stalls):
+            self.stepped_at = now
         self.stuck = self.dead or (any(self._stalls) and now - self.stepped_at > tree.stall_s(self.vitals.step_s))
 
     def holding_up(self) -> list[str]:

@@ -71,7 +71,7 @@ class Standing:
     @property
     def is_possible(self) -> bool:
         it = self._run_state
-        return it.is_whole and it.vitals.step_s > 0 and not (it.stuck or it.vitals.ended)
+        return it.is_whole and it.vitals.step_s > 0 and not (it.stuck or it.vitals.ended or it.vitals.paused)
 
     @property
     def is_affordable(self) -> bool:

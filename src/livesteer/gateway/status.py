@@ -129,6 +129,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         {name: round(it, 4) for name, it in sorted(survey.delay_s.items())},
         slow,
         _losses(run_state, state, stations | survey.gateways, now) + faults,
+        may_pause=cluster.allow_pause,
     )
 
 
@@ -216,4 +217,4 @@ def _state(run_state: RunState) -> str:
         return "ended"
     if not run_state.heard:
         return "unreachable"
-    return "dead" if run_state.dead else "stalled" if run_state.stuck else "running"
+    return "dead" if run_state.dead else "stalled" if run_state.stuck else "paused" if run_state.paused else "running"

@@ -108,6 +108,7 @@ class Subscriptions:
             it.heard,
             it.dead,
             it.stuck,
+            it.vitals.paused,
             it.vitals.ended and it.mark,
             it.keys,
             it.undefinings,

@@ -136,7 +136,7 @@ class Tracks:
             await asyncio.sleep(_POLL_S)
 
     def _is_at_rest(self) -> bool:
-        return self._run_state.vitals.ended
+        return self._run_state.vitals.ended or self._run_state.vitals.paused
 
     async def _take(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> api.Reply | None:
         """None if the run has stopped meanwhile."""

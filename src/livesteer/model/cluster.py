@@ -105,6 +105,9 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     layout: Layout = Layout()
     restore: Restore | None = None
     branch: Branch | None = None
+    # Lets any steering client stop the solver and step it. It is off because a paused job still uses up its allocation.
+    # Turn it on for teaching, debugging and runs of one's own: see journal/pausing.md.
+    allow_pause: bool = False
 
     @property
     def origin(self) -> str:

@@ -28,7 +28,13 @@ SCHEDULES_MAX = 1000  # whose actions have yet to run
 GROUP, SCHEDULE, CANCEL = "all", "schedule", "cancel"  # the commands of the run itself, whose key is empty
 DEFINE, TRACK, RECORD, ALARM, FORGET = "define", "track", "record", "alarm", "forget"  # and those of `model.orders`
 ORDER_KINDS = frozenset({DEFINE, TRACK, RECORD, ALARM, FORGET})
-KINDS = frozenset({GROUP, SCHEDULE, CANCEL, *ORDER_KINDS})  # what this release can read, besides objects' commands
+FOLLOW = "follow"  # has a parameter follow a series of `times` and `values`
+PLAN_POINTS_MAX = 1_000_000
+PAUSING = PAUSE, ADVANCE, PROCEED = "pause", "advance", "proceed"
+PAUSE_S_DEFAULT, PAUSE_S_MAX = 600.0, 7 * 86_400.0
+KINDS = frozenset(
+    {GROUP, SCHEDULE, CANCEL, FOLLOW, *PAUSING, *ORDER_KINDS}
+)  # what this release can read, besides objects' commands
 LOST = "lost"  # stands in the history for a command that a restored log lacks, and its checkpoint holds
 STOP = "stop"  # the effect that ends a job, and so is not given again to a later attempt
 WAIT_FOR_TURN_S = 0.25  # the longest that a gateway keeps a command out of the log before it refuses it
@@ -116,7 +122,8 @@ class Cause(StrEnum):
     BINDING = "binding"  # the field's array can't take the write
     DECLARATION = "declaration"  # the object, command, field, parameter or unit is not declared as it was
     INPUT = "input"  # its values, ids or region don't fit what the ranks hold
-    SCHEDULE = "schedule"  # the schedule can't be kept, or there is none to cancel
+    SCHEDULE = "schedule"  # the schedule or plan can't be kept, or there is none to cancel
+    PAUSE = "pause"  # the run may not stand, or is not standing
     ORDER = "order"  # its name is taken, there is no room for it, or there is none to forget
 
 
@@ -186,6 +193,19 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
 Hold = tuple[int, int]
 
 
+class Plan(Struct):
+    """A series that a parameter follows. Its points are float64, and are dropped once the run has passed them all."""
+
+    command: Command  # that has set the parameter to its present value
+    times: bytes
+    values: bytes
+
+    @property
+    def place(self) -> tuple[str, str]:
+        """The object's key and the parameter's name."""
+        return self.command.key, next(iter(self.command.args))
+
+
 class Progress(Struct, frozen=True):
     """How far an attempt has applied the log. A checkpoint holds one, encoded as MessagePack."""
 
@@ -207,6 +227,7 @@ class Progress(Struct, frozen=True):
     effects: list[str] = []  # of commands that it holds, which the solver has yet to hear of
     units: dict[str, dict[str, str]] = {}  # of `values`
     kinds: list[str] = []  # that a reader must know
+    plans: dict[int, Plan] = {}  # by index
     orders: bytes = b""  # an encoded `Orders`, if there has been any
     duties: dict[str, bytes] = {}  # what the ranks have worked out for them
 

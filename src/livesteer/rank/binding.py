@@ -131,6 +131,7 @@ class Bindings:
         self.writable: set[Binding] = set()  # Those whose answers have passed `check_writable`.
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
+        self.unfinished = False  # True for a frame that is kept before `publish`, so new lent arrays may yet change.
         self.writes: dict[Binding, Finish] = {}  # The ones that the running handler has begun.
         self.any_remote = False  # True once any field has been a `Remote`.
         self.frames_unpaid = False  # True for a run's first frames, which the budget doesn't pace.

@@ -11,6 +11,8 @@ A boundary is of one of four kinds.
 - A full one also applies commands, compares declarations or shows the accounts.
 - A skipped one has no ballot, since steps are too short to pay for one each. It is quiet unless work has stayed due.
 
+A full one may stand in `apply`, while the run is paused (`pauses.py`). It then votes, applies and shows many times.
+
 The sensor times every call. Those with nothing to do are timed by the wall clock alone, which is the cheapest.
 """
 
@@ -18,7 +20,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from math import inf
+from math import inf, nan
 from typing import Any
 
 import numpy as np
@@ -27,7 +29,7 @@ from livesteer.budget import clock
 from livesteer.budget.rhythm import STARTING_PERIODS
 from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, ORDERS, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
-from livesteer.frames.control import ANSWERING, BALLOTS, ENDED, PROVED, SAFE
+from livesteer.frames.control import ANSWERING, APPLIED, BALLOTS, ENDED, PAUSED, PROVED, SAFE, UNTIMED
 from livesteer.frames.fence import fence
 from livesteer.frames.writer import FrameWriter
 from livesteer.rank import parting, standing
@@ -85,7 +87,7 @@ class Boundary:
         self._attempt = opening.attempt
         self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
         self._node: Node | None = None
-        self._words: Any = writer.ints if writer else [0] * (ANSWERING + 1)  # for the agent to see
+        self._words: Any = writer.ints if writer else [0] * (UNTIMED + 1)  # for the agent to see
         self._gone_on: Any = [0]  # the board's PASSED
 
         self._sensor: Sensor = comm.sensor
@@ -407,8 +409,75 @@ class Boundary:
         self._commands.reach(step, time)
         self._sensor.add_quick(began)
         effects = self._apply_commands(self._ledger.applied if waits else self._last) if self._commanding else NOTHING
+        if self._commands.pauses.standing and not waits:
+            effects = self._stand(step, nan if time is None else time)
         self._effects.begin(bool(effects), sampled=self._settled)
         return effects
+
+    def _stand(self, step: int, time: float) -> frozenset[str]:
+        """Until the pause ends. Returns the effects of all of this step's commands. Collective."""
+        voter, pauses, effects, changed = self._voter, self._commands.pauses, NOTHING, True
+        if voter.under_way:
+            voter.finish()
+            self._decide()
+        with self._unaccounted():
+            try:
+                while pauses.standing:
+                    if changed or voter.asked:
+                        self._show_standing(step, time, changed)
+                    pauses.nap()
+                    pauses.standing = voter.vote_standing(pauses.vote(), step, pauses.reduce) > 0
+                    if changed := pauses.standing and voter.ballot.frontier > self._ledger.applied:
+                        effects = self._apply_commands(voter.ballot.frontier)
+            finally:
+                self._words[PAUSED] = self._unfinished = 0
+                self._voted = self._answering = False
+                self._waiting = True
+                self._keeping = self._frame = _FRESH if self._rhythm.regular else _NONE
+                if self._writer and self._writer.announce(self._writer.ints[APPLIED]):
+                    self._writer.folder.ring()
+        return effects | self._commands.take_effects()
+
+    def _show_standing(self, step: int, time: float, changed: bool) -> None:
+        """As `_show`, for a step that is yet to be published. Orders and standing questions wait for that."""
+        self._words[PAUSED] = int(step) + 1
+        self._words[ANSWERING] = 0
+        self._keeping = _LASTING if changed else _NONE
+        self._ordinal += 1
+        try:
+            with self._bindings:
+                if self._voter.asked:
+                    self._voter.close_batches()
+                    self._answer(step, time)
+                if changed:
+                    self._duties.rest()
+                    self._objects.check()
+                    self._show_objects()
+                    self._keep_frame(step, time)
+                    self._commands.tell_standing()
+                    self._show_state(step, time)
+        finally:
+            self._ordinal -= 1
+        self._announce(step, time, True, False)
+        self._forget_outside_time()
+
+    @contextmanager
+    def _unaccounted(self) -> Iterator[None]:
+        """Meanwhile the real sensor's clock stands, and one that nobody reads takes all that is timed."""
+        real = self._sensor
+        real.stop()
+        self._use_sensor(Sensor(self._comm.rank))
+        try:
+            yield
+        finally:
+            self._use_sensor(real)
+            if self._node:
+                real.table = self._node.board.cores
+            real.start()
+
+    def _use_sensor(self, sensor: Sensor) -> None:
+        self._sensor = self._comm.sensor = sensor
+        self._voter.use_sensor(sensor)
 
     def _apply_commands(self, last: int) -> frozenset[str]:
         commands, sensor, budget = self._commands, self._sensor, self.accounts.controller.allowance.budget
@@ -505,7 +574,9 @@ class Boundary:
         self._publisher.fetching_s = 0.0
         if node := self._node:
             self._words[ANSWERING] = _AT_QUERIES
-            self._lane.answer(node, batches, (int(step), time, self._ledger.applied, self._ordinal))
+            self._lane.answer(
+                node, batches, (int(step), time, self._ledger.applied, self._ordinal), not self._words[PAUSED]
+            )
             self._words[ANSWERING] = 0
 
     def _plan_standing(self) -> None:
@@ -542,6 +613,7 @@ class Boundary:
     def _show_state(self, step: int, time: float) -> None:
         if node := self._node:
             self._follow_agent(node)
+            self._words[UNTIMED] = self._commands.untimed_call
             node.follow_standing(clock.now_s())
             self._vote_on_standing()
             if node.speaks:
@@ -567,6 +639,7 @@ class Boundary:
         voter, pool, lasting = self._voter, self._writer.pool if self._writer else None, self._keeping is _LASTING
         allocating_s = pool.allocating_s if pool else 0.0
         voter.published += 1
+        self._publisher.bindings.unfinished = bool(self._words[PAUSED])
         if self._bindings.frames_unpaid and (
             voter.parted or self.accounts.controller.allowance.period > STARTING_PERIODS
         ):

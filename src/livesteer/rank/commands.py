@@ -1,6 +1,7 @@
 """A rank's commands: it applies a boundary's batch, replays saved ones, ends the log, and fills in checkpoints.
 
-A batch is the entries that a resume has moved here, the scheduled actions that are due, the entries whose saved step
+Parameters follow their series first. A batch is then
+the entries that a resume has moved here, the scheduled actions that are due, the entries whose saved step
 this is, and then, once none of those are left, the entries that the ballot chose. What an earlier attempt refused
 is refused again. Any other command must end as the log says. If it doesn't, the attempt has gone *astray*: it raises,
 and nothing of it is shown or saved from then on. Only an outcome that `revise` names is replaced in the log.
@@ -26,15 +27,18 @@ from livesteer.budget.orders import room_us
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
     CANCEL,
+    FOLLOW,
     GROUP,
     KINDS,
     ORDER_KINDS,
+    PAUSING,
     RAN,
     SCHEDULE,
     STOP,
     Cause,
     Command,
     Outcome,
+    Plan,
     Progress,
     genesis,
     short_hash,
@@ -43,6 +47,7 @@ from livesteer.model.entries import (
 )
 from livesteer.model.errors import UsageError
 from livesteer.model.orders import Orders
+from livesteer.model.series import NEEDS_TIME
 from livesteer.model.spec import name_in
 from livesteer.rank.applier import VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.binding import Bindings
@@ -54,7 +59,9 @@ from livesteer.rank.ledger import Ledger, decode_command
 from livesteer.rank.model_times import ModelTimes
 from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.rank.overruns import Stopwatch
+from livesteer.rank.pauses import Pauses
 from livesteer.rank.payloads import Payloads
+from livesteer.rank.plans import Plans
 from livesteer.rank.repeats import FINAL, Repeats
 from livesteer.rank.schedules import Moment, Pace, Schedules
 from livesteer.rank.verdicts import Result, refusal
@@ -99,6 +106,10 @@ class Commands:
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self.orders: Orders = codec.decoder(Orders).decode(resumed.orders) if resumed.orders else Orders()
         self._times = ModelTimes(comm)
+        self._plans = Plans(comm, self.targets, resumed.plans)
+        self._plans_time: float | None = None  # The least of the ranks' times, as of `_plans_step`.
+        self._plans_step = -math.inf
+        self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause))
         self._repeats = Repeats(script, resumed.index, opening.revise)
         self._repeated: list[tuple[Receipt, Outcome]] = []  # in this batch, with what the log has saved
         self._step = self._step_before = resumed.step
@@ -133,13 +144,14 @@ class Commands:
     @property
     def expecting(self) -> bool:
         """Whether something may run at the next boundary whatever the ballot says. It is the same on all ranks."""
-        return bool(self._repeats.steps or self._schedules.waiting)
+        return bool(self._repeats.steps or self._schedules.waiting or self._plans.running or self.pauses.pending)
 
     @property
     def may_use_objects(self) -> bool:
         """Whether what is expected may read or write the solver's arrays. Nothing says what the next step will be."""
         schedules = self._schedules
-        return bool(self._repeats.steps or schedules.for_fields or (schedules.waiting and self._reactions))
+        reacts = self._reactions and (schedules.waiting or self._plans.may_cause(self._reactions))
+        return bool(self._repeats.steps or schedules.for_fields or reacts or self.pauses.pending)
 
     @property
     def busy(self) -> bool:
@@ -193,25 +205,34 @@ class Commands:
         """Run what is due, and the entries up to `last`, and return their effects. Collective.
 
         It stops short of `last` once handlers have taken `allowed_s`, or a reaction has had its turns.
+        While the run stands it may be called again, and keeps the effects until the run goes on.
         """
         if self._astray or self._step > self._repeats.closing_step:
             self._go_astray(self._astray or cannot_pass(self._repeats.next_closing()))
         if self._fates.unwritten:
             self._fates.write(None)
+        self.pauses.reach(self._step, self.is_last)
+        if self._plans.running and self._plans_step != self._step:
+            _native.without_traps(self._follow_plans, ())
         self._compare_times()
         self.untimed_call |= self._time is None  # Another rank may have given none.
         if self._has_next(last) or self._due_actions():
             self._run_batch(last, allowed_s)
-            if not self.is_last:
-                self._raise_held()
+        if self.failures.held is not None and not self.is_last:
+            self._raise_held()
         if self._schedules.waiting:
             self._revise_actions(self._step + (not self.untimed_call))
-        return NOTHING if self.is_last else self.take_effects()
+        return NOTHING if self.is_last or self.pauses.standing else self.take_effects()
 
     def note_cost(self, batch_s: float) -> None:
         """A receipt's own clock runs on while other processes have the core, and this one doesn't."""
         for receipt in self._fates.unwritten:
             receipt.cost_s = min(receipt.cost_s, batch_s)
+
+    def tell_standing(self) -> None:
+        """Let the agent read the new receipts of a run that stands. They have cost its steps nothing."""
+        self.note_cost(0.0)
+        self._fates.write(self._time)
 
     def take_effects(self) -> frozenset[str]:
         if not self._effects:
@@ -290,6 +311,7 @@ class Commands:
                 effects=sorted(self._effects),
                 units=units,
                 kinds=sorted(self._kinds),
+                plans=self._plans.held,
                 orders=codec.encode(self.orders) if self.orders.revision else b"",
                 duties=duties(),
             )
@@ -472,6 +494,10 @@ class Commands:
             self._go_astray(f"the command log {unknown_kind(command.kinds)}")
         elif not command.key and command.name == SCHEDULE:
             result = self._schedule(index, command, saved)
+        elif not command.key and command.name == FOLLOW:
+            result = self._begin_plan(index, command)
+        elif not command.key and command.name in PAUSING:
+            result = self._pause(command, saved)
         elif not command.key and command.name == CANCEL:
             result = self._cancel(command.args["index"])
         elif not command.key and command.name in ORDER_KINDS:
@@ -513,7 +539,10 @@ class Commands:
             for array in arrays:
                 array.flags.writeable = False
         firm = saved if saved and saved.status == "failed" and self._repeats.is_firm(saved) else None
-        return self._applier.run(self._for_present_objects(command, saved, rules), arrays, rules, firm)
+        result = self._applier.run(self._for_present_objects(command, saved, rules), arrays, rules, firm)
+        if self._plans.held:
+            self._plans.note_run(command, result)
+        return result
 
     def _refuse_again(self, command: Command, saved: Outcome, rules: int) -> Result:
         if saved.status == "deleted" and rules < VETTED_FORMAT and command.key and not command.checked:
@@ -635,12 +664,65 @@ class Commands:
             self._alike = [*self._times.least((self._time_before, self._time)), *self._times.least(first)]
         return self._alike
 
+    def _begin_plan(self, index: int, command: Command) -> Result:
+        uploaded = zip([it.param for it in command.uploads], self._payloads.take(index, command.uploads), strict=True)
+        columns = command.args | dict(uploaded)
+        plan = Plan(command.parts[0], columns["times"].tobytes(), columns["values"].tobytes())
+        if self._plans_step != self._step:
+            self._time_plans()
+        if self._plans_time is None:
+            return refusal(Cause.SCHEDULE, NEEDS_TIME)
+        if refused := self._applier.vet_action(command.parts, self._plans.objection(plan)):
+            return refused
+        self._plans.add(index, plan)
+        return self._move_plan(index, self._plans_time, anyway=True)
+
+    def _time_plans(self) -> bool:
+        self._plans_step = self._step
+        self._plans_time, is_assigned = self._plans.compare(None if self.untimed_call else self._time)
+        return is_assigned
+
+    def _follow_plans(self) -> None:
+        is_assigned = self._time_plans()
+        if self._plans_time is None:
+            return
+        self._applier.begin_batch(several=False, trusting=False)
+        self.applying = True
+        try:
+            for index in list(self._plans.running):
+                self._acting = index
+                self._move_plan(index, self._plans_time, is_assigned)
+        finally:
+            self.applying, self._acting = False, 0
+
+    def _move_plan(self, index: int, time: float, anyway: bool) -> Result:
+        if not (command := self._plans.move(index, time, anyway)):
+            return Result("applied", True)
+        self._outlived = False
+        if (result := self._applier.run(command, ())).fate not in RAN:
+            self._plans.remove(index)
+            if self._comm.rank == 0:
+                logger.warning("the series of command %d ends at step %d: %s", index, self._step, result.error)
+        return result
+
+    def _pause(self, command: Command, saved: Outcome | None) -> Result:
+        """One that is only being repeated holds nothing up."""
+        if not saved:
+            if reason := self.pauses.objection(command, self.is_last or self._closing):
+                return refusal(Cause.PAUSE, reason)
+            self.pauses.obey(command, self.step)
+        return Result("applied", True)
+
     def _cancel(self, index: int) -> Result:
+        if self._plans.remove(index):
+            return Result("applied", True)
         saved, resumed = self._repeats.actions.pop(index, None), self.resumed
         if saved and index <= resumed.index and index not in resumed.schedules and saved.step == resumed.step:
             saved = None  # it had ended when the checkpoint was taken
         if self._schedules.remove(index) is None and not (saved and saved.status == "cancelled"):
-            return refusal(Cause.SCHEDULE, f"command {index} has no action that is still to run")
+            return refusal(
+                Cause.SCHEDULE, f"command {index} has no action that is still to run, and no series in force"
+            )
         self._note_action(index, Result("cancelled", True))
         return Result("applied", True)
 

@@ -34,10 +34,16 @@ class Lane:
         self._previous: dict[str, Any] = {}  # The last pieces of objects other than meshes, whose tables may last.
         self._holding = False  # True while those refer to the solver's arrays.
 
-    def answer(self, node: Node, batches: list[tuple[int, int, int]], mark: tuple[int, float, int, int]) -> None:
+    def answer(
+        self,
+        node: Node,
+        batches: list[tuple[int, int, int]],
+        mark: tuple[int, float, int, int],
+        with_standing: bool = True,
+    ) -> None:
         """`mark` is the step, time, index and ordinal."""
         self._mark = mark
-        asked = batches + node.standing.batches(mark[3]) if node.standing else batches
+        asked = batches + node.standing.batches(mark[3]) if node.standing and with_standing else batches
         if self._bindings.any_remote:
             foresee(node.board, asked, self._objects.live_meshes)
         answer_staged(node.board, node.outbox, asked, mark, self._pieces_of)

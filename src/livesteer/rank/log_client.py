@@ -47,7 +47,12 @@ class LogClient:
         attempt, nonce = 0, secrets.token_hex(8)
         if progress:  # the log has no use for its values and arguments, which can outgrow any message
             progress = replace(
-                progress, values={}, orders=b"", duties={}, schedules=dict.fromkeys(progress.schedules, _SOME_SCHEDULE)
+                progress,
+                values={},
+                orders=b"",
+                duties={},
+                plans={},
+                schedules=dict.fromkeys(progress.schedules, _SOME_SCHEDULE),
             )
         while not attempt:
             newest = self._call(tree.Fetch(_BEYOND_ANY_LOG)).attempt

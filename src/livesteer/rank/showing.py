@@ -121,7 +121,7 @@ class Showing:
             if field in owner.unchanged:
                 continue
             buffer = lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
-            if buffer and field not in self.distrusted and not (lasting and buffer.in_place):
+            if buffer and field not in self.distrusted and not (lasting and self._may_change(buffer)):
                 fields[field] = self._name(field, array, buffer, serial)
             elif type(array) is np.ndarray and array.nbytes <= INLINE_BYTES and field not in owner.static:
                 fields[field] = _inline(array)
@@ -227,6 +227,9 @@ class Showing:
             self.share.fields[field] = str(error)
             self._report(f"{owner.key} reads {field}", str(error))
         self._unreadable = set(errors)
+
+    def _may_change(self, buffer: Buffer) -> bool:
+        return buffer.in_place or (not buffer.first and self._owner.is_unfinished)
 
     def _name(self, field: str, array: np.ndarray, buffer: Buffer, serial: int) -> Ref:
         if array is not buffer.lent:

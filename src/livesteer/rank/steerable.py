@@ -109,6 +109,10 @@ class Steerable:
         with np.errstate(all="ignore"):
             self._handling(lambda _: commit())(self)
 
+    @property
+    def is_unfinished(self) -> bool:
+        return self._publisher.bindings.unfinished
+
     def commanded(self) -> None:
         """A command has changed something here, and perhaps the memory of any other object."""
         self._publisher.bindings.end_bounds()

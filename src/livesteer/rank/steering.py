@@ -72,7 +72,7 @@ class Steering:
     """
 
     def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
-        self._comm, self._source, self._run_id = comm, source, opening.script.run_id
+        self._comm, self._source = comm, source
         self._writer = self._open_writer(opening, node)
         self._publisher, self._objects = Publisher(self._writer), Objects(comm.rank)
         timed = Timed(comm)
@@ -413,7 +413,7 @@ class Steering:
         if not opening.cluster:
             return None
         if self._comm.rank == 0:
-            sweep(opening.cluster.shm_dir, self._run_id)
+            sweep(opening.cluster.shm_dir, opening.cluster.run_id)
         try:
             return FrameWriter(opening.cluster.node_dir(node), opening.attempt, self._comm.rank, self._comm.size)
         except OSError as error:

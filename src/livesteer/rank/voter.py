@@ -22,7 +22,7 @@ import numpy as np
 from livesteer._native import BALLOT_WORDS, Votes
 from livesteer.budget import clock
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S
-from livesteer.budget.sensor import COMMANDS, UPKEEP
+from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
 from livesteer.frames.board import CALLS, LAST, PLACES, WARY
 from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING, WORK_S
 from livesteer.frames.mailbox import STAGED
@@ -204,6 +204,19 @@ class Voter(Votes):
                 self._comm.minimum(self.votes)
                 self.count(False)
         return True
+
+    def use_sensor(self, sensor: Sensor) -> None:
+        self._sensor = sensor
+        self.follow_node(self._node)
+
+    def vote_standing(self, value: float, step: int, reduce: Callable[[np.ndarray], None]) -> float:
+        """A ballot of a run that is paused, which never settles the accounts. Collective."""
+        called, self._called = self._called, False
+        self.cast(value, step, self._commands.habits, self._objects.changed)
+        reduce(self.votes)
+        value = self.count(True)
+        self._called = called
+        return value
 
     def start_next(self, step: int) -> None:
         """Cast a ballot that has a span, if they have one. Collective."""

@@ -185,6 +185,7 @@ class Children:
             applied=min(applied),
             held=max(held),
             ended=all(ended),
+            paused=all([it.paused for it in heard]),
             forked=any(forked),
             shared=any(shared),
             safe=max(filter(None, safe), key=_SERIAL, default=None),

@@ -7,7 +7,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 
 from livesteer.model import errors
-from livesteer.model.entries import Blob, Command, Outcome
+from livesteer.model.entries import PAUSE_S_DEFAULT, PAUSE_S_MAX, Blob, Command, Outcome
 from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
 
@@ -71,7 +71,7 @@ class Seen(Struct, frozen=True, array_like=True):
             return self.then(reply.attempt, reply.step, 0)
         if kind is Done and response.outcome.step is not None and response.outcome.status != "skipped":
             return self.then(0, -1, response.outcome.index)
-        if kind is Status and response.state == "running":  # It has been told of a resume, if there was one.
+        if kind is Status and response.state in ("running", "paused"):  # It has been told of any resume.
             return self.then(response.attempt, -1, 0)
         return self
 
@@ -262,6 +262,27 @@ class NewAlarm(Struct, forbid_unknown_fields=True):
     above: float | None = None
     below: float | None = None
     then: Annotated[list[Call], Meta(max_length=CALLS_MAX)] = []
+
+
+class Follow(Struct, forbid_unknown_fields=True):
+    """The arguments of the run's command `follow`. Either list may be an upload instead."""
+
+    object: str
+    parameter: str
+    times: Any = None
+    values: Any = None
+
+
+class Pause(Struct, forbid_unknown_fields=True):
+    at_most_s: Annotated[float, Meta(gt=0, le=PAUSE_S_MAX)] = PAUSE_S_DEFAULT
+
+
+class Advance(Struct, forbid_unknown_fields=True):
+    steps: Annotated[int, Meta(ge=1, le=2**53)] = 1
+
+
+class Proceed(Struct, forbid_unknown_fields=True):
+    pass
 
 
 class Submit(Message):
@@ -459,7 +480,7 @@ class NodeStatus(Struct):
 class Status(Message):
     run_id: str
     gateway: str
-    state: str  # waiting, running, stalled, dead, unreachable or ended
+    state: str  # waiting, running, paused, stalled, dead, unreachable or ended
     attempt: int
     step: int | None
     time: float | None
@@ -488,6 +509,7 @@ class Status(Message):
     delay_s: dict[str, float] = {}  # what each station and gateway, with its link, adds to a round trip
     slow: dict[str, str] = {}  # a sentence about each slow node, station, gateway or disk
     needs_person: list[str] = []  # the reasons, if there are any
+    may_pause: bool = False  # the run was started with --allow-pause
 
 
 class SetBudget(Message):

@@ -148,6 +148,8 @@ class Vitals(Struct, frozen=True, array_like=True):
     revised: int = 0  # no rank's patches or points have moved from this serial to the one that is proved
     staged: list[int] = []  # each gateway's newest batch for the ranks
     allowance: Allowance = Allowance()
+    paused: bool = False
+    untimed: bool = False  # the solver gives `apply` no time
 
     @property
     def progress(self) -> tuple[int, int, bool, bool]:
@@ -155,9 +157,9 @@ class Vitals(Struct, frozen=True, array_like=True):
         return self.applied, self.held, self.ended, self.forked
 
     @property
-    def news(self) -> tuple[int, bool, int, int]:
+    def news(self) -> tuple[int, bool, int, int, bool]:
         """The part that a gateway must hear of at once."""
-        return self.applied, self.ended, self.regular_from, self.safe.serial if self.safe else 0
+        return self.applied, self.ended, self.regular_from, self.safe.serial if self.safe else 0, self.paused
 
 
 class Report(Message):

@@ -1,0 +1,90 @@
+"""Reads a series of times and values from a CSV file, as spreadsheets and gauges' loggers save it."""
+
+from __future__ import annotations
+
+import csv
+import re
+from pathlib import Path
+from typing import NamedTuple
+
+from livesteer.model.coordinates import brief
+from livesteer.model.errors import BadRequest
+
+FILE_BYTES_MAX = 128 << 20
+_DELIMITERS = ("\t", ";", "|", ",")  # A comma comes last, since it may be part of a number.
+_NUMERIC = re.compile(r"[-+\u2212]?[.,]?\d[-+\u2212\d.,' \xa0\u202feE]*")
+_GROUPINGS = {".": ",' \xa0\u202f", ",": ".' \xa0\u202f"}  # by decimal mark
+_NUMBERS = {
+    mark: re.compile(
+        rf"[-+\u2212]?(?=[{mark}]?\d)(\d*|[1-9]\d{{0,2}}([{grouping}]\d{{3}})+)([{mark}]\d*)?([eE][-+]?\d+)?"
+    )
+    for mark, grouping in _GROUPINGS.items()
+}
+Row = tuple[int, list[str]]  # with its line
+
+
+class Column(NamedTuple):
+    numbers: list[float]
+    unit: str  # that its heading gives in brackets
+
+
+def read_series(path: Path, columns: tuple[str, ...], decimal: str | None) -> list[Column]:
+    """The times, then the values. `columns` are their headings or places from 1, unless the table has only those."""
+    try:
+        with path.open("rb") as file:
+            if len(data := file.read(FILE_BYTES_MAX + 1)) > FILE_BYTES_MAX:
+                raise BadRequest(f"it is over {FILE_BYTES_MAX >> 20} MiB; save only the two columns")
+        headings, rows = _table(data.decode("utf-8-sig").splitlines())
+        places = _places(headings, rows, columns)
+        cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
+        numbers = _numbers(cells, decimal, is_continental=b";" in data[-200:])
+    except UnicodeDecodeError:
+        raise BadRequest(f"{path} is not UTF-8 text; save it as CSV UTF-8") from None
+    except (BadRequest, csv.Error) as error:
+        raise BadRequest(f"{path}: {error}") from None
+    units = [re.search(r"[(\[]([^()\[\]]{1,40})[)\]]$", "".join(headings[at : at + 1])) for at in places]
+    return [Column(numbers[at::2], unit[1] if unit else "") for at, unit in enumerate(units)]
+
+
+def _table(lines: list[str]) -> tuple[list[str], list[Row]]:
+    """The headings and the rows. Those begin at the first line with a number, and any titles above are left out."""
+    kept = [(at, it.rstrip()) for at, it in enumerate(lines, 1) if it.strip(' \t,;"') and it.lstrip(' "')[0] != "#"]
+    middle = kept[len(kept) // 2 :][:8]
+    delimiter = next((it for it in _DELIMITERS if any(it in line for _, line in middle)), " ")
+    reader = csv.reader([line for _, line in kept], delimiter=delimiter, skipinitialspace=True)
+    rows = [(kept[reader.line_num - 1][0], list(map(str.strip, row))) for row in reader]
+    first = next((at for at, (_, row) in enumerate(rows) if any(map(_NUMERIC.fullmatch, row))), None)
+    if first is None:
+        raise BadRequest("it has no row of numbers; give a model time and a value on each line")
+    return rows[first - 1][1] if first else [], rows[first:]
+
+
+def _places(headings: list[str], rows: list[Row], columns: tuple[str, ...]) -> list[int]:
+    used = sorted({at for _, row in rows for at, cell in enumerate(row) if cell})
+    listed = ", ".join(brief("".join(headings[at : at + 1]) or at + 1) for at in used[:12])
+    if not columns:
+        if len(used) != 2:
+            raise BadRequest(f"its columns are {listed}; name two with --columns TIME VALUE")
+        return used
+    for name in columns:
+        if headings.count(name) != 1 and not (name.isdecimal() and int(name) - 1 in used):
+            raise BadRequest(f"{headings.count(name)} of its columns are called {name!r}; it has {listed}")
+    return [headings.index(name) if name in headings else int(name) - 1 for name in columns]
+
+
+def _numbers(cells: list[tuple[int, str]], decimal: str | None, is_continental: bool) -> list[float]:
+    """Read with the one decimal mark that fits all. Beside semicolons, a point may as well group thousands."""
+    misfits = {
+        mark: next((it for it in cells if not _NUMBERS[mark].fullmatch(it[1])), None) for mark in decimal or _NUMBERS
+    }
+    if not (marks := [mark for mark, misfit in misfits.items() if not misfit]):
+        line, cell = max(filter(None, misfits.values()))
+        raise BadRequest(
+            f"line {line} has {brief(cell)} in place of a number. Give plain numbers with one decimal mark, the times "
+            "in the simulation's unit, and leave out rows that have no value"
+        )
+    doubts = (it for it in cells if "," in it[1] or (is_continental and "." in it[1]))
+    if len(marks) > 1 and (doubt := next(doubts, None)):
+        raise BadRequest(f"{brief(doubt[1])} on line {doubt[0]} can be read in two ways; give --decimal . or ,")
+    plain = str.maketrans(f"{marks[0]}\u2212", ".-", _GROUPINGS[marks[0]])
+    return [float(cell.translate(plain)) for _, cell in cells]
