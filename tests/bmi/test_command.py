@@ -68,7 +68,7 @@ def test_landlab_answers_with_its_own_values_and_takes_a_write(tmp_path):
 
 
 def test_each_kind_of_variable_is_shown_where_it_is_or_explained(tmp_path):
-    with steered(tmp_path, "--crs", "EPSG:27700", "--updates=3", ZOO, "zoo") as run:
+    with steered(tmp_path, "--allow-pause", "--crs", "EPSG:27700", "--updates=3", ZOO, "zoo") as run:
         assert run["grid1"].probe("soil~top__depth", at=(121, 52.5)).value == 6
         assert run["grid1_faces"].max("cover").position == [125, 53]
         assert run["grid2_faces"].sum("stretched").value == pytest.approx(2 * (2 + 8) + 3 + 8 + 20)
@@ -97,6 +97,13 @@ def test_each_kind_of_variable_is_shown_where_it_is_or_explained(tmp_path):
         ]:
             assert ticket.wait().status == "failed" and error in ticket.wait().error
         assert run["inputs"].values().value["rain"] == 2
+        assert run["inputs"].follow("rain", [0, 1e6], [0, 1e6]).wait().status == "applied"
+        assert run.pause().wait().status == "applied"
+        before = run["outputs"].values()
+        run.advance().wait()
+        after = wait_until(lambda: (it := run["outputs"].values()).step > before.step and it)
+        assert after.value["total"] - before.value["total"] == pytest.approx(3 * before.time)
+        run.proceed().wait()
         for ticket in [
             run["inputs"].set(rain=0.1, gates=[3, 4]),
             run["grid1"].add("soil~top__depth", 100, region=(95, 49, 115, 51)),

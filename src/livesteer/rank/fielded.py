@@ -162,7 +162,8 @@ class Fielded(Steerable):
 
     def may_fetch(self, size: int) -> bool:
         """Whether the frame that is being made may take so many bytes from a device. If not, it is withheld."""
-        self._bindings.withheld |= self._bindings.frames_unpaid and size > _UNPAID_BYTES_MAX
+        if self._bindings.frames_unpaid and not self.is_unfinished:  # A paused run has no steps to slow.
+            self._bindings.withheld |= size > _UNPAID_BYTES_MAX
         return not self._bindings.withheld
 
     def arrays(self, fields: Iterable[str] | None = None) -> dict[str, Any]:
