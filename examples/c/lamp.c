@@ -136,28 +136,30 @@ static void save(const char *name) {
     fclose(file);
 }
 
-static size_t load(const char *name, void *state, size_t capacity) {
+static size_t load(const char *name, void **state) {
     FILE *file = open_checkpoint(name, "rb");
     size_t whole = fread(&now, sizeof now, 1, file);
     for (int t = 0, to; t < tiles && (whole = fread(&to, sizeof to, 1, file)); t++) {
         remake(t, to);
         whole = fread(heat[t], sizeof(double) * side(t) * side(t), 1, file);
     }
-    size_t bytes = whole ? fread(state, 1, capacity, file) : 0; /* Attaching refuses bytes that are cut short. */
+    size_t bytes = 0; /* Attaching refuses bytes that are cut short. Tracks can make them many. */
+    for (size_t room = 1 << 20; (*state = realloc(*state, room)) && whole && !feof(file) && !ferror(file); room *= 2)
+        bytes += fread((char *)*state + bytes, 1, room - bytes, file);
     fclose(file);
     return bytes;
 }
 
 int main(int argc, char **argv) {
-    static char state[1 << 20];
+    void *state = NULL;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
     feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW);
     while (rank + tiles * ranks < ACROSS * UP) remake(tiles++, 0);
     int64_t steps = argc > 1 ? atoll(argv[1]) : INT64_MAX;
-    size_t bytes = argc > 2 ? load(argv[2], state, sizeof state) : 0;
-    livesteer_attach_mpi(MPI_COMM_WORLD, argc > 2 ? state : NULL, bytes, NULL);
+    size_t bytes = argc > 2 ? load(argv[2], &state) : 0;
+    livesteer_attach_mpi(MPI_COMM_WORLD, state, bytes, NULL);
     declare();
 
     for (bool last = now.step >= steps; !last;) {

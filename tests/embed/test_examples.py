@@ -16,11 +16,18 @@ from tests.support import wait_until
 TRIANGLE = {"type": "Polygon", "coordinates": [[[0.1, 0.1], [1.9, 0.1], [0.1, 0.9], [0.1, 0.1]]]}
 
 
-def start(start_cluster, folder, mpiexec, program):
+def command_for(folder, mpiexec, program, *words):
     """One rank on each of two nodes, with the program's files going to `folder`."""
-    ranks = [[":", "-n", "1", "-wdir", folder, "env", f"LIVESTEER_NODE=node{n}", folder / program] for n in (0, 1)]
-    command = list(map(str, [mpiexec, *ranks[0][1:], *ranks[1]]))
-    return start_cluster(nodes=2, command=command, settings={"allow_pause": True})
+    ranks = [
+        [":", "-n", "1", "-wdir", folder, "env", f"LIVESTEER_NODE=node{n}", folder / program, *words] for n in (0, 1)
+    ]
+    return list(map(str, [mpiexec, *ranks[0][1:], *ranks[1]]))
+
+
+def start(start_cluster, folder, mpiexec, program, **options):
+    return start_cluster(
+        nodes=2, command=command_for(folder, mpiexec, program), settings={"allow_pause": True}, **options
+    )
 
 
 def save(run, owner):
@@ -133,3 +140,24 @@ def test_the_fortran_example_is_built_by_cmake_steered_and_resumed(start_cluster
     (tmp_path / "last.0").unlink()
     run(mpiexec, "-n", 2, "./pond", stopped.step + 1, "saved", cwd=tmp_path, **cluster.env())
     assert np.array_equal(read_pond(tmp_path, "last"), last)
+
+
+def test_a_track_of_the_c_example_outlives_its_checkpoint(start_cluster, tmp_path):
+    run("mpicc", *STRICT, EXAMPLES / "c/lamp.c", *config(), "-o", "lamp", cwd=tmp_path)
+    cluster = start(start_cluster, tmp_path, "mpiexec", "lamp", budget=1.0)
+    with cluster.connect(timeout=60) as client:
+        plate = client["plate"]
+        since = plate.track("hottest", "heat", shape=(64, 128)).wait().step
+        plate.set("heat", 777, region=[1.5, 0.75, 1.75, 1]).wait()
+        plate.set("heat", 0).wait()
+        client["lamp"].stop().wait()
+        wait_until(lambda: not cluster.simulation_running())
+        before = plate.tracked("hottest")
+        assert (before.value[48:, 96:112] == 777).all()
+        assert (before.value >= read_lamp(tmp_path, "last")[1][8::16, 8::16]).all()
+        steps = str(before.step + 3)
+        cluster.start_command(command_for(tmp_path, "mpiexec", "lamp", steps, "last"))
+        wait_until(lambda: not cluster.simulation_running())
+        after = plate.tracked("hottest")
+        assert (after.since_step, after.step, after.steps_missed) == (since, before.step + 3, 0)
+        assert (after.value >= before.value).all()

@@ -15,10 +15,11 @@ import pytest
 
 import livesteer
 from livesteer import BadRequest, Incomplete, Overloaded
+from livesteer.gateway import track_copies
 from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
 from livesteer.rank import tracks as rank_tracks
-from livesteer.tracks import sheet
+from livesteer.tracks import sheet, windows
 from tests.simulator.toy import Toy
 from tests.simulator.trial import Trial, random_shape
 from tests.simulator.world import Shape, World
@@ -281,6 +282,27 @@ def test_a_solver_that_saves_on_one_rank_goes_on_and_its_resumed_track_says_what
         world.run(2.0)
         check(reply := read(user, "peak"), range(first, saved.step + 1))
         assert "on all ranks" in reply.problem
+
+
+def test_gateways_keep_what_the_ranks_have_let_go_or_lost(monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    monkeypatch.setattr(track_copies, "COPIES_MAX", 4)
+    with World(Shape(toy=Sea, gateways=3)) as world:
+        user = begin(world)
+        world.run(8.0)
+        for name in ("low", "wet", "fine"):
+            user.call(lambda run, name=name: run.forget(name))
+            world.run(1.5)
+        world.kill("gateway0")
+        check(reply := read(user, "wet"))
+        assert reply.forgotten and list(world.roles["gateway1"].run_state.orders.ended) == ["fine"]
+        world.job.kill()
+        world.run(3.0)
+        with pytest.raises(livesteer.Unavailable, match="last_kept"):
+            read(user, "arrival")
+        check(read(user, "arrival", last_kept=True))
+        with pytest.raises(livesteer.Unavailable):  # It was the oldest of five copies.
+            read(user, "peak", last_kept=True)
 
 
 def test_polygons_and_strides_choose_the_samples_that_a_window_does():

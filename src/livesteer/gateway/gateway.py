@@ -31,6 +31,7 @@ from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
 from livesteer.gateway.topology import Mover
+from livesteer.gateway.track_copies import TrackCopies
 from livesteer.gateway.tracks import Tracks
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
@@ -80,6 +81,7 @@ class Gateway:
         self._feed = LogFeed(log, self.recorder, self.spawn)
         self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder)
         self.past.copies.seed = self.seed
+        self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self.past)
         self.services[tree.Trade] = self.past.copies.serve
         mover = Mover(cluster, log, self.children)
         self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
@@ -90,6 +92,7 @@ class Gateway:
         await self.children.listen(cluster.gateways[self.index].tree, self.listen)
 
     async def close(self) -> None:
+        await self._track_copies.close()
         await self.past.close()
         self.children.close()
         self.subscriptions.shut()
@@ -193,6 +196,7 @@ class Gateway:
         self.recorder.roster_changed()
         self.past.collector.roster_changed()
         self.past.follow()
+        self._track_copies.follow()
 
     def reported(self, child: Child) -> None:
         before, shown = self.run_state.vitals, self.run_state.published

@@ -35,6 +35,7 @@ _HELD_S = 10.0
 _HELD_SAMPLES_MAX = 2 * windows.SAMPLES_MAX
 _POLL_S = 0.05
 _TRIES = 3
+_NO_COPY = "the ranks can't answer, and the gateways have no copy of that track; a checkpoint may hold it"
 
 
 class Tracks:
@@ -55,7 +56,7 @@ class Tracks:
         if asked.at_step is not None:
             sheet = self._held_at(asked.name, asked.at_step)
         elif query.last_kept and (run_state.stuck or not run_state.is_current):
-            sheet = await self._from_store(asked.name, Unavailable(run_state.why_no_step()), last_kept=True)
+            sheet = await self._from_store(asked.name, Unavailable(_NO_COPY), last_kept=True)
         else:
             sheet = await self._newest(caller, query, asked.name, deadline)
         if asked.object not in ("", sheet.order.object):
@@ -109,10 +110,9 @@ class Tracks:
     async def _until(self, condition: Callable[[], bool], deadline: float) -> None:
         run_state = self._run_state
         while not condition():
-            if run_state.dead and run_state.is_current:
-                raise RankDied(run_state.why_no_step().partition(";")[0] + "; ask with last_kept for the last copy")
-            if self._loop.time() > deadline:
-                raise Unavailable(run_state.why_no_step())
+            if (is_dead := run_state.dead and run_state.is_current) or self._loop.time() > deadline:
+                cure = "; ask with last_kept for the gateways' last copy" * run_state.stuck
+                raise (RankDied if is_dead else Unavailable)(run_state.why_no_step().partition(";")[0] + cure)
             await asyncio.sleep(_POLL_S)
 
     async def _fetch(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> Sheet:

@@ -29,13 +29,18 @@ _TILE = (2, TILE_ROWS, TILE_COLUMNS)
 _TILE_BYTES = 16 * TILE_ROWS * TILE_COLUMNS
 
 
+def bytes_of(shape: Any) -> int:
+    """Of all the tiles of a grid."""
+    return int(-(-shape[0] // TILE_ROWS) * -(-shape[1] // TILE_COLUMNS) * _TILE_BYTES)
+
+
 class Tiles:
     def __init__(self, how: str, shape: Any) -> None:
         self.how = how
         self.rows, self.columns = shape
         self.across = -(-self.columns // TILE_COLUMNS)
-        self.states = np.zeros(-(-self.rows // TILE_ROWS) * self.across, np.uint8)
-        self._memory = mmap.mmap(-1, len(self.states) * _TILE_BYTES, mmap.MAP_PRIVATE)
+        self.states = np.zeros(bytes_of(shape) // _TILE_BYTES, np.uint8)
+        self._memory = mmap.mmap(-1, bytes_of(shape), mmap.MAP_PRIVATE)
         with contextlib.suppress(OSError):  # A kernel with no huge pages refuses it.
             self._memory.madvise(mmap.MADV_NOHUGEPAGE)
         self._pages = np.frombuffer(self._memory).reshape(-1, *_TILE)
