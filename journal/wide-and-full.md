@@ -9,3 +9,43 @@ Crowd shows the answers and messages of 1,000 nodes, but no timing. Apart and Sm
 3. Does a 20 GB gather finish, and how long does service stop when a gateway, station or agent fails?
 
 Wide is the smallest cluster with the brief's 4,096 ranks and 2 million patches at four ranks a core.
+
+## Wide at 81f3c168
+
+128 machines of eight cores, four stations of two, three gateways of four with etcd, and one client machine. Each row is one run. No checked answer was wrong.
+Three plain TCP streams from the gateways to the client carried 0.06, 0.07 and 0.14 GB/s at once. The standard load's replies come to about 0.08 GB/s.
+
+| Case and phase | Mean step, ms | Served, % | Median; p99, ms | Ack p99 | Confirmed p99 | Status, % |
+|---|---|---|---|---|---|---|
+| Ordinary, 15 s | 259 | 100 | 334; 866 | 103 | 577 | 2.8 |
+| By turns, 80 s: added 1.0 ± 9.4% | 161 | 99.86 | 206; 749 | 131 | 934 | 2.8 |
+| With upheavals | 268 | 98.8, the rest stale | 346; 945 of those served | 253 | 1,135 | 4.1 |
+| Beside a gather of 20.7 GB, which took 68 s | 255 | 92.5, the rest stale | 433; 1,110 of those served | 499 | 1,344 | |
+| Tuned, 20 s | 263 | 99.97 | 20; 84 | One refused | | 3.5 |
+
+Service was back 0 and 3.0 s after a gateway was killed and frozen, 1.9 and 4.1 s for a station, and 2.9 and 5.8 s for an agent. The freezes cost 456 and 170 refusals.
+
+- **Bursts don't add up enough to see,** but the instrument sees little here. Steps took from 100 to 690 ms, and the cores were idle for 70% of the time, waiting for Saltmarsh's reductions and halos.
+- **Misses are rare:** 26 of 9,300 queries were asked twice. My second worry was wrong.
+- **Half of all queries missed the first boundary after them,** including 29% of those that came 150 to 200 ms before it.
+- Steps were a third shorter throughout the turns, bare and steered alike, than before and after, with or without a load. I found no cause.
+
+## Three changes, each by itself
+
+`python -m experiments.query.ragged` is a model of that run in the simulator, with the same steps, bytes and rates. Two seeds for each figure.
+
+| Added in turn | Calm p99, ms | Refused after a station freezes for 3 s | Served under a fourfold overload, of 10,200 |
+|---|---|---|---|
+| Nothing | 677; 684 | 538; 498 | 4,407 |
+| A departure every eighth of a step, and at least 40 ms, once a step runs long | 578; 671 | 361; 745 | 4,880 |
+| The timetable sees every miss | 532; 597 | 70; 212 | 5,081 |
+| Large replies wait in lines of their own | Not run; 574 | 0; 0 | 7,393 |
+
+The second was a plain bug. The timetable remembered only each gateway's *newest* aimed batch. If every batch missed its boundary, each was forgotten before its answers showed that,
+so the lead never grew. On one machine the ballot comes a millisecond before the boundary and the first lead is enough. Here it comes 30 to 250 ms before.
+
+**What lost.** The byte window counts answers that are already on their way, so the links idle for part of each step. Crediting what will have come by the next boundary
+(`experiments/query/window_credit.patch`) cut the p99 after a frozen station from 2.0 s to 1.2 and 1.6. But it made 165 to 376 replies stale when a link slowed, against 16 to 79.
+Using the rate of the present burst mended half of that, and made a tenth of an overload's replies stale.
+
+**Weighed and left.** Ranks could answer batches that come after the ballot, and let the proof by area decide. That would gain about 50 ms of 600, and send some answers twice.

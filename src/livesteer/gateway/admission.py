@@ -25,6 +25,7 @@ _IMPORT_S = 0.1  # The first call of a simulation's own view may take this long 
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
 _EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
 _RETRY_S_MAX = 30.0  # The budget may be raised meanwhile.
+_SMALL_BYTES = 64 << 10
 _SUBSCRIBERS = object()
 _TOO_MUCH = "more is being asked than can be served"
 
@@ -79,7 +80,8 @@ class Admission:
     def weigh(self, flight: Flight, mark: tree.Mark) -> Hashable:
         """Bring its weight up to date, and return the user whose lines it now belongs in.
 
-        Each user has lines apart for each tier, so that what has to wait holds up none of the user's other queries.
+        Each user has lines apart for each tier, and for large replies from the ranks. So what has to wait, for the
+        budget or for the links, holds up none of the user's other queries.
         """
         run_state, job, from_frame = self._run_state, flight.bill.job, mark.serial > 0
         allowance = run_state.allowance
@@ -93,7 +95,7 @@ class Admission:
             rate = dear_rate if (flight.slow and from_frame) or run_state.stuck else allowance.rate
         self.scheduler.weigh(job, rate, dear_rate)
         flight.slow |= job.cost_s > _SLOW_S or (not job.timed and any([it.derives for it in flight.items]))
-        return job.user, job.tier, flight.slow
+        return job.user, job.tier, flight.slow, not from_frame and flight.bill.guessed_bytes > _SMALL_BYTES
 
     def offer(self, flight: Flight, mark: tree.Mark, user: Hashable, now: float) -> Turn:
         """Take what it needs of all three, or else nothing."""

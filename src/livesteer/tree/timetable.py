@@ -3,10 +3,13 @@
 Steps are timed from the first answer of one boundary to the first of the next. A departure is a *lead* before the
 shortest of the recent ones would end. The lead covers the way up, the way down and the ballot, none of which can be
 seen from here, so it grows whenever a batch misses its boundary and shrinks slowly otherwise.
+
+A step that takes longer gets further departures. Where steps are long, those cost little and so come closer together.
 """
 
 from __future__ import annotations
 
+import math
 from collections import deque
 
 from livesteer.wire import tree
@@ -15,7 +18,8 @@ _STEPS_KEPT, _STEPS_MIN = 48, 3
 _LEAD_STEPS, _LEAD_S = 0.08, 0.002  # The least lead is their sum.
 _GROWTH, _SHRINKING = 1.5, 0.999  # At worst, one batch in 400 then misses.
 _RAGGED = 0.15  # If most steps are longer than the shortest by this part, a second departure is worth its message.
-_OVERDUE = 0.9
+_OVERDUE, _LONG_STEPS = 0.9, 3
+_GAP_S, _GAP_STEPS = 0.04, 0.125  # The greater is the longest gap that saving a message is worth.
 
 
 class Timetable:
@@ -25,11 +29,11 @@ class Timetable:
         self._heard_at = 0.0
         self._steps_s: deque[float] = deque(maxlen=_STEPS_KEPT)
         self._leads = 1.5  # times the least
-        self._aimed: dict[int, tree.Batch] = {}  # by gateway
+        self._aimed: dict[int, tree.Batch] = {}  # each gateway's oldest that has had no answer
 
     def note_sent(self, batch: tree.Batch) -> None:
         if batch.aim:
-            self._aimed[batch.gateway] = batch
+            self._aimed.setdefault(batch.gateway, batch)
 
     def hear(self, answers: tree.Answers, mark: tree.Mark, now: float) -> tree.Departures | None:
         """Returns what gateways are to be told, if these are the first answers of a boundary."""
@@ -55,8 +59,9 @@ class Timetable:
 
     def _shows_a_miss(self, answers: tree.Answers, mark: tree.Mark) -> bool:
         batch = self._aimed.get(answers.gateway)
-        if not batch or not answers.asked[0] <= batch.number <= answers.asked[1]:
+        if not batch or answers.serial != tree.BOUNDARY or answers.asked[1] < batch.number:
             return False
+        del self._aimed[answers.gateway]
         return mark.ordinal > batch.aim or answers.answered[1] < batch.number
 
     def _waits_s(self) -> list[float]:
@@ -66,4 +71,9 @@ class Timetable:
         waits_s = [max(shortest_s - lead_s, 0.0)]
         if quick_s - lead_s - waits_s[0] > _RAGGED * quick_s:
             waits_s.append(quick_s - lead_s)
-        return [*waits_s, waits_s[-1] + _OVERDUE * quick_s]
+        waits_s.append(waits_s[-1] + _OVERDUE * quick_s)
+        gap_s = max(_GAP_S, _GAP_STEPS * quick_s)
+        if gap_s > quick_s / 3:
+            return waits_s
+        count = math.ceil((min(steps_s[-1], _LONG_STEPS * quick_s) - waits_s[0]) / gap_s)
+        return [waits_s[0] + number * gap_s for number in range(count + 1)]
