@@ -80,12 +80,17 @@ def test_the_c_example_is_steered_while_it_regrids(start_cluster, tmp_path):
         assert np.array_equal(client["probes"].values("heat").value, heat[::128, ::128].ravel())
 
         lamp.set(power=80, speed=-3, cooling=0.5)
+        client.set_budget(1.0)
+        client.record("warmth", "plate", "mean", {"field": "heat / (heat > -1e9)", "region": "left"}, every_time=1e-9)
+        client.alarm("hot", "plate", "max", {"field": "heat", "region": TRIANGLE}, above=-100)
         moved = plate.add("heat", 1).wait()
         wait_until(lambda: lamp.values().step > moved.step + 20)
         lamp.stop()
         cluster.wait_simulation()
         step, heat, levels = read_lamp(tmp_path, "last")
         assert plate.max("heat").step == step
+        assert client.recorded("warmth").step == step and client.alarms()[0].fired
+        assert client.series("warmth").values[-1] == pytest.approx(heat[:, :1024].mean(), rel=1e-12)
         check_lamp(client, heat, levels)
 
 
@@ -129,12 +134,15 @@ def test_the_fortran_example_is_built_by_cmake_steered_and_resumed(start_cluster
         now = paddle.values()
         assert (now.step, now.value["depth"]) == (stood.step + 5, pytest.approx(3 + 6e-5 * (now.time - stood.time)))
         client.proceed()
+        client.set_budget(1.0)
+        client.record("edge", "water", "probe", {"field": "level", "at": [(0.05, 0.05), (5.05, 5.05)]})
         splashed = water.splash(at=(5, 5)).wait()
         wait_until(lambda: paddle.values().step > splashed.step)
         stopped = paddle.stop().wait()
         cluster.wait_simulation()
         last = read_pond(tmp_path, "last")
         check_pond(client, last)
+        assert client.series("edge").values[-1].tolist() == [last[0, 0, 0], last[50, 50, 0]]
 
     # The later commands are applied again at their steps, and the depth comes from the checkpoint.
     (tmp_path / "last.0").unlink()

@@ -85,8 +85,8 @@ def test_a_flux_can_be_recorded(run):
     run.record("section", "water", "flux", {"x": "2", "y": "0", "start": (9, 0), "end": (9, 50)}, every=10).wait()
     assert wait_until(lambda: run.series("section")).values[0] == pytest.approx(100)
     run.forget("section").wait()
-    with pytest.raises(BadRequest, match="one for each region"):
-        run.record("all", "water", "totals", {"regions": "{}"})
+    with pytest.raises(BadRequest, match="simplify its polygons"):
+        run.record("all", "water", "totals", {"regions": "{" + " " * 300_000 + "}"})
 
 
 def test_contours_lie_on_the_map_through_each_interface(marsh, run, tmp_path):

@@ -80,6 +80,40 @@ def test_each_interface_defines_and_reads_records_and_alarms(tmp_path):
         assert "armed" in shell(cluster, "alarms") and "alarm=wet" in shell(cluster, "history")
 
 
+TRIANGLE = {"type": "Polygon", "coordinates": [[[100, 100], [9000, 100], [100, 7000], [100, 100]]]}
+LAYER = {"type": "FeatureCollection", "features": [{"type": "Feature", "geometry": TRIANGLE, "properties": {}}] * 2}
+VIEWS = [
+    QUAY,
+    MAP,
+    ("water", "probe", {"field": "speed", "at": np.array([[5000, 4000]])}),
+    ("water", "window", {"field": "level", "region": (-900, 0, 900, 900), "shape": (5, 8), "tolerance": 0.01}),
+    ("water", "line", {"field": "level", "start": (-50, 0), "end": (9000, 5000), "via": [(10, 4000)]}),
+    *[("water", view, {"field": "depth", "region": TRIANGLE}) for view in ("max", "min", "sum", "mean")],
+    ("water", "max", {"field": "depth", "where": "depth > 1e9"}),
+    ("water", "area", {"where": "depth > 0.1"}),
+    ("water", "layout", {}),
+    ("water", "flux", {"x": "depth * u", "y": "depth * v", "start": (4000, 3000), "end": (4000, 5000)}),
+    ("water", "totals", {"regions": LAYER, "field": "depth"}),
+    ("gauges", "rows", {}),
+    ("gauges", "values", {"field": "peak"}),
+    ("gauges", "max", {"field": "peak"}),
+    ("breach", "values", {}),
+]
+
+
+def test_every_stock_view_is_recorded_as_a_query_gives_it(tmp_path):
+    with LocalCluster(tmp_path / "run", **MARSH) as cluster, cluster.connect(timeout=60) as run:
+        wait_until(lambda: run.status().step_s)
+        for number, question in enumerate(VIEWS):
+            assert run.record(f"r{number}", *question).wait().status == "applied"
+        cluster.end_simulation()
+        wait_until(lambda: run.status().state == "ended")
+        for number, asked in enumerate(run.query_all(VIEWS)):
+            kept = run.recorded(f"r{number}")
+            assert (kept.step, kept.time, kept.index) == (asked.step, asked.time, asked.index)
+            np.testing.assert_equal(kept.result, asked.result, str(VIEWS[number]))
+
+
 @pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
 def test_shown_values_survive_killed_gateways_a_lost_disk_and_a_move(tmp_path):
     with LocalCluster(tmp_path / "run", gateways=3, **MARSH) as cluster, cluster.connect(timeout=60) as run:

@@ -369,3 +369,20 @@ def test_a_full_disk_is_named_and_costs_no_step_once_it_has_room(monkeypatch):
                 read(user, timeout=1)
         check_exact(world, series := read(user), first)
         assert len(series) > 60 and not series.gaps
+
+
+def test_a_resume_waits_for_the_steps_that_only_the_nodes_have():
+    with World(SHAPE) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE).step
+        arm(user, step := world.job.step + 20, then=NOTE)
+        world.kill("gateway0")
+        world.run(10)
+        world.job.kill()
+        world.launch(world.job.checkpoints[-1])
+        world.start("gateway0")
+        world.until(world.is_whole, "no resume")
+        world.run(3)
+        check_exact(world, series := read(user), first)
+        assert not series.gaps and len(notes(world)) == 1
+        assert [(it.step, it.steps_missed) for it in alarms(user)] == [(step, 0)]

@@ -33,7 +33,7 @@ class Series:
         if len({(np.shape(it.values)[1:], it.unit, it.columns) for it in filled}) > 1:
             raise BadRequest(f"the shape or unit of {name!r} changes within these steps; ask for fewer")
         self.name, self.attempt, self.unit, self.columns = name, last.attempt, filled[0].unit, filled[0].columns
-        self.dropped_before = last.dropped_before
+        self.dropped_before = pages[0].dropped_before
         self.gaps = list(dict.fromkeys([gap for page in pages for gap in page.gaps]))
         self.steps, self.times = _joined([it.steps for it in filled]), _joined([it.times for it in filled])
         self.values: Any = _joined([it.values for it in filled])

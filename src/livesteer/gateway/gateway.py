@@ -77,12 +77,12 @@ class Gateway:
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
         self._tickets = Tickets(cluster, log, self.recorder)
         self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
-        self._log_server = LogServer(cluster, log, self.recorder, self.tallies)
         self._feed = LogFeed(log, self.recorder, self.spawn)
         self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder)
         self.past.copies.seed = self.seed
         self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self.past)
         self.services[tree.Trade] = self.past.copies.serve
+        self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self.past)
         mover = Mover(cluster, log, self.children)
         self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
         self.spawn(mover.keep_up())

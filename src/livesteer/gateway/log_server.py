@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 from typing import TYPE_CHECKING, Any
 
+from livesteer.gateway.past.service import Past
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.tallies import Tallies
 from livesteer.model.cluster import Cluster
@@ -25,7 +26,8 @@ _WATCH_S_MAX = 45.0  # for a step, where some ranks can't be heard; rank 0 gives
 
 
 class LogServer:
-    def __init__(self, cluster: Cluster, log: CommandLog, recorder: Recorder, tallies: Tallies) -> None:
+    def __init__(self, cluster: Cluster, log: CommandLog, recorder: Recorder, tallies: Tallies, past: Past) -> None:
+        self._past = past
         self._cluster, self._log, self._recorder, self._tallies = cluster, log, recorder, tallies
 
     async def serve(self, link: Link, request: Any) -> None:
@@ -48,6 +50,7 @@ class LogServer:
                 await self._recorder.vouch_for_log()
                 if request.abandons != request.after == log.attempt and not log.is_abandoned:
                     await self._refuse_while_running(request.after, request.if_heard)
+                await self._past.take_last_turns()
                 await self._recorder.save_last_steps()
                 await self._recorder.weigh_checkpoint(request.progress)
                 reached = await self._newest_step()

@@ -563,6 +563,8 @@ class Boundary:
         """True if the orders have left something for the agent."""
         mark = int(step), time, self._ledger.applied, self._ordinal
         may_look = self._duties.looking and not self._waits and self.accounts.controller.orders.affords()
+        for duty in self._duties.busy:
+            duty.step_s = self._rhythm.step_s
         news = self._lane.serve(self._node, mark, may_look)
         self._sensor.end_orders()
         return news

@@ -18,6 +18,7 @@ class Duty:
     """All ranks call each method at the same moments. `saved` is what `save` gave the checkpoint."""
 
     name: ClassVar[str]  # under which checkpoints keep what it saves
+    step_s = 0.0  # how long steps take, alike on all ranks
     step = -1  # the last boundary, when it is asked to save
 
     def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:

@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from livesteer.model.entries import ALARM, RECORD
 from livesteer.model.orders import Order, Orders
-from livesteer.model.view import VIEW_ERRORS, Plan
+from livesteer.model.view import VIEW_ERRORS, Plan, load_view
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator
 from livesteer.rank.duties import Duty, Mark, PiecesOf
@@ -24,6 +24,8 @@ from livesteer.views import batch as batches
 from livesteer.views import unattended
 from livesteer.wire import codec, tree
 
+_WAKE_S, _WAKE_STEPS = 0.06, 12  # Waking the agent costs more than a turn does, so short steps share a wake.
+_ROLL = batches.pack(unattended.ROLL, "", unattended.ROLL_PATH, Plan({}))
 _ROUNDING = 1e-9  # of an interval of model time. A step that falls short of its end by less has reached it.
 
 
@@ -53,10 +55,11 @@ class Recording(Duty):
         super().__init__(orders, objects, comm, saved)
         self._beats: dict[str, _Beat] = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
         self._members: dict[str, _Members] = {}
-        self._questions: dict[int, tuple[tuple[str, bytes], bytes]] = {}  # by order, each with its basis
+        self._plans: dict[int, tuple[str, Any]] = {}  # by order, each with its query key
         self._finer = FinerLevels(comm)
         self._is_timed = False
         self._turn = 0
+        self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
 
     def follow(self) -> bool:
         beats: dict[str, _Beat] = {}
@@ -73,7 +76,7 @@ class Recording(Duty):
             members.objects[order.object] = members.objects.get(order.object) or "nested" in order.args
         self._beats = beats
         self._is_timed = any([it.every_time for it in beats.values()])
-        self._questions = {it.index: self._questions[it.index] for it in served if it.index in self._questions}
+        self._plans = {it.index: self._plans[it.index] for it in served if it.index in self._plans}
         return bool(beats)
 
     def looks(self) -> bool:
@@ -104,7 +107,11 @@ class Recording(Duty):
             if node:
                 self._answer(node, mark, questions, roll, pieces_of)
             self._turn += 1
-        return bool(roll)
+        self._quiet_steps += 1
+        if self._turn == self._told or (self._quiet_steps * self.step_s < _WAKE_S and self._quiet_steps < _WAKE_STEPS):
+            return False
+        self._told, self._quiet_steps = self._turn, 0
+        return True
 
     def save(self) -> bytes:
         return codec.encode(self._beats) if self._beats else b""
@@ -113,11 +120,10 @@ class Recording(Duty):
         self, node: Node, mark: Mark, questions: list[bytes], roll: list[Any], pieces_of: PiecesOf | None
     ) -> None:
         if self.comm.rank == 0:
-            said = {"dues": roll, "left_out": pieces_of is None}
-            questions.insert(0, batches.pack(unattended.ROLL, "", unattended.ROLL_PATH, Plan(said)))
+            questions.insert(0, _ROLL)
 
         def find(key: str) -> Any:
-            return pieces_of(key) if key and pieces_of else self
+            return pieces_of(key) if key and pieces_of else {"dues": roll, "left_out": pieces_of is None}
 
         asked = [(tree.EVERY_GATEWAY, 0, self._turn, b"".join(questions))]
         batches.answer_staged(node.board, node.outbox, asked, mark, find)
@@ -129,23 +135,24 @@ class Recording(Duty):
             basis.append((key, self._finer.of(name, pieces_of(key)) if is_nested else b""))
         if basis != members.basis:
             by_object = dict(zip(members.objects, basis, strict=True))
-            members.questions = b"".join([self._question(it, by_object[it.object]) for it in members.orders])
+            members.questions = b"".join([self._question(it, *by_object[it.object]) for it in members.orders])
             members.basis = basis
         return members.questions
 
-    def _question(self, order: Order, basis: tuple[str, bytes]) -> bytes:
+    def _question(self, order: Order, key: str, covering: bytes) -> bytes:
         """Empty if it can't be planned. The gateways find the same, and say why."""
-        if not (known := self._questions.get(order.index)) or known[0] != basis:
-            key, covering = basis
-            try:
-                _, path, plan = unattended.plan_of(self.objects.by_query_key[key].spec, order.args, covering)
-                question = batches.pack(unattended.number_of(order.index, key), key, path, plan)
-            except KeyboardInterrupt:
-                raise
-            except VIEW_ERRORS:
-                question = b""
-            known = self._questions[order.index] = basis, question
-        return known[1]
+        if question := unattended.question_in(order.args, order.index, key):
+            return question
+        try:
+            if self._plans.get(order.index, ("", None))[0] != key:
+                self._plans[order.index] = key, unattended.plan_of(self.objects.by_query_key[key].spec, order.args)
+            spec, path, plan = self._plans[order.index][1]
+            plan = load_view(path).in_one_round(spec, plan, covering)
+            return batches.pack(unattended.number_of(order.index, key), key, path, plan)
+        except KeyboardInterrupt:
+            raise
+        except VIEW_ERRORS:
+            return b""
 
 
 def _time_has_come(beat: _Beat, time: float) -> bool:

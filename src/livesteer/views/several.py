@@ -7,7 +7,7 @@ from functools import reduce
 from typing import Any
 
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.view import Again, Plan, Result
+from livesteer.model.view import Again, Plan, Result, load_view
 from livesteer.views import batch, formats
 from livesteer.views.common import PartsView
 
@@ -25,6 +25,10 @@ class Several(PartsView):
             cost_s=sum([plan.cost_s for plan in plans]),
             reply_bytes=sum([plan.reply_bytes for plan in plans]),
         )
+
+    def in_one_round(self, spec: ObjectSpec, plan: Plan, covering: bytes) -> Plan:
+        view = load_view(path := plan.args["path"])
+        return self.together(plan.args, path, [view.in_one_round(spec, it, covering) for it in plan.args["plans"]])
 
     def combine(self, spec: ObjectSpec, results: list[dict[str, Any]], args: dict[str, Any]) -> dict[str, Any]:
         """The reply, from each plan's."""

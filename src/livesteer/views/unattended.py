@@ -1,6 +1,7 @@
-"""The views of records and alarms. Ranks and gateways each plan them, from the logged order and the declaration.
+"""The views of records and alarms. Their orders hold what the user asked, so they can be planned again at any time.
 
-So the log holds only what the user asked, and an order goes on if its object is declared again in another way.
+An order also brings its question ready made, since planning may load large libraries. A rank plans for itself only if
+the object has been declared in another way since, the release has changed, or the mesh has nested levels.
 """
 
 from __future__ import annotations
@@ -10,22 +11,46 @@ from typing import Any
 from msgspec import convert, to_builtins
 from msgspec.structs import replace
 
+from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import Plan, View, load_view
+from livesteer.views import batch
+from livesteer.views.formats import QUESTION
+from livesteer.wire.tree import PROTOCOL
 
 ROLL = 0  # the number of the question by which rank 0 says which orders are due
 ROLL_PATH = f"{__name__}:Roll"
 
 
 class Roll(View):
+    """The rank gives what it has to say in place of an object's pieces."""
+
     def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
-        return args, 0
+        return pieces, 0
 
 
 def number_of(order: int, key: str) -> int:
     """A question's number has the hash of the query key, so no answer is read by another declaration's plan."""
     return order << 24 | int(key[-6:], 16)
+
+
+def ready_made(key: str, path: str, plan: Plan) -> dict[str, bytes]:
+    """Further arguments for an order, unless they would crowd its entry."""
+    question = batch.pack(0, key, path, plan)
+    return {"question": question, "made_for": _maker(key)} if len(question) <= ENTRY_BYTES_MAX // 2 else {}
+
+
+def question_in(order: dict[str, Any], index: int, key: str) -> bytes:
+    """The ready-made one, or nothing if that doesn't fit."""
+    if order.get("made_for") != _maker(key):
+        return b""
+    size, _, *rest = QUESTION.unpack_from(order["question"])
+    return QUESTION.pack(size, number_of(index, key), *rest) + bytes(order["question"][QUESTION.size :])
+
+
+def _maker(key: str) -> bytes:
+    return f"{PROTOCOL} {key}".encode()
 
 
 def definitions_in(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
@@ -35,7 +60,7 @@ def definitions_in(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
     return {name: [to_builtins(spec.fields[name]), spec.defined[name]] for name in used}
 
 
-def plan_of(spec: ObjectSpec, order: dict[str, Any], covering: bytes = b"") -> tuple[ObjectSpec, str, Plan]:
+def plan_of(spec: ObjectSpec, order: dict[str, Any]) -> tuple[ObjectSpec, str, Plan]:
     """The declaration with the order's definitions, the view's path, and a plan of one round.
 
     `order` is the command's arguments. Raises BadRequest, or whatever the view does.
@@ -46,4 +71,4 @@ def plan_of(spec: ObjectSpec, order: dict[str, Any], covering: bytes = b"") -> t
     if not (declared := spec.views.get(order["view"])):
         raise BadRequest(f"{spec.name} has no view {order['view'][:100]!r}; it has {', '.join(spec.views)}")
     view = load_view(declared.path)
-    return spec, declared.path, view.in_one_round(spec, view.plan(spec, order["args"], 1), covering)
+    return spec, declared.path, view.in_one_round(spec, view.plan(spec, order["args"], 1), b"")

@@ -26,6 +26,7 @@ from livesteer.wire.past import Turn
 _HELD_BYTES_MAX = 256 << 20  # of the turns that are open, and again of those that wait to be finished
 _TURN_BYTES = _HELD_BYTES_MAX // 4096  # what one counts as at least
 _PATIENCE_S, _PATIENCE_S_MAX = 0.25, 4.0
+_LAST_TURNS_S = 5.0
 _WINDOW_MIN, _WINDOW_MAX, _WINDOW_BYTES = 4, 256, 4 << 20  # of one recall
 
 
@@ -107,6 +108,12 @@ class Collector:
             async with asyncio.timeout(timeout_s - self.stalled_s):
                 while self.settled < goal:
                     await self._next_move()
+
+    async def take_last_turns(self) -> None:
+        """Before a new attempt makes the nodes forget them."""
+        deadline = self._clock() + _LAST_TURNS_S
+        while self._run_state.is_whole and self._advance() < self._sought and self._clock() < deadline:
+            await asyncio.sleep(_PATIENCE_S / 10)
 
     async def keep_finishing(self) -> None:
         while await self._has_whole.wait():

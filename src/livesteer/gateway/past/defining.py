@@ -18,7 +18,7 @@ from livesteer.gateway.flight import Flight
 from livesteer.gateway.past.finishing import RESULT_BYTES_MAX
 from livesteer.gateway.run_state import RunState
 from livesteer.model.definitions import with_definitions
-from livesteer.model.entries import ALARM, DEFINE, RECORD, Command
+from livesteer.model.entries import ALARM, DEFINE, ENTRY_BYTES_MAX, RECORD, Command
 from livesteer.model.errors import BadRequest, SteeringError
 from livesteer.model.outlines import is_nested
 from livesteer.model.view import VIEW_ERRORS, View, blame
@@ -30,7 +30,7 @@ from livesteer.wire import api, codec
 LOGGED_MAX = 100_000  # records and alarms, with their firings and ends, in the whole of a run
 _BYTE_S = 1e-9  # for a node to copy and send
 _CHEAP_S, _TRIAL_S, _TIMED_FOR_S = 2e-5, 2.0, 30.0
-_TABLES = ("layout", "rows")  # stock views whose value is no number
+_TABLES = ("layout", "rows", "totals")  # stock views whose value is no number
 
 
 def wants_trial(run_state: RunState, request: api.Submit) -> bool:
@@ -39,9 +39,8 @@ def wants_trial(run_state: RunState, request: api.Submit) -> bool:
     try:
         asked = _question(request.args)
         spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
-        if view.plans_slowly:
-            return False
-        is_cheap = view.in_ranks and view.plan(spec, asked.args, run_state.everyone.bit_count()).cost_s < _CHEAP_S
+        is_plain = view.in_ranks and not view.plans_slowly
+        is_cheap = is_plain and view.plan(spec, asked.args, run_state.everyone.bit_count()).cost_s < _CHEAP_S
     except VIEW_ERRORS:  # It is about to be refused.
         return False
     return not is_cheap and _name_of(asked) not in run_state.timed_views
@@ -99,25 +98,29 @@ def _order(
     parts: tuple[Command, ...] = (),
 ) -> Command:
     spec = with_definitions(run_state.spec(asked.object), run_state.expected_orders().of(DEFINE))
-    view = run_state.find_view(asked.object, asked.view, None)[3]
-    if view.plans_slowly:  # Every rank would have to plan it.
-        raise BadRequest(f"a {kind} can't be of {asked.view}; make one for each region, or subscribe to it")
+    _, key, _, view = run_state.find_view(asked.object, asked.view, None)
+    ranks = run_state.everyone.bit_count()
     given = {name: it for name, it in asked.args.items() if not (name == "packed" and view.in_ranks)}
     args = {"name": asked.name, "object": spec.name, "view": asked.view, "args": given} | more
     if defined := unattended.definitions_in(spec, given):
         args["defined"] = defined
     if is_nested(spec) and type(view).in_one_round is not View.in_one_round:
         args["nested"] = True
+    if len(codec.encode(args)) > ENTRY_BYTES_MAX:  # Planning it would hold the gateway up.
+        raise BadRequest(f"the arguments of a {kind} may take {ENTRY_BYTES_MAX} bytes; simplify its polygons")
     try:
-        unattended.plan_of(spec, args)
-        ranks = run_state.everyone.bit_count()
-        plan = view.plan(spec, given, ranks)
+        _, path, plan = unattended.plan_of(spec, args)
+        cost_s = run_state.timed_views.get(_name_of(asked)) or view.plan(spec, given, ranks).cost_s
+        if "nested" not in args:
+            args |= unattended.ready_made(key, path, plan)
     except SteeringError:
         raise
     except VIEW_ERRORS as error:
         raise BadRequest(blame("the view raised in the gateway", error)) from None
+    if view.plans_slowly and "question" not in args:  # Every rank would have to plan it.
+        raise BadRequest(f"these {asked.view} have too many corners, or nested levels; make a {kind} for each region")
     if plan.reply_bytes > RESULT_BYTES_MAX:
         raise BadRequest(batches.too_large(plan.reply_bytes, RESULT_BYTES_MAX))
-    cost_s = run_state.timed_views.get(_name_of(asked)) or plan.cost_s
     cost_s += _BYTE_S * max(plan.reply_bytes - SMALL_REPLY_BYTES, 0) / ranks
+    cost_s *= max(run_state.allowance.crowding, 1)
     return Command("", kind, args, parts=parts, cost_us=int(1e6 * cost_s / steps_apart))

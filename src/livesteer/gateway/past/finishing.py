@@ -22,6 +22,7 @@ from livesteer.wire.past import Due, Turn
 
 RESULT_BYTES_MAX = 16 << 20
 _IN_ONE_PASS = 50  # of the event loop, so that no query waits behind a thousand gauges
+_PLANS_MAX = 4096
 _LEFT_OUT = "the budget was short"
 
 
@@ -78,4 +79,6 @@ class Finisher:
     def _plan(self, order: int, command: Command) -> _Planned:
         spec, key, _, _ = self._run_state.find_view(command.args["object"], command.args["view"], None)
         self.specs[spec.name] = spec
+        if len(self._plans) >= _PLANS_MAX:
+            self._plans.clear()
         return _Planned(unattended.number_of(order, key), *unattended.plan_of(spec, command.args))

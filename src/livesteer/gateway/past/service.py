@@ -63,6 +63,10 @@ class Past:
             task.cancel()
         await self.copies.close()
 
+    async def take_last_turns(self) -> None:
+        if self._log.with_orders:
+            await self.collector.take_last_turns()
+
     def problems(self) -> list[str]:
         run_state = self._run_state
         is_cut_off = run_state.settled and run_state.published and not (run_state.is_whole or self._log.sealed)
