@@ -187,11 +187,17 @@ class Costly(Toy):
 class _PerProcess:
     """Stands in for `threading.local`, since here an agent's threads are processes of their own."""
 
+    @property
+    def __dict__(self) -> dict[str, Any]:
+        return vars(asyncio.get_running_loop()).setdefault("local", {})
+
     def __getattr__(self, name: str) -> Any:
-        return getattr(asyncio.get_running_loop(), f"local_{name}")
+        if name not in vars(self):
+            raise AttributeError(name)
+        return vars(self)[name]
 
     def __setattr__(self, name: str, value: Any) -> None:
-        setattr(asyncio.get_running_loop(), f"local_{name}", value)
+        vars(self)[name] = value
 
 
 class CoreWorld(World):

@@ -212,3 +212,12 @@ def test_bursts_that_neighbours_inherit_before_a_reduction_are_held_to_the_budge
         stretch = measure(world, 15)
     assert BUDGET / 2 < stretch.added < BUDGET
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
+
+
+@pytest.mark.parametrize("rate", [250, 1000])
+def test_what_an_overload_takes_at_its_onset_is_paid_back(rate):
+    with started("ordinary", DEAR_QUERIES) as world:
+        Stream(team := Team(world, "greedy", 30), probe, 60)
+        world.run(ONSET_S)
+        Stream(team, probe, rate, burst=4)
+        assert 0.8 * BUDGET < measure(world, 20).added < BUDGET

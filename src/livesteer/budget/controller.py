@@ -8,6 +8,7 @@ A gateway knows what it admits only in the seconds that answers report, and one 
 four seconds. So the rate of queries is found by feedback: it falls in proportion while their share is over its aim, and
 rises while it is under. It rises past its resting value only while a gateway is short, so it never winds up.
 Where the ranks answer, they see all that gateways admit, so the rate goes straight to what fits.
+An overload gets ahead before that acts, and then pays it back, so that the mean stays at the aim.
 An agent's pace for gathers is found in the same way.
 
 Only addition, multiplication and division are used, so that different machines get the same bits.
@@ -32,8 +33,9 @@ RECENT_S = 4.0  # shares are means over about this long
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
-_MILD = 1.25  # times their aim: gateways can bring so much down by spacing their batches, and refuse nobody
+_ROOM_MIN = 1.5  # times the rate that fits, while the load does
 _SAVING_S = 8.0  # queries that have been under their aim may use the last tenth too, for about this long
+_OWING_S = 5.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
 
@@ -68,7 +70,7 @@ class Controller:
         self._last_cut = 1.0  # the factor by which the rate fell in the last period
         # What gateways have lately admitted for the ranks to answer, and what that has taken. Both fade.
         self._admitted_s = self._answering_s = 0.0
-        self._saved_s = 0.0  # of their aim that queries have lately left unused
+        self._saved_s = 0.0  # of their aim that queries have lately left unused; negative while they owe
         self._recent_spent = Spent()
         self._recent_s = 0.0
 
@@ -96,9 +98,7 @@ class Controller:
 
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
-        saved_s = self._saved_s + quick_aim * own_s - reading.spent.quick
-        self._saved_s = min(max(saved_s, 0.0), (1 - TARGET) * budget * _SAVING_S)
-        quick_aim += self._saved_s / _SAVING_S
+        quick_aim += self._balance(reading, quick_aim, own_s, budget)
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
         threads_load = reading.spent.background / own_s / threads_aim
@@ -111,14 +111,15 @@ class Controller:
         scale = budget / before.budget
         ranks_answer = self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick
         if ranks_answer and (quick_load > 1 or signals.short):
-            most = scale * before.rate * (1 if quick_load > 1 else 2)
-            # While the last seconds are far over the aim it goes lower, since gateways are spending their savings.
-            fits = self._rate_that_fits(quick_aim) / min(max(recent.quick / quick_aim / _MILD, 1.0), 2.0)
-            rate = max(min(fits, most), RESTING_RATE * budget / _RANGE)
+            rate = min(self._rate_that_fits(quick_aim), scale * before.rate * (1 if quick_load > 1 else 2))
         else:
             if signals.short:  # gateways hear of a cut late and have savings, so it has yet to show
                 quick_load = max(quick_load * self._last_cut, min(quick_load, 1.0))
             rate = follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short)
+            if ranks_answer:  # A light load says little about a heavy one, so it leaves more room.
+                room = max(_ROOM_MIN, quick_aim / recent.quick)
+                rate = min(rate, room * self._rate_that_fits(quick_aim))
+        rate = max(rate, RESTING_RATE * budget / _RANGE)
         self._last_cut = min(rate / (scale * before.rate), 1.0)
         pace = follow(scale * before.pace, threads_aim, threads_load, elapsed_s, signals.pressed)
         self.allowance = Allowance(
@@ -132,6 +133,14 @@ class Controller:
             commands_s=before.commands_s + reading.spent.commands,
             pace=max(pace, threads_aim / _FALL_MAX),  # slow views are in threads too, and must not stop gathers
         )
+
+    def _balance(self, reading: Reading, aim: float, own_s: float, budget: float) -> float:
+        """By how much queries may now pass their aim. They pay back what they were let in beyond it, but no hiccup."""
+        too_many = reading.admitted_s and reading.admitted_s * self._answering_s >= aim * own_s * self._admitted_s
+        least_s = -_OWING_S * aim if too_many or reading.signals.short else min(self._saved_s, 0.0)
+        saved_s = max(self._saved_s + aim * own_s - reading.spent.quick, least_s)
+        self._saved_s = saved_s = min(saved_s, (1 - TARGET) * budget * _SAVING_S)
+        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s), -aim / 2)
 
     def _rate_that_fits(self, aim: float) -> float:
         """Gateways' savings hide a cut for a second or two, so repeated cuts would go far below what they are using."""
