@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections import Counter
 from contextlib import suppress
+from random import Random
 
 import pytest
 
@@ -360,6 +361,34 @@ def test_a_client_that_pipelines_gets_its_turn_while_others_spend_all_the_credit
                 gateway.commands.submit(caller, request, note)
         world.run(0.35)
     assert 0.5 < len(acked) / ((sum(map(len, others)) - before) / 8) < 1.6
+
+
+def test_senders_that_never_give_up_share_the_budget_and_every_command_is_settled_soon(boot):
+    world = boot(toy=type("Cheap", (Toiling,), {"cost_s": 0.015}), **SMALL)
+    world.user("ann").ready()
+    gateway, process, random = world.roles["gateway0"], world.processes["gateway0"], Random(1)
+    acked, unsettled, began = Counter(), {}, world.now
+
+    def send(caller, client, seq):
+        def answered(response):
+            if not (is_acked := isinstance(response, api.Ack)) and not response.final:
+                return process.call_later(random.uniform(0.05, 0.5), send, caller, client, seq)
+            acked[client[0]] += is_acked and world.now > began + 10
+            del unsettled[client, seq]
+            if client[0] == "o":  # one at a time
+                process.call_later(0.01, send, caller, client, seq + 1)
+
+        unsettled.setdefault((client, seq), world.now)
+        gateway.commands.submit(caller, api.Submit(seq, client, 0, seq, "knobs", "compute"), answered)
+
+    for number in range(6):
+        process.call_soon(send, Caller("ann", True), f"o{number}", 1)
+        caller = Caller("ann", True)
+        for seq in range(1, 70):
+            process.call_later(seq, send, caller, f"p{number}", seq)
+    world.run(60)
+    assert min(unsettled.values()) > world.now - 25
+    assert 0.7 < acked["p"] / acked["o"] < 1.4
 
 
 def test_an_untimed_scheduled_write_is_priced_by_all_its_cells(boot):

@@ -423,6 +423,7 @@ class Run:
         timeout_s = seconds(timeout, self.timeout + size / UPLOAD_BYTES_PER_S)
         submit = api.Submit(0, "", 0, 0, call.object, call.command, codec.decode(data), call.incarnation)
         submit.seen = session.seen
+        submit.withdraws = True
         order = PendingCommand(submit, len(data) + size, session.loop.time() + timeout_s, session.loop.create_future())
         order.ticket = Ticket(order, session, self.timeout)
         session.submit(order, partial(_bulk().upload, session, arrays, timeout_s) if arrays else None)

@@ -10,7 +10,9 @@ Schedules and cancellations come a thousand at a time, so they are spread over s
 Large arrays must reach every node before any later command can apply. So only as many are open as agents fetch ahead.
 
 Other commands wait here for a moment. One that has waited too long is refused, with those behind it, and nothing is
-logged: the client may send them again. They may then come in any order, so they wait in the order of their numbers.
+logged: the client may send them again. They may then come in any order, so they wait in the order of their numbers,
+and none goes while its predecessor is away. A sender that never gives up would pile them up without end, and their
+repeats would fill the gateway. So the oldest of a long backlog are refused for good.
 """
 
 from __future__ import annotations
@@ -49,6 +51,9 @@ _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # Beyond its own limit, the log refuses for
 _ACTION_RECEIPTS_MAX = KEPT[ACTIONS] - 48  # The rest is for what other gateways are logging.
 _UPLOADS_ANY_SIZE = 2  # commands with large arrays that may be open, however large those are
 _WAITING_BYTES_MAX = 16 << 20
+# A command is overdue this long after it was first turned away, if so many of its sender's have been since.
+_OVERDUE_S, _OVERDUE_BACKLOG = 20.0, 8
+_TURNED_AWAY_MAX = 1 << 14
 _TICK_S, _RETRY_AFTER_S = 0.01, 0.05
 _TOO_FAST = "commands are coming faster than the budget lets them apply, and many are waiting"
 
@@ -81,6 +86,7 @@ class CommandQueue:
         self._lines: Lines[_Waiting] = Lines()
         self._waiting_bytes = 0
         self._refused_until: dict[Caller, float] = {}
+        self._turned_away_at: dict[tuple[str, int], float] = {}  # by client and number, oldest first
         self._taken: deque[tuple[Caller, Request, Job | None]] = deque()  # from the lines, for the log
         self._open: deque[tuple[int, Caller, Request]] = deque()  # by index
         # These count the open commands, with those that are being logged.
@@ -95,7 +101,7 @@ class CommandQueue:
         now = self._loop.time()
         # A command that was on its way when its predecessor was refused would be found out of order by the log.
         if now < self._refused_until.get(caller, -math.inf):
-            return request.refuse(Overloaded(_TOO_FAST, _RETRY_AFTER_S))
+            return self._refuse(request, Overloaded(_TOO_FAST, _RETRY_AFTER_S))
         self._waiting_bytes += request.size
         if displaced := self._lines.put(caller.user, caller, _Waiting(caller, request), now):
             self._turn_away(displaced.caller, displaced)
@@ -107,6 +113,10 @@ class CommandQueue:
 
     def holds_any_of(self, caller: Caller) -> bool:
         return bool(self._lines.line(caller.user, caller))
+
+    def is_overdue(self, client: str, seq: int) -> bool:
+        since = self._turned_away_at.get((client, seq), math.inf)
+        return self._loop.time() > since + _OVERDUE_S and (client, seq + _OVERDUE_BACKLOG) in self._turned_away_at
 
     def log_changed(self) -> None:
         self._serve()
@@ -137,6 +147,10 @@ class CommandQueue:
         caller, request = waiting
         job = None
         if not (caller.gone or self._log.sealed or self._log.has_answered(request.client, request.seq)):
+            if (before := (request.client, request.seq - 1)) in self._turned_away_at and not self._log.has_answered(
+                *before
+            ):
+                return Turn.WAIT
             job = self._bills.job(caller, request.guess) if request.guess else None
             if not self._is_within_bounds(caller, request, job) or (job and not self._affords(job, request)):
                 return Turn.WAIT
@@ -146,7 +160,8 @@ class CommandQueue:
         self._committing += 1
         self._count(caller, request, 1)
         self._taken.append((caller, request, job))
-        return Turn.GO
+        self._turned_away_at.pop((request.client, request.seq), None)
+        return Turn.GO if job else Turn.FREE
 
     def _enter(self, caller: Caller, request: Request, job: Job | None) -> None:
         if caller.gone or caller.is_revoked():
@@ -245,4 +260,10 @@ class CommandQueue:
             error = refusal_for_debt(self._bills.job(caller, guess), wait_s)
         for _, request in refused:
             self._waiting_bytes -= request.size
-            request.refuse(error)
+            self._refuse(request, error)
+
+    def _refuse(self, request: Request, error: Overloaded) -> None:
+        self._turned_away_at.setdefault((request.client, request.seq), self._loop.time())
+        if len(self._turned_away_at) > _TURNED_AWAY_MAX:
+            self._turned_away_at = dict(list(self._turned_away_at.items())[_TURNED_AWAY_MAX // 2 :])
+        request.refuse(error)

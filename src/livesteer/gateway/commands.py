@@ -70,6 +70,7 @@ class Commands:
         is_order = not request.object and request.command in ORDER_KINDS
         if is_order and request.seen.index > self._run_state.applied and not (request.void or self._log.sealed):
             raise Unavailable(f"this gateway has not heard that the run has applied command {request.seen.index}")
+        client = f"{len(caller.user)}:{caller.user}:{request.client}"
         command = body = refusal = None
         kinds: frozenset[str] = frozenset()
         if is_order:  # An earlier copy of it must not seem to have taken its name.
@@ -78,13 +79,14 @@ class Commands:
         try:
             if request.void:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
+            if not request.withdraws and self._queue.is_overdue(client, request.seq):
+                raise Overloaded("the command waited too long while more were sent, and was withdrawn; send fewer", 1.0)
             command, body = self._bodies.make(caller.user, request)
             kinds = command.kinds
         except (BadRequest, Overloaded) as error:
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
         digest, size = _digest(request, request.args | request.untyped, request.uploads)
         size += len(body or b"")
-        client = f"{len(caller.user)}:{caller.user}:{request.client}"
         submission = Submission(
             client,
             request.born or bool(request.acked),

@@ -308,6 +308,7 @@ class Submit(Message):
     proof: str = ""  # from the Ack of `acked`
     untyped: dict[str, Any] = {}  # arguments from a URL as they read with no declaration, by which a repeat is known
     seen: Seen = Seen()  # as it was given; it applies only after that step, or is refused
+    withdraws: bool = False  # Its sender gives up at a timeout of its own, so a gateway never does that for it.
 
 
 class Ack(Message):
