@@ -31,7 +31,7 @@ class Volume(View):
 
     def finish(self, spec: Any, partials: list[list[float]], args: dict[str, Any], whole: bool) -> dict[str, Any]:
         volume, wet_area = self.merge(partials, args)
-        return {"value": float(volume), "unit": "m3", "wet_area": float(wet_area)}
+        return {"value": float(volume), "unit": "m3", "wet_area": float(wet_area), "units": {"wet_area": "m2"}}
 
 
 class Series(View):
@@ -64,4 +64,4 @@ class Series(View):
     def finish(self, spec: Any, partials: list[dict[str, Any]], args: dict[str, Any], whole: bool) -> dict[str, Any]:
         if whole and not partials:
             raise BadRequest(f"there is no gauge {args['id']}; the view `layout` lists them")
-        return (partials[0] if partials else {"value": None}) | {"unit": "m"}
+        return (partials[0] if partials else {"value": None}) | {"unit": "m", "units": {"peak": "m"}}

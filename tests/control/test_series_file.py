@@ -3,7 +3,7 @@ from __future__ import annotations
 import pytest
 
 from livesteer import BadRequest
-from livesteer.cli.series_file import read_series
+from livesteer.client.series_file import read_series
 
 
 def read(tmp_path, text, columns=(), decimal=None):

@@ -17,6 +17,7 @@ from livesteer.front import tokens
 from livesteer.front.connections import Limits
 from livesteer.front.server import Front
 from livesteer.gateway import Caller
+from livesteer.gateway.presence import Presence
 from livesteer.gateway.subscriptions import Subscriptions
 from livesteer.log import CommandLog, Refused, Submission
 from livesteer.log.memory import MemoryDisk, MemoryStore
@@ -75,6 +76,7 @@ class FakeGateway:
         self.counters: Counter[str] = Counter()
         self.fit, self.run_state = True, FakeRunState(world)
         self.lag_s = 0.0
+        self.presence = Presence(self.cluster, 0)
         self.subscriptions = Subscriptions(
             self.run_state, SimpleNamespace(is_possible=False), self.handle, self.counters
         )

@@ -29,8 +29,8 @@ def follow_series(run: Run, as_json: bool, object: str, parameter: str, file: Pa
     \b
     livesteer follow breach inflow hydrograph.csv
     """
-    from livesteer.cli.series_file import read_series
     from livesteer.client import forcing
+    from livesteer.client.series_file import read_series
 
     times, values = read_series(file, given["columns"] or (), given["decimal"])
     specs = [it.spec for it in run.objects().values()]

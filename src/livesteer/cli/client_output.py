@@ -96,6 +96,7 @@ def show_status(status: api.Status, nodes: bool) -> None:
         ("log syncs", _spread(status.log_sync_s)),
         ("pieces", _pieces(status)),
         ("commands", f"{status.logged} logged, {status.applied} applied"),
+        ("connected", _connected(status.connected) if status.connected else ""),
         *(("problem", problem) for problem in status.problems),
         *(("slow", status.slow[name]) for name in slow[:NAMES_SHOWN_MAX]),
         ("slow", _some(slow[NAMES_SHOWN_MAX:])),
@@ -110,6 +111,17 @@ def show_status(status: api.Status, nodes: bool) -> None:
             for n in status.nodes
         ]
         table(listed, ("node", "state", "station", "ranks", "work", "delay", "figures"))
+
+
+def _connected(connected: api.Connected) -> str:
+    users = connected.users[:NAMES_SHOWN_MAX]
+    words = [
+        it.name + " (watching)" * (not it.can_steer) + f" x{it.connections}" * (it.connections > 1) for it in users
+    ]
+    if others := connected.connections - sum([it.connections for it in users]):
+        words.append(f"and {others:,} more")
+    uncounted = f"; not counting {', '.join(connected.uncounted)}" if connected.uncounted else ""
+    return ", ".join(words) + uncounted
 
 
 def _ms(seconds: float | None) -> str:

@@ -52,13 +52,14 @@ def summary(value: Any) -> str:
 def rows(reply: Any) -> list[tuple[str, str]]:
     """The results that are worth a line each."""
     result = reply.result
+    units = result.get("units", {})
     if isinstance(reply.value, dict):
-        units = result.get("units", {})
         shown = [(str(key), f"{summary(item)} {units.get(key, '')}".rstrip()) for key, item in reply.value.items()]
     else:
         shown = [("value", f"{summary(reply.value)} {result.get('unit', '')}".rstrip())]
     hidden = ("value", "unit", "units", "mask")
-    shown += [(key, summary(item)) for key, item in result.items() if key not in hidden and item is not None]
+    others = {key: summary(item) for key, item in result.items() if key not in hidden and item is not None}
+    shown += [(key, f"{text} {units[key]}" if key in (units or ()) else text) for key, text in others.items()]
     if reply.skipped:
         shown.append(("skipped", str(reply.skipped)))
     return shown if reply.complete else [*shown, ("INCOMPLETE", shortfall(reply))]

@@ -62,6 +62,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self.all = connections
         self.permit: Permit | None = None
         self.caller: Any = None
+        self.counted: Caller | None = None  # who it is among those connected
         self.conversation: Any = None  # for HTTP, which would otherwise have nowhere to keep one between requests
         self.outlet: Any = None  # once it has subscribed
         self.body_memory = ExitStack()  # for HTTP too: what its present request's body has reserved
@@ -293,6 +294,7 @@ class Connections:
     def leave(self, connection: Connection) -> None:
         self.open.pop(connection, None)
         self._strangers.pop(connection, None)
+        self._count(connection, None)
         if connection.caller is not None:
             connection.caller.gone = True
         if connection.outlet:
@@ -320,7 +322,15 @@ class Connections:
         if permit != connection.permit:
             connection.permit, connection.caller = permit, Caller(permit.user, permit.can_steer, connection.memory)
             connection.caller.is_revoked = partial(self.keyring.revoked, permit)
+            self._count(connection, connection.caller if connection in self.open else None)
         return connection.caller
+
+    def _count(self, connection: Connection, caller: Caller | None) -> None:
+        if connection.counted:
+            self.gateway.presence.count(connection.counted, -1)
+        connection.counted = caller
+        if caller:
+            self.gateway.presence.count(caller, 1)
 
     def tell_of_moves(self) -> None:
         cluster = self.gateway.cluster
@@ -366,6 +376,7 @@ class Connections:
         assert connection.permit is not None
         logger.info("closing a connection of %s: its token was revoked", connection.permit.user)
         self.counters["dropped_revoked"] += 1
+        self._count(connection, None)
         # A peer that won't take its farewell is a stranger past its time, and goes at the next sweep.
         connection.permit, connection.opened_at, connection.caller.gone = None, -math.inf, True
         self._strangers[connection] = None

@@ -13,6 +13,7 @@ from aiohttp import web
 from livesteer.front import http
 from livesteer.front.bulk import BulkFront
 from livesteer.front.connections import Connection, Connections, Inner, Limits
+from livesteer.front.console import ConsoleRoutes
 from livesteer.front.conversation import Native
 from livesteer.front.gis import GisRoutes
 from livesteer.front.keys import GatewayKeys
@@ -46,6 +47,7 @@ class Front:
         app = http.make_app(self.connections)
         app.router.add_get(http.OBJECT + "/gather", TarRoute(gateway).handle, allow_head=False)
         GisRoutes(gateway).add_to(app)
+        ConsoleRoutes(gateway).add_to(app)
         self._runner = web.AppRunner(
             app,
             access_log=None,

@@ -14,6 +14,7 @@ from livesteer.front.connections import Connection
 from livesteer.front.conversation import Exchange, Numbered
 from livesteer.gateway.topics import Subscriber, Update
 from livesteer.model.errors import BadRequest
+from livesteer.model.kinds import TRAITS
 from livesteer.wire import api, updates
 
 MESSAGE_BYTES_MAX = 1 << 20
@@ -24,8 +25,14 @@ _ECHO = b"echo"
 
 class Session(api.Session):
     key: str = ""  # The page logs in with this from now on.
+    traits: dict[str, dict[str, Any]] | None = None  # of each kind of object
 
 
+_TRAITS = {
+    kind: {name: getattr(it, name) for name in ("item", "items", "spatial", "boxes", "roams")}
+    | {"windows": "window" in it.views}
+    for kind, it in TRAITS.items()
+}
 _DECODER = msgspec.json.Decoder(api.Request)
 _AS_ROUTES = (api.Describe, api.History, api.Inspect, api.SetBudget)  # these take their route's options
 
@@ -106,7 +113,7 @@ class Browser(Exchange):
     def welcome(self, id: int) -> Session:
         assert self.connection.permit is not None
         key = sessions.session_key(self.connection.permit.digest)
-        return Session(**msgspec.structs.asdict(super().welcome(id)), key=key)
+        return Session(**msgspec.structs.asdict(super().welcome(id)), key=key, traits=_TRAITS)
 
 
 def _head(kind: WSMsgType, size: int) -> bytes:

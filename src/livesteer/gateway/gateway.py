@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from livesteer.gateway import claims, status
 from livesteer.gateway.blob_server import BlobServer
 from livesteer.gateway.blob_store import BlobStore
@@ -23,6 +25,7 @@ from livesteer.gateway.history import read_history
 from livesteer.gateway.log_server import LogServer
 from livesteer.gateway.past import defining
 from livesteer.gateway.past.service import Past
+from livesteer.gateway.presence import Presence
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.run_state import RunState
@@ -54,6 +57,7 @@ class Gateway:
         self.counters: Counter[str] = Counter()
         self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}  # for callers, by request
         self.seed: Path | None = None  # the backup that the run has been restored from
+        self.presence = Presence(cluster, index)
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings, self._log_unread = tree.Settings(0, None), log.is_unread
         self._histories = asyncio.Semaphore(2)  # each loads megabytes before its front can count them
@@ -81,6 +85,7 @@ class Gateway:
         self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder)
         self.past.copies.seed = self.seed
         self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self.past)
+        self.services[tree.Who] = self.presence.serve
         self.services[tree.Trade] = self.past.copies.serve
         self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self.past)
         mover = Mover(cluster, log, self.children)
@@ -101,6 +106,7 @@ class Gateway:
         self.tracks.close()
         self.recorder.close()
         self._errands.close()
+        self.presence.close()
         self._blob_server.close()
         self.blobs.close()
         for task in self._tasks:
@@ -315,7 +321,8 @@ class Gateway:
                     found, _ = await self.tallies.ask_nodes(
                         run_state.attempt, details.PATH, {}, 3 * self.cluster.silence_s
                     )
-                return status.describe(self, request.id, found or {})
+                connected = await self.presence.everywhere(request.timeout_s / 4) if request.connected else None
+                return replace(status.describe(self, request.id, found or {}), connected=connected)
             case api.SetBudget():
                 return await self._budgets.change(caller, request)
         raise BadRequest(f"{type(request).__name__} is not a request")

@@ -466,6 +466,19 @@ class Inspect(Message):
 
     nodes: bool = False
     timeout_s: float = 10.0
+    connected: bool = True  # Without it, the other gateways aren't asked who is connected.
+
+
+class User(Struct, frozen=True):
+    name: str
+    can_steer: bool
+    connections: int
+
+
+class Connected(Struct):
+    connections: int  # in all
+    users: list[User]  # the first 100: those who can steer, and then by name
+    uncounted: list[str] = []  # gateways that did not answer
 
 
 class NodeStatus(Struct):
@@ -511,6 +524,7 @@ class Status(Message):
     slow: dict[str, str] = {}  # a sentence about each slow node, station, gateway or disk
     needs_person: list[str] = []  # the reasons, if there are any
     may_pause: bool = False  # the run was started with --allow-pause
+    connected: Connected | None = None
 
 
 class SetBudget(Message):

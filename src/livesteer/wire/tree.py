@@ -363,6 +363,10 @@ class Finish(Message):
     outcomes: list[Outcome]
 
 
+class Who(Message):
+    """From another gateway. Answered by `api.Connected`, with this one's own clients, and more may follow."""
+
+
 class Errand(Message):
     """From another gateway: a request for `CommandLog.run_errand`. It has no answer, and more may follow."""
 
@@ -418,6 +422,7 @@ Upward = (
     | Fetch
     | Finish
     | Errand
+    | Who
     | Bulk
     | Revoked
     | Moved

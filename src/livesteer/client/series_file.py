@@ -28,16 +28,27 @@ class Column(NamedTuple):
     unit: str  # that its heading gives in brackets
 
 
+class Cures(NamedTuple):
+    """How the user says which columns to read, and which decimal mark."""
+
+    columns: str = "name two with --columns TIME VALUE"
+    decimal: str = "give --decimal . or ,"
+
+
 def read_series(path: Path, columns: tuple[str, ...], decimal: str | None) -> list[Column]:
+    with path.open("rb") as file:
+        if len(data := file.read(FILE_BYTES_MAX + 1)) > FILE_BYTES_MAX:
+            raise BadRequest(f"{path}: it is over {FILE_BYTES_MAX >> 20} MiB; save only the two columns")
+    return parse_series(str(path), data, columns, decimal, Cures())
+
+
+def parse_series(path: str, data: bytes, columns: tuple[str, ...], decimal: str | None, cures: Cures) -> list[Column]:
     """The times, then the values. `columns` are their headings or places from 1, unless the table has only those."""
     try:
-        with path.open("rb") as file:
-            if len(data := file.read(FILE_BYTES_MAX + 1)) > FILE_BYTES_MAX:
-                raise BadRequest(f"it is over {FILE_BYTES_MAX >> 20} MiB; save only the two columns")
         headings, rows = _table(data.decode("utf-8-sig").splitlines())
-        places = _places(headings, rows, columns)
+        places = _places(headings, rows, columns, cures.columns)
         cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
-        numbers = _numbers(cells, decimal, is_continental=b";" in data[-200:])
+        numbers = _numbers(cells, decimal, cures.decimal, is_continental=b";" in data[-200:])
     except UnicodeDecodeError:
         raise BadRequest(f"{path} is not UTF-8 text; save it as CSV UTF-8") from None
     except (BadRequest, csv.Error) as error:
@@ -59,12 +70,12 @@ def _table(lines: list[str]) -> tuple[list[str], list[Row]]:
     return rows[first - 1][1] if first else [], rows[first:]
 
 
-def _places(headings: list[str], rows: list[Row], columns: tuple[str, ...]) -> list[int]:
+def _places(headings: list[str], rows: list[Row], columns: tuple[str, ...], cure: str) -> list[int]:
     used = sorted({at for _, row in rows for at, cell in enumerate(row) if cell})
     listed = ", ".join(brief("".join(headings[at : at + 1]) or at + 1) for at in used[:12])
     if not columns:
         if len(used) != 2:
-            raise BadRequest(f"its columns are {listed}; name two with --columns TIME VALUE")
+            raise BadRequest(f"its columns are {listed}; {cure}")
         return used
     for name in columns:
         if headings.count(name) != 1 and not (name.isdecimal() and int(name) - 1 in used):
@@ -72,7 +83,7 @@ def _places(headings: list[str], rows: list[Row], columns: tuple[str, ...]) -> l
     return [headings.index(name) if name in headings else int(name) - 1 for name in columns]
 
 
-def _numbers(cells: list[tuple[int, str]], decimal: str | None, is_continental: bool) -> list[float]:
+def _numbers(cells: list[tuple[int, str]], decimal: str | None, cure: str, is_continental: bool) -> list[float]:
     """Read with the one decimal mark that fits all. Beside semicolons, a point may as well group thousands."""
     misfits = {
         mark: next((it for it in cells if not _NUMBERS[mark].fullmatch(it[1])), None) for mark in decimal or _NUMBERS
@@ -85,6 +96,6 @@ def _numbers(cells: list[tuple[int, str]], decimal: str | None, is_continental: 
         )
     doubts = (it for it in cells if "," in it[1] or (is_continental and "." in it[1]))
     if len(marks) > 1 and (doubt := next(doubts, None)):
-        raise BadRequest(f"{brief(doubt[1])} on line {doubt[0]} can be read in two ways; give --decimal . or ,")
+        raise BadRequest(f"{brief(doubt[1])} on line {doubt[0]} can be read in two ways; {cure}")
     plain = str.maketrans(f"{marks[0]}\u2212", ".-", _GROUPINGS[marks[0]])
     return [float(cell.translate(plain)) for _, cell in cells]

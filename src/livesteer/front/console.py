@@ -1,0 +1,106 @@
+"""What the console's page leaves to Python: reading a CSV file's series, and tracing a picture's contours."""
+
+from __future__ import annotations
+
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+import numpy as np
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from livesteer.front import http, text
+from livesteer.gateway import Gateway
+from livesteer.model import series
+from livesteer.model.errors import BadRequest, Unauthorized
+
+FILE_BYTES_MAX = 4 << 20
+FILE_LINES_MAX = 120_000
+SAMPLES_MAX = 1 << 19
+_INLINE_POINTS_MAX = 2000  # A longer series is stored as an upload.
+_Body = TypeVar("_Body", bound=Struct)
+
+
+class SeriesFile(Struct, forbid_unknown_fields=True):
+    object: str
+    parameter: str
+    name: Annotated[str, Meta(max_length=255)]
+    data: Annotated[bytes, Meta(max_length=FILE_BYTES_MAX)]
+    columns: tuple[str, str] | None = None
+    decimal: Literal[".", ","] | None = None
+
+
+class Picture(Struct, forbid_unknown_fields=True):
+    """The page sends what it shows, so that a held map, a recorded one and a track have contours too."""
+
+    object: str
+    data: Annotated[bytes, Meta(min_length=8, max_length=8 * SAMPLES_MAX)]  # float64, with NaN for what is missing
+    columns: Annotated[int, Meta(ge=1)]
+    extent: tuple[float, float, float, float]
+    unit: Annotated[str, Meta(max_length=1000)]
+    levels: list[float]
+    lines: bool
+    field: Annotated[str, Meta(max_length=10_000)]
+    step: int
+    time: float | None
+    complete: bool
+
+
+class ConsoleRoutes:
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._thread = ThreadPoolExecutor(1, "console")
+
+    def add_to(self, app: web.Application) -> None:
+        app.router.add_post("/api/console/series", self._series)
+        app.router.add_post("/api/console/contours", self._contours)
+
+    async def _series(self, request: web.Request) -> web.StreamResponse:
+        """Answers with the `args` and `uploads` of a `follow`, which the page then sends as any other command."""
+        from livesteer.client import forcing, series_file
+
+        if not http.caller_of(request).can_steer:
+            raise Unauthorized("this token may only watch")
+        asked, run_state = await _read(request, SeriesFile), self._gateway.run_state
+        specs, spec = list(run_state.specs.values()), run_state.spec(asked.object)
+        if max(map(asked.data.count, b"\r\n")) > FILE_LINES_MAX:
+            raise BadRequest(f"{asked.name} has over {FILE_LINES_MAX:,} lines; load it with `livesteer follow`")
+
+        def read() -> dict[str, Any]:
+            cures = series_file.Cures("name two as time_column and value_column", "choose the decimal mark")
+            times, values = series_file.parse_series(asked.name, asked.data, asked.columns or (), asked.decimal, cures)
+            forcing.check_units(specs, spec, asked.parameter, times.unit, values.unit)
+            return forcing.request(specs, spec, asked.parameter, times.numbers, values.numbers)
+
+        args, uploads = await asyncio.wrap_future(self._thread.submit(read)), []
+        if len(args["times"]) > _INLINE_POINTS_MAX:
+            uploads = [await self._gateway.blobs.put(name, args.pop(name)) for name in series.COLUMNS]
+        return web.Response(body=text.to_json({"args": args, "uploads": uploads}), content_type=http.JSON)
+
+    async def _contours(self, request: web.Request) -> web.StreamResponse:
+        from livesteer.export.contours import contours
+
+        asked = await _read(request, Picture)
+        spec, (left, bottom, right, top) = self._gateway.run_state.spec(asked.object), asked.extent
+        if len(asked.data) % (8 * asked.columns) or not (0 < right - left < np.inf and 0 < top - bottom < np.inf):
+            raise BadRequest("a picture needs whole rows of float64, and an extent from its low corner to its high one")
+        value = np.frombuffer(asked.data, "<f8").reshape(-1, asked.columns)
+        picture = {"value": value, "extent": asked.extent, "unit": asked.unit}
+        facts = {name: getattr(asked, name) for name in ("field", "step", "time", "complete")}
+
+        def trace() -> bytes:
+            return msgspec.json.encode(contours(spec, picture, asked.levels, asked.lines, facts))
+
+        body = await asyncio.wrap_future(self._thread.submit(trace))
+        with http.reserved(http.connection_of(request), len(body), exists=True):
+            return web.Response(body=body, content_type="application/geo+json")
+
+
+async def _read(request: web.Request, kind: type[_Body]) -> _Body:
+    _, args = await http.read_call(request, http.Options, {})
+    try:
+        return msgspec.convert(args, kind)
+    except msgspec.ValidationError as error:
+        raise BadRequest(f"the body is wrong: {error}") from None
