@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/timerfd.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -67,3 +68,10 @@ PyObject *py_held_s(PyObject *module, PyObject *unused) {
 }
 
 PyObject *py_core(PyObject *module, PyObject *unused) { return PyLong_FromLong(sched_getcpu()); }
+
+PyObject *py_set_timer(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+    if (given != 2) return PyErr_Format(PyExc_TypeError, "set_timer(int, int)");
+    long timer = PyLong_AsLong(args[0]);
+    struct itimerspec once = {.it_value.tv_nsec = PyErr_Occurred() ? 0 : PyLong_AsLong(args[1])};
+    return PyErr_Occurred() ? NULL : PyBool_FromLong(!timerfd_settime(timer, 0, &once, NULL));
+}

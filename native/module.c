@@ -18,6 +18,7 @@
 
 SHIELDED(answer)
 SHIELDED(answer_staged)
+SHIELDED(audit)
 SHIELDED(block_places)
 SHIELDED(condense)
 SHIELDED(cover_points)
@@ -53,6 +54,7 @@ static PyMethodDef functions[] = {
     {"answer_staged", shielded_answer_staged, METH_VARARGS},
     {"arrive", (PyCFunction)(void (*)(void))py_arrive, METH_FASTCALL},
     {"block_places", shielded_block_places, METH_VARARGS},
+    {"audit", shielded_audit, METH_VARARGS},
     {"check", py_check, METH_VARARGS},
     {"checksum", (PyCFunction)(void (*)(void))py_checksum, METH_FASTCALL},
     {"condense", shielded_condense, METH_O},
@@ -82,6 +84,7 @@ static PyMethodDef functions[] = {
     {"route", shielded_route, METH_VARARGS},
     {"sample", shielded_sample, METH_VARARGS},
     {"select", shielded_select, METH_VARARGS},
+    {"set_timer", (PyCFunction)(void (*)(void))py_set_timer, METH_FASTCALL},
     {"spans", py_spans, METH_O},
     {"split", py_split, METH_VARARGS},
     {"stage", py_stage, METH_VARARGS},

@@ -514,3 +514,68 @@ int answer_reduction(Mesh *mesh, Question *question, Output *out, uint64_t *area
     *area = scan->tally.area;
     return output_add(out, &scan->tally, sizeof scan->tally);
 }
+
+/* ---- Audits: see rank/audit.py ---- */
+
+typedef struct {
+    Scan *scan;
+    int64_t next, cells, cells_max; /* the tile to read next, and how many cells have been read */
+} Audit;
+
+static int enqueue_in_turn(void *task, const Job *job) {
+    Audit *audit = task;
+    if (job->tile < audit->next) return 0;
+    if (audit->cells >= audit->cells_max) return 1;
+    audit->next = job->tile + 1, audit->cells += job_cells(job);
+    return enqueue(audit->scan, job);
+}
+
+/* The row and a cell of the first patch among these tiles whose bound is not true, or else None. */
+static PyObject *find_untrue(const Scan *scan, const Py_buffer *bounds, int64_t first, int64_t end) {
+    const Table *table = scan->mesh->table;
+    const Patch *patch = table->patches, *last = patch + table->count - 1;
+    for (int64_t tile = first; tile < end; tile++) {
+        while (patch < last && patch[1].tile <= tile) patch++;
+        if (patch->row >= bounds->shape[0] || !scan->known[tile]) continue;
+        const Summary *found = &scan->summaries[tile];
+        double bound = scan->sign * load(F8, (const char *)bounds->buf + patch->row * bounds->strides[0]);
+        bool is_beyond = found->count && found->value.value - bound > BOUND_ROUNDING * fabs(bound);
+        if (is_beyond || (found->bad && isfinite(bound)))
+            return Py_BuildValue("id", patch->row, is_beyond ? scan->sign * found->value.value : NAN);
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *audit_tiles(Mesh *mesh, Question *question, const Py_buffer *bounds, Audit audit) {
+    const Table *table = mesh->table;
+    int64_t first = audit.next = audit.next < table->tiles ? most(audit.next, 0) : 0;
+    if (!question->body.sign || !(audit.scan = scratch_take(&question->scratch, 1, sizeof(Scan))) ||
+        scan_start(audit.scan, mesh, question) || !audit.scan->known)
+        return PyErr_Occurred() ? NULL : (malformed(), NULL);
+    int status = 0;
+    for (const Patch *patch = table->patches, *end = patch + table->count; !status && patch < end; patch++)
+        if (patch + 1 == end || patch[1].tile > first)
+            status = selection_visit(&audit.scan->selection, patch, enqueue_in_turn, &audit);
+    if (status < 0 || flush(audit.scan)) return NULL;
+    PyObject *untrue = find_untrue(audit.scan, bounds, first, audit.next);
+    return Py_BuildValue("LLN", (long long)(audit.next % most(table->tiles, 1)), (long long)audit.cells, untrue);
+}
+
+PyObject *py_audit(PyObject *module, PyObject *args) {
+    PyObject *pieces, *given, *result = NULL;
+    const char *data;
+    Py_ssize_t size;
+    long long tile, cells_max;
+    Question question;
+    if (!PyArg_ParseTuple(args, "Oy#OLL", &pieces, &data, &size, &given, &tile, &cells_max) ||
+        question_open(&question, data, size))
+        return NULL;
+    Array bounds = {0};
+    Mesh mesh = {Py_NewRef(pieces), attribute(pieces, NAME("table")), .breath = &(Breath){Py_None}};
+    if (mesh.table_owner && (mesh.table = table_of(mesh.table_owner)) && !array_open_as(&bounds, given, F8, 1, -1))
+        result = audit_tiles(&mesh, &question, &bounds.view, (Audit){NULL, tile, 0, cells_max});
+    PyBuffer_Release(&bounds.view);
+    mesh_close(&mesh);
+    scratch_free(&question.scratch);
+    return result;
+}

@@ -60,6 +60,12 @@ def answer_staged(
 ) -> None:
     """As `answer`, from a board's rings into an outbox's memory. It calls `outbox.grow` if that is too small."""
 
+def audit(
+    pieces: Any, question: bytes, bounds: Any, tile: int, cells_max: int, /
+) -> tuple[int, int, tuple[int, float] | None]:
+    """Returns the next tile, which is 0 after the last; the cells read; and the row and cell of any untrue bound."""
+
+def set_timer(timer: int, nanoseconds: int, /) -> bool: ...
 def stage(rings: memoryview, gateway: int, number: int, questions: Any, cost_s: float, /) -> None: ...
 def staged(rings: memoryview, gateway: int, first: int, last: int, /) -> tuple[int, int, bytes]: ...
 def arrive(marks: memoryview, places: int, place: int, count: int, /) -> bool:

@@ -9,8 +9,7 @@ import livesteer
 from livesteer import Field
 from livesteer.frames import control
 from livesteer.model.entries import Command
-from livesteer.rank import objects, publisher
-from livesteer.rank.audit import Audit
+from livesteer.rank import audit, objects, publisher
 from livesteer.views.points import matching
 from tests.core.scene import KEY, Scene, field
 from tests.core.test_last_step import Run
@@ -83,29 +82,43 @@ def test_a_derived_fields_bounds_are_audited_too(tmp_path, monkeypatch, cells, l
     assert not all(is_used() for _ in range(4 if late else 1))
 
 
-def test_a_later_audit_reads_only_a_part_and_then_rests(tmp_path, monkeypatch):
+@pytest.fixture
+def read(monkeypatch):
+    """The bytes that each audit has read."""
+    sizes, kernel = [], audit.audit
+
+    def counted(*args):
+        found = kernel(*args)
+        sizes.append(8 * found[1])
+        return found
+
+    monkeypatch.setattr(audit, "audit", counted)
+    return sizes
+
+
+def test_a_later_audit_reads_only_a_part_and_then_rests(tmp_path, monkeypatch, read):
     scene, _ = make(tmp_path, monkeypatch, 256)
     monkeypatch.setattr(objects, "monotonic", lambda: 100 + scene.serial / 100)
     bounds_shown(scene, high=BOUNDS)
-    read = []
-    monkeypatch.setattr(Audit, "_compare", lambda _, cells, *rest: read.append(cells.nbytes))
+    read.clear()
     for _ in range(200):
         assert bounds_shown(scene, high=BOUNDS)
     assert sum(read) == 2 << 20
 
 
 @pytest.mark.parametrize("sharers", [1, 4.5])
-@pytest.mark.parametrize("cells", [36, 420])
-def test_audits_of_small_and_large_fields_keep_to_a_megabyte_a_second_a_core(tmp_path, monkeypatch, cells, sharers):
-    scene, _ = make(tmp_path, monkeypatch, cells)
-    audit, read = Audit(scene.water.spec, "level", 1), []
-    rows = np.resize(np.arange(6), 600)
-    monkeypatch.setattr(Audit, "_compare", lambda _, cells, *rest: read.append(cells.nbytes))
-    audit.due_at = 100.0
-    for now in np.arange(100, 100 + 40 * sharers, 0.1):
-        if now >= audit.due_at:
-            audit.find_fault(now, scene.water.array, rows, BOUNDS, sharers)
-    assert sum(read) / 40 == pytest.approx(1 << 20, rel=0.1)
+@pytest.mark.parametrize(("count", "cells"), [(600, 36), (6, 420)])
+def test_audits_of_small_and_large_patches_keep_to_a_megabyte_a_second_a_core(read, count, cells, sharers):
+    mesh = livesteer.attach().mesh("sea", domain=(0, 0, count, 1), cells=(count * cells, cells), fields={"level": "m"})
+    lo = np.arange(count)[:, None] * [cells, 0]
+    mesh.set_layout(np.zeros(count), lo, lo + cells)
+    mesh["level"] = lambda level=np.zeros((count, cells, cells)): level
+    it = audit.Audit(mesh.spec, "level", 1)
+    it.due_at = 100.0
+    for now in np.arange(100, 100 + 80 * sharers, 0.1):
+        if now >= it.due_at:
+            assert not it.find_fault(now, mesh.part(), np.ones(count), sharers)
+    assert sum(read) / 80 == pytest.approx(1 << 20, rel=0.1)
 
 
 @pytest.mark.parametrize("cell", [np.nan, np.inf, -np.inf])

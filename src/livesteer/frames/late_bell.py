@@ -14,12 +14,12 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from livesteer._native import set_timer
 from livesteer.frames.folder import AGENTS_SOCKET
 
 TIMER = "timer"
-_DELAY = (ctypes.c_long * 4)(0, 0, 0, 1_000_000)  # a struct itimerspec that does not repeat
-_libc = ctypes.PyDLL(None)  # these calls never block, so they keep the interpreter's lock
-_create_timer, _set_timer = _libc.timerfd_create, _libc.timerfd_settime
+_DELAY_NS = 1_000_000
+_create_timer = ctypes.PyDLL(None).timerfd_create
 
 
 def at_socket(folder: Path, call: Callable[[str], object]) -> None:
@@ -52,7 +52,7 @@ class LateBell:
             except OSError:
                 return False
             self._heard_by = listener
-        return _set_timer(self._timer, 0, _DELAY, None) == 0
+        return set_timer(self._timer, _DELAY_NS)
 
     def close(self) -> None:
         if self._timer >= 0:

@@ -122,7 +122,7 @@ class Mesh(Fielded):
         if (now := monotonic()) < audit.due_at or self.is_empty:
             return bounds
         try:
-            fault = audit.find_fault(now, self.array, self.layout.row, bounds, self._publisher.sharers)
+            fault = audit.find_fault(now, self.part(), bounds, self._publisher.sharers)
         except Exception:  # The field can't be read or derived, which is what queries will be told.
             return bounds
         if fault:
