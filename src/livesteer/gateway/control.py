@@ -7,7 +7,7 @@ from msgspec.structs import asdict
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.run_state import RunState
 from livesteer.model import series
-from livesteer.model.entries import FOLLOW, PLAN_POINTS_MAX, Blob, Command
+from livesteer.model.entries import FOLLOW, PAUSE, PLAN_POINTS_MAX, Blob, Command
 from livesteer.model.errors import BadRequest
 from livesteer.wire import api
 
@@ -38,4 +38,4 @@ def follow(
 def pausing(run_state: RunState, kind: str, asked: api.Pause | api.Advance | api.Proceed) -> Command:
     if not run_state.may_pause:
         raise BadRequest("this run never waits; to let it be paused, give --allow-pause to `livesteer run` or `init`")
-    return Command("", kind, asdict(asked))
+    return Command("", kind, asdict(asked) | ({"attempt": run_state.attempt} if kind == PAUSE else {}))

@@ -106,10 +106,10 @@ class Commands:
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self.orders: Orders = codec.decoder(Orders).decode(resumed.orders) if resumed.orders else Orders()
         self._times = ModelTimes(comm)
-        self._plans = Plans(comm, self.targets, resumed.plans)
+        self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
         self._plans_time: float | None = None  # The least of the ranks' times, as of `_plans_step`.
         self._plans_step = -math.inf
-        self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause))
+        self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
         self._repeats = Repeats(script, resumed.index, opening.revise)
         self._repeated: list[tuple[Receipt, Outcome]] = []  # in this batch, with what the log has saved
         self._step = self._step_before = resumed.step

@@ -21,11 +21,12 @@ _POLL_S, _POLLS = 2e-4, 2000  # After so many looks, each later than the last, a
 
 
 class Pauses:
-    def __init__(self, comm: Communicator, allowed: bool) -> None:
+    def __init__(self, comm: Communicator, allowed: bool, attempt: int) -> None:
         self.standing = False
         self.next_stop = math.inf  # the step that an `advance` is bound for
         self._comm = comm
         self._allowed = allowed
+        self._attempt = attempt
         self._at_most_s = 0.0
         self._until: float | None = None  # by this rank's clock, from its first vote at this stop
 
@@ -37,6 +38,8 @@ class Pauses:
     def objection(self, command: Command, is_ending: bool) -> str:
         if not self._allowed:
             return "this attempt was started without --allow-pause"
+        if command.args.get("attempt", self._attempt) != self._attempt:
+            return "it was sent to an earlier attempt, and a resume doesn't wait; pause the run again"
         if command.name == ADVANCE and not self.standing:
             return "the run is not paused; pause it first"
         return "the run ends at this step" if is_ending and command.name == PAUSE else ""

@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from livesteer.model.entries import PLAN_POINTS_MAX, RAN, Cause, Command, Plan
+from livesteer.model.spec import name_in
 from livesteer.rank.comm import Communicator
 from livesteer.rank.parameters import Parameters
 from livesteer.rank.steerable import Steerable
@@ -37,11 +38,18 @@ def value_at(plan: Plan, time: float) -> float:
 class Plans:
     """A parameter has one at most. A plan whose series has ended keeps no points, and takes no time."""
 
-    def __init__(self, comm: Communicator, targets: Mapping[str, Steerable], saved: dict[int, Plan]) -> None:
+    def __init__(
+        self,
+        comm: Communicator,
+        targets: Mapping[str, Steerable],
+        incarnations: Mapping[str, int],
+        saved: dict[int, Plan],
+    ) -> None:
         self.held = dict(sorted(saved.items()))  # by index
         self.running = {index: it for index, it in self.held.items() if it.times}
         self._comm = comm
         self._targets = targets
+        self._incarnations = incarnations
 
     def objection(self, plan: Plan) -> str:
         others = [it for it in self.running.values() if it.place != plan.place]
@@ -54,6 +62,9 @@ class Plans:
 
     def add(self, index: int, plan: Plan) -> None:
         self._end_those_of(plan.command)
+        for at, it in list(self.held.items()):
+            if it.command.key != f"{(name := name_in(it.command.key))}#{self._incarnations.get(name, 0)}":
+                self.remove(at)  # Its object has been deleted.
         self.held[index] = self.running[index] = plan
 
     def remove(self, index: int) -> bool:
