@@ -82,6 +82,9 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [What two voters may do without the third](log-two-voters.md)
 - [Going on without a member that is lost for good](log-absent-member.md)
 - [Restoring and moving a run, and what that could not replace](log-restoring.md)
+- [Branches: a new run on a copy of the log](branching.md)
+- [Forcing: a series as one command](forcing.md)
+- [Pausing inside `apply`](pausing.md)
 - [The topology is data: replacing a host while the run goes on](topology.md)
 - [Resuming with nobody awake](restarts.md)
 - [A model's testing of recovery, as an operator](recovery-testing.md)

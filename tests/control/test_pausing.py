@@ -57,7 +57,7 @@ def test_a_paused_run_answers_applies_and_advances_and_its_replay_does_not_wait(
         assert cluster.wait_simulation() == last
 
 
-def test_a_pause_is_no_stall_and_ends_by_itself_with_no_steering_process(tmp_path):
+def test_a_pause_is_no_stall_and_ends_by_itself_while_all_steering_is_frozen(tmp_path):
     with cluster_of(tmp_path, marks=True) as cluster:
         with cluster.connect(timeout=60) as run:
             step, states = run.pause(at_most_s=4).wait().step, set()

@@ -8,7 +8,7 @@ from livesteer.client.series_file import read_series
 
 def read(tmp_path, text, columns=(), decimal=None):
     (path := tmp_path / "series.csv").write_bytes(text if isinstance(text, bytes) else text.encode())
-    return read_series(path, columns, decimal)
+    return read_series(path, "inflow", columns, decimal)
 
 
 @pytest.mark.parametrize(
@@ -19,6 +19,8 @@ def read(tmp_path, text, columns=(), decimal=None):
         ("sep=;\nZeit;Abfluss\n0;\u22120,5\n1.200;1.500,25\n", {}),
         ("# gauge 7\n   0   -5e-1\n1200  1500.25\n", {}),
         ("\tt\tq\r\t0\t-,5\r\t1 200\t1500,25\r", {}),
+        ("q,Time (s),note\n-0.5,0,dry\n1500.25,1200,\n", {}),
+        ("inflow,site,time\n-0.5,7,0\n1500.25,7,1200\n", {}),
         ("site,q,t\nA,-0.5,0\nA,1500.25,1200\n", {"columns": ("t", "2")}),
     ],
 )
@@ -37,6 +39,7 @@ def test_headings_give_units_and_an_option_settles_a_doubt(tmp_path):
         ("0;1,234\n", "two ways"),
         ("0;1.234\n", "two ways"),
         ("t,q\n0,1\n5,\n", "line 3"),
+        ("t,q\n0,1\n#REF!,2\n", "line 3"),
         ("t,q\n0,n/a\n5,1\n", "line 2"),
         ("t,q\n2024-01-01 00:00,1\n", "line 2"),
         ("t,q\n0,1,5\n", "--columns"),

@@ -32,7 +32,7 @@ def follow_series(run: Run, as_json: bool, object: str, parameter: str, file: Pa
     from livesteer.client import forcing
     from livesteer.client.series_file import read_series
 
-    times, values = read_series(file, given["columns"] or (), given["decimal"])
+    times, values = read_series(file, parameter, given["columns"] or (), given["decimal"])
     specs = [it.spec for it in run.objects().values()]
     forcing.check_units(specs, run[object].spec, parameter, times.unit, values.unit)
     follow(run, lambda: run.follow(object, parameter, times.numbers, values.numbers), wait, as_json)

@@ -13,6 +13,8 @@ from livesteer.model.errors import BadRequest
 FILE_BYTES_MAX = 128 << 20
 _DELIMITERS = ("\t", ";", "|", ",")  # A comma comes last, since it may be part of a number.
 _NUMERIC = re.compile(r"[-+\u2212]?[.,]?\d[-+\u2212\d.,' \xa0\u202feE]*")
+_UNIT = re.compile(r"[(\[]([^()\[\]]{1,40})[)\]]$")
+_COMMENT = re.compile(r'[ "]*#(?!N/A|[A-Z/0]+[!?])')  # but not a spreadsheet's error
 _GROUPINGS = {".": ",' \xa0\u202f", ",": ".' \xa0\u202f"}  # by decimal mark
 _NUMBERS = {
     mark: re.compile(
@@ -35,31 +37,33 @@ class Cures(NamedTuple):
     decimal: str = "give --decimal . or ,"
 
 
-def read_series(path: Path, columns: tuple[str, ...], decimal: str | None) -> list[Column]:
+def read_series(path: Path, parameter: str, columns: tuple[str, ...], decimal: str | None) -> list[Column]:
     with path.open("rb") as file:
         if len(data := file.read(FILE_BYTES_MAX + 1)) > FILE_BYTES_MAX:
             raise BadRequest(f"{path}: it is over {FILE_BYTES_MAX >> 20} MiB; save only the two columns")
-    return parse_series(str(path), data, columns, decimal, Cures())
+    return parse_series(str(path), data, parameter, columns, decimal, Cures())
 
 
-def parse_series(path: str, data: bytes, columns: tuple[str, ...], decimal: str | None, cures: Cures) -> list[Column]:
+def parse_series(
+    path: str, data: bytes, parameter: str, columns: tuple[str, ...], decimal: str | None, cures: Cures
+) -> list[Column]:
     """The times, then the values. `columns` are their headings or places from 1, unless the table has only those."""
     try:
         headings, rows = _table(data.decode("utf-8-sig").splitlines())
-        places = _places(headings, rows, columns, cures.columns)
+        places = _places(headings, rows, parameter, columns, cures.columns)
         cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
         numbers = _numbers(cells, decimal, cures.decimal, is_continental=b";" in data[-200:])
     except UnicodeDecodeError:
         raise BadRequest(f"{path} is not UTF-8 text; save it as CSV UTF-8") from None
     except (BadRequest, csv.Error) as error:
         raise BadRequest(f"{path}: {error}") from None
-    units = [re.search(r"[(\[]([^()\[\]]{1,40})[)\]]$", "".join(headings[at : at + 1])) for at in places]
+    units = [_UNIT.search("".join(headings[at : at + 1])) for at in places]
     return [Column(numbers[at::2], unit[1] if unit else "") for at, unit in enumerate(units)]
 
 
 def _table(lines: list[str]) -> tuple[list[str], list[Row]]:
     """The headings and the rows. Those begin at the first line with a number, and any titles above are left out."""
-    kept = [(at, it.rstrip()) for at, it in enumerate(lines, 1) if it.strip(' \t,;"') and it.lstrip(' "')[0] != "#"]
+    kept = [(at, it.rstrip()) for at, it in enumerate(lines, 1) if it.strip(' \t,;"') and not _COMMENT.match(it)]
     middle = kept[len(kept) // 2 :][:8]
     delimiter = next((it for it in _DELIMITERS if any(it in line for _, line in middle)), " ")
     reader = csv.reader([line for _, line in kept], delimiter=delimiter, skipinitialspace=True)
@@ -70,13 +74,20 @@ def _table(lines: list[str]) -> tuple[list[str], list[Row]]:
     return rows[first - 1][1] if first else [], rows[first:]
 
 
-def _places(headings: list[str], rows: list[Row], columns: tuple[str, ...], cure: str) -> list[int]:
+def _places(headings: list[str], rows: list[Row], parameter: str, columns: tuple[str, ...], cure: str) -> list[int]:
+    """Unless they are named, they are those headed by the time and the parameter, or else the only two."""
     used = sorted({at for _, row in rows for at, cell in enumerate(row) if cell})
     listed = ", ".join(brief("".join(headings[at : at + 1]) or at + 1) for at in used[:12])
     if not columns:
+        names = [_UNIT.sub("", it).strip().casefold() for it in headings]
+        times = [at for at, it in enumerate(names) if it in ("t", "time", "times")]
+        values = [at for at, it in enumerate(names) if it in (parameter.casefold(), "value", "values")]
+        if len(times) == len(values) == 1 and times != values:
+            return times + values
+        used[2:] = [at for at in used[2:] if any(_NUMERIC.fullmatch("".join(row[at : at + 1])) for _, row in rows)]
         if len(used) != 2:
             raise BadRequest(f"its columns are {listed}; {cure}")
-        return used
+        return used[::-1] if times != values and (times == used[1:] or values == used[:1]) else used
     for name in columns:
         if headings.count(name) != 1 and not (name.isdecimal() and int(name) - 1 in used):
             raise BadRequest(f"{headings.count(name)} of its columns are called {name!r}; it has {listed}")

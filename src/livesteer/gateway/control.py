@@ -29,7 +29,8 @@ def follow(
             raise BadRequest(f"a series has {PLAN_POINTS_MAX} points at most")
         given[blob.param] = store.read(blob)
     times, values = series.checked(name, param, *given.values())
-    inline = {label: it for label, it in (("times", times), ("values", values)) if getattr(asked, label) is not None}
+    columns = {"times": times, "values": values}
+    inline = {label: it.tolist() for label, it in columns.items() if getattr(asked, label) is not None}
     units = {name: param.unit} if param.unit else {}
     first = Command(spec.key, "set", {name: float(values[0])}, effects=spec.effects, stock=True, units=units)
     return Command("", FOLLOW, inline, parts=(first,), blob=next(iter(uploads), None), more_blobs=tuple(uploads[1:]))

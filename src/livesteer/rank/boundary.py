@@ -643,7 +643,7 @@ class Boundary:
         voter.published += 1
         self._publisher.bindings.unfinished = bool(self._words[PAUSED])
         if self._bindings.frames_unpaid and (
-            voter.parted or self.accounts.controller.allowance.period > STARTING_PERIODS
+            voter.parted or self._words[PAUSED] or self.accounts.controller.allowance.period > STARTING_PERIODS
         ):
             self._bindings.frames_unpaid = False
         kept = self._publisher.publish(

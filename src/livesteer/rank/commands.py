@@ -667,7 +667,7 @@ class Commands:
     def _begin_plan(self, index: int, command: Command) -> Result:
         uploaded = zip([it.param for it in command.uploads], self._payloads.take(index, command.uploads), strict=True)
         columns = command.args | dict(uploaded)
-        plan = Plan(command.parts[0], columns["times"].tobytes(), columns["values"].tobytes())
+        plan = Plan(command.parts[0], np.asarray(columns["times"]).tobytes(), np.asarray(columns["values"]).tobytes())
         if self._plans_step != self._step:
             self._time_plans()
         if self._plans_time is None:
