@@ -129,7 +129,7 @@ class ProgramTrial(Trial):
             if checkpoint not in own and random.random() < 0.5:
                 continue
             lacking = range(_index_of(checkpoint) + 1, max([it.index for it in self._told], default=0) + 1)
-            skip = random.sample(lacking, min(len(lacking), random.choice((0, 1, 2)) * self._skipping))
+            skip = random.sample(lacking, min(len(lacking), random.choice((0, 1, 2, 6)) * self._skipping))
             if self._start(checkpoint, tuple(skip)):
                 return
             may_be_stale = last.refusal or not any(checkpoint is it for it in own)
