@@ -23,6 +23,13 @@
 #define COVER_SIDE 64
 #define INLINE static inline __attribute__((always_inline))
 
+/* Compiles a static function twice. The loader picks the one for this CPU, and both give the same bits. */
+#if defined(__x86_64__) && defined(__GLIBC__) && __has_attribute(target_clones)
+#define FOR_EACH_CPU __attribute__((target_clones("avx2", "default")))
+#else
+#define FOR_EACH_CPU
+#endif
+
 INLINE int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
 INLINE int64_t most(int64_t a, int64_t b) { return a > b ? a : b; }
 

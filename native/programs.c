@@ -8,16 +8,8 @@
 #endif
 #include "kernels.h"
 
-#ifndef BLOCK
 #define BLOCK 128
-#endif
 #define SLOTS_MAX 2048
-
-#if defined(__x86_64__) && defined(__GLIBC__) && __has_attribute(target_clones)
-#define FOR_EACH_CPU __attribute__((target_clones("avx2", "default")))
-#else
-#define FOR_EACH_CPU
-#endif
 
 enum { COPY, NEGATE, ABS, SQRT, NOT, ADD, SUBTRACT, MULTIPLY, DIVIDE, POWER, HYPOT, NORM, MIN, MAX, LESS };
 enum { AT_MOST = LESS + 1, EQUAL, UNEQUAL, AND, OR, ORDER_SIGNED, ORDER_UNSIGNED, WHERE };

@@ -287,6 +287,10 @@ static int column_read(Column *column, Scan *scan, int32_t number, int32_t at) {
         if (column_read(its, scan, number, at)) return -1;
         program->inputs[input].values = its->values, program->inputs[input].ahead = its->ahead;
     }
+    /* The first input's next tile is fetched while these values are summarised, so that memory is never idle. */
+    Input *first = program->inputs;
+    column->ahead = first->ahead ? (intptr_t)first->values + first->ahead - (intptr_t)values : 0;
+    first->ahead = 0;
     program_run(program, 0, job_cells(&scan->queue[number].job), values);
     return 0;
 }

@@ -1,8 +1,9 @@
 /* Sums and extremes of runs of values, and how they merge. */
 #include "kernels.h"
 
-#define STRETCH 64 /* values among which an extreme is looked for again, to find its place */
+#define STRETCH 128 /* values among which an extreme is looked for again, to find its place */
 #define LANES 4
+#define INFINITY_BITS 0x7ff0000000000000
 
 typedef double Doubles __attribute__((vector_size(16), aligned(8)));
 typedef int64_t Bits __attribute__((vector_size(16)));
@@ -78,24 +79,66 @@ bool quick_extreme(const Rows *rows, int sign, Summary *summary) {
     return isfinite(sum[0] + sum[1]);
 }
 
+/* The same for one run. Its end may be only part of a stretch. */
+static bool run_extreme(const double *values, int32_t count, int sign, int64_t ahead, Summary *summary) {
+    int32_t width = least(count, STRETCH), whole = count / width * width;
+    Summary rest;
+    if (!quick_extreme(&(Rows){(const char *)values, 8 * width, ahead, width, count / width}, sign, summary))
+        return false;
+    summary->count = count;
+    if (whole == count) return true;
+    if (!quick_extreme(&(Rows){(const char *)(values + whole), 0, ahead, count - whole, 1}, sign, &rest)) return false;
+    if (rest.value.value > summary->value.value) summary->value = rest.value, summary->at = whole + rest.at;
+    return true;
+}
+
+/* It compares the doubles' bits, which compilers can do on vectors. */
+FOR_EACH_CPU static void narrow(const int64_t *condition, int32_t count, uint8_t *restrict keep) {
+    for (int32_t at = 0; at < count; at++) {
+        int64_t size = condition[at] & INT64_MAX, mark = (size != 0) + (int64_t)(size > INFINITY_BITS);
+        keep[at] = -keep[at] & mark;
+    }
+}
+
 /* Says where a condition holds or is NaN. Only for SOME_CELLS does it write the mask, which it narrows if `masked`. */
 Share narrow_mask(const double *condition, int32_t count, uint8_t *restrict keep, bool masked) {
     bool alike = !isnan(*condition) && !memcmp(condition, condition + 1, (count - 1) * sizeof *condition);
     if (alike) return *condition ? ALL_CELLS : NO_CELLS;
     if (!masked) memset(keep, KEPT, count);
-    for (int32_t at = 0; at < count; at++)
-        keep[at] = (keep[at] != LEFT_OUT) * ((condition[at] != 0) + (condition[at] != condition[at]));
+    narrow((const int64_t *)condition, count, keep);
     return SOME_CELLS;
+}
+
+/* Copies the values, with `filler` for those that are left out. Returns how many are kept, or 0 if any is UNKNOWN. */
+FOR_EACH_CPU static int32_t fill_gaps(const int64_t *values, const uint8_t *keep, int32_t count, int64_t filler,
+                                      int64_t *restrict to) {
+    uint16_t kept = 0;
+    uint8_t marks = 0;
+    for (int32_t at = 0; at < count; at++) kept += keep[at], marks |= keep[at];
+    for (int32_t at = 0; values && at < count; at++) to[at] = filler ^ ((values[at] ^ filler) & -(int64_t)keep[at]);
+    return marks == KEPT ? kept : 0;
+}
+
+/* Gaps are filled with what changes nothing: 0 for a sum, and for an extreme the first value that counts. */
+static bool quick_masked(const double *values, const uint8_t *keep, int32_t count, int sign, int64_t ahead,
+                         Summary *summary) {
+    double filled[TILE_CELLS];
+    const uint8_t *first = count <= TILE_CELLS ? memchr(keep, KEPT, count) : NULL;
+    int64_t filler = first && sign ? LOAD(int64_t, values + (first - keep)) : 0;
+    int32_t kept = first ? fill_gaps((const int64_t *)values, keep, count, filler, (int64_t *)filled) : 0;
+    if (!kept) return false;
+    *summary = summarise(values ? filled : NULL, NULL, NULL, count, sign, (intptr_t)values + ahead - (intptr_t)filled);
+    summary->count = kept, summary->at = most(summary->at, first - keep);
+    return !summary->bad;
 }
 
 /* `rests` is only for 64-bit integers, and `keep` is NULL if all count. With no values, cells are only counted. */
 Summary summarise(const double *values, const double *rests, const uint8_t *keep, int32_t count, int sign,
                   int64_t ahead) {
     Summary summary;
+    if (keep && !rests && quick_masked(values, keep, count, sign, ahead, &summary)) return summary;
     if (!keep && !rests && sign && count) {
-        int32_t width = count % STRETCH ? count : STRETCH;
-        if (quick_extreme(&(Rows){(const char *)values, 8 * width, ahead, width, count / width}, sign, &summary))
-            return summary;
+        if (run_extreme(values, count, sign, ahead, &summary)) return summary;
     } else if (!keep && !rests && !sign) {
         double sum = values ? quick_sum(values, count, ahead) : 0;
         if (isfinite(sum)) return (Summary){{sum, 0}, count};
