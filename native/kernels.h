@@ -244,13 +244,14 @@ INLINE const Patch *next_patch(const Table *table, const Patch *patch, const Box
 
 typedef struct Field Field;
 
-/* Whoever runs the program fills in the last three. */
+/* Whoever runs the program fills in the last four. */
 typedef struct {
     Kind kind; /* F8, or else `values` holds the bits of 64-bit integers */
     const char *name;
     size_t name_size;
     Field *field;
     const double *values;
+    size_t pitch;  /* from one of their rows to the next, in cells */
     int64_t ahead; /* from those to what will be read later, in bytes, or 0 */
 } Input;
 
@@ -263,7 +264,7 @@ typedef struct {
 } Program;
 
 int program_open(Program *program, const char *data, size_t size, Scratch **scratch);
-void program_run(const Program *program, size_t first, size_t end, double *to);
+void program_run(const Program *program, size_t rows, size_t width, double *to);
 PyObject *py_evaluate(PyObject *module, PyObject *args);
 
 /* ---- fields.c ---- */

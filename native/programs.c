@@ -104,27 +104,30 @@ INLINE void operate(int op, const double *as, const double *bs, const double *cs
     }
 }
 
-/* Reads each input's `values`, from cell `first` up to `end`, and writes the same cells of `to`. */
-FOR_EACH_CPU static void run(const Program *program, size_t first, size_t end, double *to) {
+INLINE void run_block(const Program *program, size_t row, size_t first, int count, double *to) {
     const ProgramHead head = program->head;
     const double **slots = program->slots;
-    for (; first < end; first += BLOCK) {
-        int count = least(end - first, BLOCK);
-        for (int at = 0; at < head.inputs; at++) {
-            const Input *input = &program->inputs[at];
-            slots[at] = input->values + first;
-            for (int cell = 0; input->ahead && cell < count; cell += 8)
-                __builtin_prefetch((const char *)(slots[at] + cell) + input->ahead, 0, 2);
-        }
-        for (int at = 0; at < head.operations; at++) {
-            Operation it = program->operations[at];
-            double *result = at + 1 < head.operations ? program->blocks + (head.numbers + at) * BLOCK : to + first;
-            operate(it.op, slots[it.a], slots[it.b], slots[it.c], count, result);
-        }
+    for (int at = 0; at < head.inputs; at++) {
+        const Input *input = &program->inputs[at];
+        slots[at] = input->values + row * input->pitch + first;
+        for (int cell = 0; input->ahead && cell < count; cell += 8)
+            __builtin_prefetch((const char *)(slots[at] + cell) + input->ahead, 0, 2);
+    }
+    for (int at = 0; at < head.operations; at++) {
+        Operation it = program->operations[at];
+        double *result = at + 1 < head.operations ? program->blocks + (head.numbers + at) * BLOCK : to;
+        operate(it.op, slots[it.a], slots[it.b], slots[it.c], count, result);
     }
 }
 
-void program_run(const Program *program, size_t first, size_t end, double *to) { run(program, first, end, to); }
+/* Reads rows of each input's `values`, and writes them end to end. */
+FOR_EACH_CPU static void run(const Program *program, size_t rows, size_t width, double *to) {
+    for (size_t row = 0; row < rows; row++, to += width)
+        for (size_t first = 0; first < width; first += BLOCK)
+            run_block(program, row, first, least(width - first, BLOCK), to + first);
+}
+
+void program_run(const Program *program, size_t rows, size_t width, double *to) { run(program, rows, width, to); }
 
 PyObject *py_evaluate(PyObject *module, PyObject *args) {
     const char *data;
@@ -142,7 +145,7 @@ PyObject *py_evaluate(PyObject *module, PyObject *args) {
             fit = inputs.spans[at].size == (size_t)out.len && (!out.len || (uintptr_t)inputs.spans[at].data % 8 == 0);
         }
         PyThreadState *thread = PyEval_SaveThread();
-        if (fit) run(&program, 0, out.len / 8, out.buf);
+        if (fit) run(&program, 1, out.len / 8, out.buf);
         PyEval_RestoreThread(thread);
         if (!fit) malformed();
         buffers_close(&inputs);

@@ -10,6 +10,7 @@
 
 #define CHUNK_CELLS 12288 /* stays in a core's cache, with a derived field's temporaries */
 #define CHUNK_JOBS 256
+#define ROW_CELLS_MIN 24 /* An expression copies shorter rows together, to make its loops long enough. */
 #define LIKELIEST_FIRST 4 /* patches that the first pass of an extreme may read; each later one reads four times more  \
                            */
 #define LIKELIEST_MAX 64
@@ -20,6 +21,8 @@ typedef struct Column {
     Field *field;
     Kind kind;             /* F8, or that of 64-bit integers whose bits are wanted */
     bool exact;            /* whether 64-bit integers are to have `rests` */
+    bool by_rows;          /* whether its reader takes rows that lie apart */
+    int64_t pitch;         /* from one such row to the next, in cells; 0 if they lie end to end */
     struct Column *inputs; /* of an expression */
     const double *values, *rests;
     int64_t ahead;     /* from values that are read where they lie to the next job's, in bytes; otherwise 0 */
@@ -208,7 +211,7 @@ static int column_open(Column *column, Scan *scan, const char *text, size_t size
     if (!program) return 0;
     if (!(column->inputs = scratch_take(&scan->question->scratch, program->head.inputs, sizeof *column))) return -1;
     for (int at = 0; at < program->head.inputs; at++)
-        column->inputs[at] = (Column){program->inputs[at].field, program->inputs[at].kind};
+        column->inputs[at] = (Column){program->inputs[at].field, program->inputs[at].kind, .by_rows = true};
     return 0;
 }
 
@@ -229,8 +232,13 @@ static int read_stored(Column *column, Scan *scan, int32_t number) {
     if (column->kind != F8) cells.kind = F8;
     int64_t ahead = column->next.base - cells.base;
     column->values = (const double *)cells.base, column->rests = NULL, column->ahead = ahead;
-    bool in_one_run = cells.stride[0] == 8 && cells.stride[1] == 8 * job->size[0] && job->size[2] == 1;
-    if (cells.kind == F8 && in_one_run && (uintptr_t)cells.base % 8 == 0) return 0;
+    bool plain = cells.kind == F8 && cells.stride[0] == 8 && job->size[2] == 1 && (uintptr_t)cells.base % 8 == 0;
+    column->pitch = 0;
+    if (plain && cells.stride[1] == 8 * job->size[0]) return 0;
+    if (plain && column->by_rows && job->size[0] >= ROW_CELLS_MIN && cells.stride[1] > 0 && cells.stride[1] % 8 == 0) {
+        column->pitch = cells.stride[1] / 8;
+        return 0;
+    }
     double *values = column_memory(column, scan, 0, TILE_CELLS), *rests = NULL;
     if (!values || (column->exact && is_wide(cells.kind) && !(rests = column_memory(column, scan, 1, TILE_CELLS))))
         return -1;
@@ -282,16 +290,21 @@ static int column_read(Column *column, Scan *scan, int32_t number, int32_t at) {
     const Program *program = field_program(column->field);
     double *values = column_memory(column, scan, 0, TILE_CELLS);
     if (!(column->values = values)) return -1;
+    const Job *job = &scan->queue[number].job;
+    size_t width = job_cells(job);
     for (int input = 0; input < program->head.inputs; input++) {
         Column *its = &column->inputs[input];
         if (column_read(its, scan, number, at)) return -1;
         program->inputs[input].values = its->values, program->inputs[input].ahead = its->ahead;
+        program->inputs[input].pitch = its->pitch ? its->pitch : job->size[0];
+        if (its->pitch) width = job->size[0];
     }
     /* The first input's next tile is fetched while these values are summarised, so that memory is never idle. */
     Input *first = program->inputs;
-    column->ahead = first->ahead ? (intptr_t)first->values + first->ahead - (intptr_t)values : 0;
-    first->ahead = 0;
-    program_run(program, 0, job_cells(&scan->queue[number].job), values);
+    bool later = first->ahead && column == &scan->column;
+    column->ahead = later ? (intptr_t)first->values + first->ahead - (intptr_t)values : 0;
+    if (later) first->ahead = 0;
+    program_run(program, job_cells(job) / width, width, values);
     return 0;
 }
 

@@ -92,7 +92,11 @@ def test_a_flux_can_be_recorded(run):
 def test_contours_lie_on_the_map_through_each_interface(marsh, run, tmp_path):
     run["water"].window("inflow == 0.125", shape=(80, 120)).contours(0.5).save(tmp_path / "marked.geojson")
     expected = shapely.transform(shapely.box(*MARKED), TO_DEGREES, interleaved=False)
+    run["water"].track("ever", "inflow == 0.125", region=(2000, 1000, 7000, 5000), shape=(20, 25)).wait()
     for found in (
+        run["water"].tracked("ever").contours([0.5]),
+        in_a_shell(marsh, "contours", "water", "ever", "0.5"),
+        over_http(marsh, "/objects/water/contours?timeout=60", {"field": "ever", "levels": [0.5]}),
         json.loads((tmp_path / "marked.geojson").read_text()),
         in_a_shell(marsh, "contours", "water", "inflow == 0.125", "0.5", "shape=80,120"),
         over_http(marsh, "/objects/water/contours?field=inflow==0.125&levels=0.5&shape=80,120&timeout=60"),

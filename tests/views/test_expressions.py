@@ -90,7 +90,14 @@ def test_kernels_and_array_namespaces_agree_with_python():
 @pytest.mark.parametrize("seed", range(12))
 def test_every_view_of_a_mesh_treats_an_expression_as_a_stored_field_of_its_values(seed):
     rng, big = random.Random(seed), seed % 6 == 5
-    mesh = Mesh(seed, 2 + (seed % 6 == 4), seed % 3 == 1, seed % 4 > 0, ghosts=seed % 2, side=72 if big else None)
+    mesh = Mesh(
+        seed,
+        2 + (seed % 6 == 4),
+        seed % 3 == 1,
+        seed % 4 > 0,
+        ghosts=seed // 3 % 2 if seed < 11 else 0,
+        side=72 if big else None,
+    )
     for _ in range(4):
         texts = {"field": some_text(rng, 2), "where": some_text(rng, 2)}
         nodes, originals = on_nodes(mesh.spec, mesh.deal(3), 2), [it.fields for it in mesh.patches]

@@ -24,16 +24,24 @@ _FIELD, _NUMBERS = Param(type="field"), Param(type="array")
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Write or replace this file.")
 @connected
 def contours(run: Run, as_json: bool, name: str, words: tuple[str, ...], lines: bool, out: Path | None) -> None:
-    """Print a field's contours as GeoJSON. It also takes a window's region and shape.
+    """Print a field's or a track's contours as GeoJSON. A field also takes a window's region and shape.
 
     \b
     livesteer contours water depth 0.05,0.5 region=marsh shape=800,360 --out flood.geojson
     """
     import msgspec
 
+    from livesteer.model.entries import TRACK
+
     args = parse_arguments(words, {"field": _FIELD, "levels": _NUMBERS} | run[name].view_params("window"))
     levels = args.pop("levels", None)
-    found = run[name].query("window", **args).contours(levels, lines=lines)
+    if args.get("field") in [it.name for it in run.orders() if (it.kind, it.object) == (TRACK, name)]:
+        if len(args) > 1:
+            raise click.UsageError("a track has its own region and shape, so give only its name and the levels")
+        reply = run.tracked(name, args["field"])
+    else:
+        reply = run[name].query("window", **args)
+    found = reply.contours(levels, lines=lines)
     found.save(out, overwrite=True) if out else click.echo(msgspec.json.encode(found))
 
 

@@ -334,7 +334,8 @@ class Run:
         specs = {it.name: it.spec for it in self.known.values()}
         args = {"object": object, "name": name, "stride": _whole_number("stride", stride)}
         return whole(
-            await tracks.read(self.session, specs, args, seconds(timeout, self.timeout), last_kept), allow_partial
+            await tracks.read(self.session.request, specs, args, seconds(timeout, self.timeout), last_kept),
+            allow_partial,
         )
 
     async def tiles(

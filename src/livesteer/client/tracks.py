@@ -3,19 +3,19 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Any
 
 import numpy as np
 
 from livesteer.client import arguments
 from livesteer.client.reply import Reply
-from livesteer.client.session import Session
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api
 
+Request = Callable[[api.Query, float], Awaitable[Any]]  # It takes a timeout, and raises a Failure.
 _TRIES = 3
 
 
@@ -27,14 +27,14 @@ def call(spec: ObjectSpec, name: str, args: tuple[Any, ...], named: dict[str, An
 
 
 async def read(
-    session: Session, specs: Mapping[str, ObjectSpec], args: dict[str, Any], timeout_s: float, last_kept: bool
+    request: Request, specs: Mapping[str, ObjectSpec], args: dict[str, Any], timeout_s: float, last_kept: bool
 ) -> Reply:
     """The timeout is for each reply. It starts again if the gateway that held the rest has gone."""
     tries = 1
     while True:
-        first = await session.request(api.Query(0, "", api.TRACKED, args, last_kept=bool(last_kept)), timeout_s)
+        first = await request(api.Query(0, "", api.TRACKED, args, last_kept=bool(last_kept)), timeout_s)
         try:
-            await _complete(session, first, args, timeout_s)
+            await _complete(request, first, args, timeout_s)
             break
         except BadRequest:
             if (tries := tries + 1) > _TRIES:
@@ -46,7 +46,7 @@ async def read(
     return Reply(first, spec, api.TRACKED, {"field": result["name"], "axis": result.get("axis", "z")})
 
 
-async def _complete(session: Session, first: api.Reply, args: dict[str, Any], timeout_s: float) -> None:
+async def _complete(request: Request, first: api.Reply, args: dict[str, Any], timeout_s: float) -> None:
     """Put all the rows into the first reply."""
     whole, shape, count = first.result, first.result["shape"], first.result["rows"][1]
     if count == shape[0]:
@@ -61,7 +61,7 @@ async def _complete(session: Session, first: api.Reply, args: dict[str, Any], ti
     async def fetch() -> None:
         for row in starts:
             query = api.Query(0, "", api.TRACKED, args | {"at_step": first.step, "first_row": row})
-            reply = await session.request(query, timeout_s)
+            reply = await request(query, timeout_s)
             if (reply.attempt, reply.missing) != (first.attempt, first.missing):
                 raise BadRequest("the run was resumed, or lost a node, while the track was being read")
             take(reply.result)

@@ -28,7 +28,7 @@ class Tile:
 
     @np.errstate(all="ignore")
     def __init__(self, spec: ObjectSpec, zoom: int, column: int, row: int) -> None:
-        self._spec = spec
+        self.spec = spec
         pixels = np.arange(0.5, SIDE) / SIDE
         knots = np.linspace(0, 1, _KNOTS) if zoom >= _SMOOTH_ZOOM else pixels
         east, south = (_HALF_WORLD_M * (2 * (first + knots) / 2**zoom - 1) for first in (column, row))
@@ -50,7 +50,7 @@ class Tile:
         places = np.stack([self.x, self.y], -1)
         across, down = (abs(it - places[row, column]) for it in (places[row, column + 1], places[row + 1, column]))
         reach, pixel = SIDE * (REACH[0] * across + REACH[1] * down), np.hypot(across, down)
-        low, high = np.reshape(crs.outline_of(self._spec), (2, 2))
+        low, high = np.reshape(crs.outline_of(self.spec), (2, 2))
         near_low, near_high = np.fmax(low, places[at] - reach), np.fmin(high, places[at] + reach)
         pixel = np.fmin(pixel, (high - low) / SIDE)  # At a seam or a horizon, neighbours seem far apart.
         near = _window(near_low, near_high, pixel, SAMPLES_MAX)

@@ -15,20 +15,23 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from livesteer.client import compound
+from livesteer.client import compound, tracks
 from livesteer.client.reply import Reply, whole
 from livesteer.export.tiles import ZOOM_MAX, Tile
 from livesteer.front import http, layers
 from livesteer.gateway import Gateway
+from livesteer.model.catalogue import query_key
+from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest, Overloaded
 from livesteer.model.params import check_names
-from livesteer.model.spec import Param
+from livesteer.model.spec import ObjectSpec, Param
+from livesteer.views.window import Window
 from livesteer.wire import api
 
 PAUSE_S = 2.0  # with no tile asked for, which ends a screen
 SCREENS_MAX = 16  # of up to 12 MB each
 _TILE_BYTES = 2 << 20  # of memory, while it is drawn
-_TILE_TIMEOUT_S = 30.0
+_FOR_TILES = http.ReadOptions(timeout=30.0)
 
 
 @dataclass
@@ -52,13 +55,19 @@ class GisRoutes:
         app.router.add_get("/tiles/{key}/{z:[0-9]{1,2}}/{x:[0-9]{1,10}}/{y:[0-9]{1,10}}.png", self._tile)
 
     async def _contours(self, request: web.Request) -> web.StreamResponse:
-        spec = self._gateway.run_state.spec(request.match_info["object"])
-        params = spec.views["window"].params if "window" in spec.views else {}
-        options, args = await http.read_call(request, http.ReadOptions, params)
+        options, args = await http.read_call(request, http.ReadOptions, Window.params)
         levels, lines = args.pop("levels", None), args.pop("lines", False)
         if lines not in (True, False):
             raise BadRequest("lines must be true or false")
-        [reply] = await self._windows(request, spec.name, [args], options)
+        spec = await self._spec(request, request.match_info["object"], options)
+        if args.get("field") in [it.name for it in self._gateway.run_state.orders.of(TRACK) if it.object == spec.name]:
+            asked = {"name": args.pop("field"), **args, "object": spec.name}
+            reply = await tracks.read(
+                lambda it, _: _ask(request, it, options), {spec.name: spec}, asked, options.timeout, options.last_kept
+            )
+            reply = whole(reply, False)
+        else:
+            [reply] = await self._windows(request, spec, [args], options)
         body = await self._aside(lambda: msgspec.json.encode(reply.contours(levels, lines=lines)))
         with http.reserved(http.connection_of(request), len(body), exists=True):
             return web.Response(body=body, content_type="application/geo+json")
@@ -67,8 +76,8 @@ class GisRoutes:
         options, args = await http.read_call(request, http.Options, {"field": Param(type="field")})
         check_names(dict.fromkeys(("field", "limits", "hours"), Param()), args)
         asked = compound.tiles(request.match_info["object"], args)
-        if isinstance(answer := await http.ask(request, asked, options), api.Failure):
-            raise answer.error()
+        await self._spec(request, asked.object, options)
+        answer = await _ask(request, asked, options)
         scheme = "https" if http.connection_of(request).is_tls else "http"
         return web.json_response({"url": f"{scheme}://{request.host}{answer.path}"})
 
@@ -79,6 +88,7 @@ class GisRoutes:
         zoom, column, row = (int(request.match_info[it]) for it in "zxy")
         if zoom > ZOOM_MAX or max(column, row) >= 1 << zoom:
             raise BadRequest(f"there is no such tile; z is at most {ZOOM_MAX}, and x and y are below 2^z")
+        spec = await self._spec(request, layer.object, _FOR_TILES)
         key = layer, zoom
         if key not in self._screens and len(self._screens) >= SCREENS_MAX:
             raise Overloaded("this gateway draws as many screens of tiles as it can", PAUSE_S)
@@ -86,7 +96,7 @@ class GisRoutes:
         screen.tiles += 1
         try:
             with http.reserved(connection, _TILE_BYTES):
-                tile = await self._aside(Tile, self._gateway.run_state.spec(layer.object), zoom, column, row)
+                tile = await self._aside(Tile, spec, zoom, column, row)
                 return await self._draw(request, layer, screen, tile)
         finally:
             screen.tiles -= 1
@@ -97,7 +107,7 @@ class GisRoutes:
         async with screen.fetching:
             if not screen.replies and tile.inside.any():
                 asked = [it | {"field": layer.field, "dtype": "float32"} for it in await self._aside(tile.windows)]
-                screen.replies = await self._windows(request, layer.object, asked, http.ReadOptions(_TILE_TIMEOUT_S))
+                screen.replies = await self._windows(request, tile.spec, asked, _FOR_TILES)
         replies = screen.replies
         body = await self._aside(tile.draw, [it.result for it in replies], layer.low, layer.high)
         headers = {"Livesteer-Step": str(replies[0].step)} if replies else {}
@@ -107,18 +117,27 @@ class GisRoutes:
         if (screen := self._screens.get(key)) and not screen.tiles and screen.ends_at == ends_at:
             del self._screens[key]
 
+    async def _spec(self, request: web.Request, name: str, options: http.Options) -> ObjectSpec:
+        if not self._gateway.run_state.published:  # This waits for it.
+            await _ask(request, api.Describe(0, options.timeout), options)
+        return self._gateway.run_state.spec(name)
+
     async def _windows(
-        self, request: web.Request, name: str, asked: list[dict[str, Any]], options: http.ReadOptions
+        self, request: web.Request, spec: ObjectSpec, asked: list[dict[str, Any]], options: http.ReadOptions
     ) -> list[Reply]:
         """All from one step, and whole."""
-        spec = self._gateway.run_state.spec(name)
         packed = {"packed": True} if "window" in spec.views and "packed" in spec.views["window"].params else {}
-        questions = [api.Question(name, "window", it | packed, self._gateway.run_state.keys[name]) for it in asked]
+        questions = [api.Question(spec.name, "window", it | packed, query_key(spec)) for it in asked]
         query = api.QueryAll(0, questions, options.timeout, options.newest_seen, last_kept=options.last_kept)
-        if isinstance(answer := await http.ask(request, query, options), api.Failure):
-            raise answer.error()
+        answer = await _ask(request, query, options)
         pairs = zip(answer.replies, asked, strict=True)
         return await self._aside(lambda: [whole(Reply(it, spec, "window", args), False) for it, args in pairs])
 
     def _aside(self, function: Any, *args: Any) -> asyncio.Future[Any]:
         return asyncio.get_running_loop().run_in_executor(self._thread, function, *args)
+
+
+async def _ask(request: web.Request, message: api.Message, options: http.Options) -> Any:
+    if isinstance(answer := await http.ask(request, message, options), api.Failure):
+        raise answer.error()
+    return answer

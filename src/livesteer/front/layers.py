@@ -15,7 +15,7 @@ import msgspec
 
 from livesteer.gateway import Gateway
 from livesteer.model import crs
-from livesteer.model.errors import BadRequest, Unauthorized
+from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
 from livesteer.model.expressions import resolve
 from livesteer.wire import api
 
@@ -35,11 +35,13 @@ class Layer(msgspec.Struct, frozen=True, array_like=True):
 def answer(gateway: Gateway, token_digest: str, request: api.AskTiles) -> api.Tiles | api.Failure:
     try:
         return _issue(gateway, token_digest, request)
-    except BadRequest as error:
+    except (BadRequest, Unavailable) as error:
         return api.Failure.of(request.id, error)
 
 
 def _issue(gateway: Gateway, token_digest: str, request: api.AskTiles) -> api.Tiles:
+    if not gateway.run_state.published:
+        raise Unavailable("this gateway has not heard of the run's objects yet")
     spec, (low, high) = gateway.run_state.spec(request.object), request.limits
     if "window" not in spec.traits.views or not spec.crs:
         raise BadRequest(f"tiles need a mesh that declares a crs, and {spec.name} is none")
