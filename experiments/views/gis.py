@@ -59,7 +59,7 @@ def calls(cluster, water):
     yield "contours in a shell", partial(in_a_shell, cluster, "contours", "water", "depth", "0.05")
     for zoom in (12, 14, 17):
         yield f"40 tiles at zoom {zoom}", partial(screen, water, zoom)
-    for text in ("level", "depth", "depth * (speed + 0.5)", "+".join(f"depth ** 1.{n}1" for n in range(100))):
+    for text in ("level", "depth", "depth * (speed + 0.5)"):
         yield f"sum of {text[:21]}", partial(water.sum, text)
 
 

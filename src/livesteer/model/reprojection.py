@@ -21,6 +21,7 @@ from livesteer.model.geojson import VERTICES_MAX, Polygon
 from livesteer.model.spec import ObjectSpec
 
 _PIECES = 8192  # that a whole outline is cut into
+_ROUGH_PIECES = 128  # across the object. Such long ones are tried first, and kept if they prove straight.
 _ERRORS = (1e-4, 1e-3, 1e-2, 5e-2)  # of a cell, that thinning may leave: the least for which the vertices fit
 _MARGINS = (1.0, 0.05)  # of the object's size, that is kept around it
 _LATTICE = 48
@@ -87,6 +88,7 @@ def _converted(
     return advice
 
 
+@lru_cache(32)  # It is the same for each of a layer's hundreds of polygons.
 class _Conversion:
     def __init__(self, source: str, target: str, outline: tuple[float, ...], grain: float) -> None:
         self._forward: Callable[..., Any] = crs.transformer(source, target).transform
@@ -123,11 +125,17 @@ class _Conversion:
 
     def apply(self, shape: Any) -> Any:
         """None if some of it is not on the map."""
+        piece = shape.length / _PIECES
+        rough = min(np.ptp(self._u), np.ptp(self._v)) / _ROUGH_PIECES if len(self._u) else 0.0
+        whole = self._in_pieces(shape, rough, _ERRORS[0] * self._grain) if rough > piece else None
+        return self._in_pieces(shape, piece, self._tolerance) if whole is None else whole
+
+    def _in_pieces(self, shape: Any, piece: float, tolerance: float) -> Any:
         import shapely
 
         parts = []
-        for polygon in _parts(shapely.segmentize(shape, shape.length / _PIECES)):
-            outer, *holes = areas = list(map(self._enclosed, _rings(polygon)))
+        for polygon in _parts(shapely.segmentize(shape, piece)):
+            outer, *holes = areas = [self._enclosed(ring, tolerance) for ring in _rings(polygon)]
             if any(it is None for it in areas):
                 return None
             parts.append(outer.difference(shapely.union_all(holes)) if holes else outer)
@@ -139,35 +147,35 @@ class _Conversion:
 
         turn, (west, _, east, _) = self.source_turn, shape.bounds
         shifts = crs.shifts(-turn, turn, west, east, turn) if turn else [0.0]
-        wanted = np.any([shapely.intersects_xy(shape, self._u + shift, self._v) for shift in shifts], axis=0)
-        wrong = wanted != shapely.intersects_xy(whole, self._x, self._y)
+        wanted = np.any([_holds(shape, self._u + shift, self._v) for shift in shifts], axis=0)
+        wrong = wanted != _holds(whole, self._x, self._y)
         places, edge = shapely.points(self._x[wrong], self._y[wrong]), whole.boundary
         return all(shapely.dwithin(edge, place, self._tolerance) for place in places)
 
     def is_split(self, whole: Any) -> bool:
         return bool(self._turn) and whole.bounds[2] - whole.bounds[0] > self._turn
 
-    def _is_smooth(self, ring: np.ndarray, x: np.ndarray, y: np.ndarray) -> bool:
+    def _is_smooth(self, ring: np.ndarray, x: np.ndarray, y: np.ndarray, tolerance: float) -> bool:
         """Whether each converted piece that may cross the object is as good as straight. One across a seam is not."""
         turn, (x0, y0, x1, y1) = self._turn, self._outline
         middle_x, middle_y = self._forward(*(ring[1:] + ring[:-1]).T / 2)
         chord_x, chord_y = x[:-1] + crs.wrapped(np.diff(x), turn) / 2, (y[1:] + y[:-1]) / 2
         shrink = np.cos(chord_y * math.tau / turn) if turn else 1  # meridians close in
         with np.errstate(all="ignore"):
-            bent = ~(np.hypot(crs.wrapped(middle_x - chord_x, turn) * shrink, middle_y - chord_y) < self._tolerance)
+            bent = ~(np.hypot(crs.wrapped(middle_x - chord_x, turn) * shrink, middle_y - chord_y) < tolerance)
         crosses = (np.minimum(y[1:], y[:-1]) <= y1) & (np.maximum(y[1:], y[:-1]) >= y0)
         if not turn:
             crosses &= (np.minimum(x[1:], x[:-1]) <= x1) & (np.maximum(x[1:], x[:-1]) >= x0)
         return not (bent & crosses).any()
 
-    def _enclosed(self, ring: np.ndarray) -> Any:
+    def _enclosed(self, ring: np.ndarray, tolerance: float) -> Any:
         """The area within a ring."""
         import shapely
 
         turn, (x, y) = self._turn, self._forward(*ring.T)
         if not (np.abs([x, y]) < 1e15).all():
             return None
-        if not self._is_smooth(ring, x, y):
+        if not self._is_smooth(ring, x, y, tolerance):
             return None
         if turn:
             x = np.unwrap(x, period=turn)
@@ -178,6 +186,15 @@ class _Conversion:
         area = area if area.is_valid else shapely.make_valid(area, method="structure", keep_collapsed=False)
         shifts = crs.shifts(x.min(), x.max(), self._outline[0], self._outline[2], turn) if turn else []
         return shapely.union_all([_shifted(area, it) for it in shifts]) if shifts else area
+
+
+def _holds(shape: Any, x: np.ndarray, y: np.ndarray) -> np.ndarray:
+    import shapely
+
+    west, south, east, north = shape.bounds
+    held = (west <= x) & (x <= east) & (south <= y) & (y <= north)
+    held[held] = shapely.intersects_xy(shape, x[held], y[held])
+    return held
 
 
 def _shifted(shape: Any, shift: float) -> Any:
