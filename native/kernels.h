@@ -264,7 +264,8 @@ typedef struct {
 } Program;
 
 int program_open(Program *program, const char *data, size_t size, Scratch **scratch);
-void program_run(const Program *program, size_t rows, size_t width, double *to);
+void program_run(const Program *program, size_t count, double *to);
+void program_run_rows(const Program *program, size_t rows, size_t width, double *to);
 PyObject *py_evaluate(PyObject *module, PyObject *args);
 
 /* ---- fields.c ---- */

@@ -127,7 +127,8 @@ FOR_EACH_CPU static void run(const Program *program, size_t rows, size_t width, 
             run_block(program, row, first, least(width - first, BLOCK), to + first);
 }
 
-void program_run(const Program *program, size_t rows, size_t width, double *to) { run(program, rows, width, to); }
+void program_run(const Program *program, size_t count, double *to) { run(program, 1, count, to); }
+void program_run_rows(const Program *program, size_t rows, size_t width, double *to) { run(program, rows, width, to); }
 
 PyObject *py_evaluate(PyObject *module, PyObject *args) {
     const char *data;

@@ -304,7 +304,7 @@ static int column_read(Column *column, Scan *scan, int32_t number, int32_t at) {
     bool later = first->ahead && column == &scan->column;
     column->ahead = later ? (intptr_t)first->values + first->ahead - (intptr_t)values : 0;
     if (later) first->ahead = 0;
-    program_run(program, job_cells(job) / width, width, values);
+    program_run_rows(program, job_cells(job) / width, width, values);
     return 0;
 }
 

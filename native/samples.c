@@ -189,7 +189,7 @@ static int work_out(Sampling *sampling, Program *program, size_t count, char *to
     }
     double values[SAMPLES_A_BREATH];
     for (size_t some; (some = least(count, SAMPLES_A_BREATH)); count -= some, to += some * width_of(kind)) {
-        program_run(program, 1, some, values);
+        program_run(program, some, values);
         if (kind == F8) memcpy(to, values, some * sizeof *values);
         for (size_t at = 0; kind != F8 && at < some; at++)
             convert(F8, (char *)&values[at], kind, to + at * width_of(kind));
@@ -242,7 +242,7 @@ static int read_columns(Sampling *sampling, size_t count) {
             }
             input->values = same->values, input->ahead = 0;
         }
-        program_run(program, 0, count, columns + at * count);
+        program_run(program, count, columns + at * count);
     }
     return 0;
 }

@@ -6,8 +6,6 @@ axis's edges are evenly spaced, so the kernel for lines can sample the cell that
 
 from __future__ import annotations
 
-import math
-from itertools import pairwise
 from typing import Any, ClassVar
 
 import numpy as np
@@ -39,23 +37,17 @@ class Flux(Several):
         if basis.dim != 2:
             raise BadRequest(f"{spec.name} is 3-D, and a flux through a line needs a 2-D mesh")
         args = basis.check(self, args)
-        vertices = [args["start"], *checked_via(spec, args["via"]), args["end"]]
-        stretches, samples = [], 0
-        for start, end in pairwise(vertices):
-            if start != end:
-                stretches.append(_Stretch(basis.grid, start, end, LINE_SAMPLES_MAX - 1 - samples))
-                samples += len(stretches[-1].steps)
-        if not stretches:
-            raise BadRequest("the line has no length")
+        vertices = np.array([args["start"], *checked_via(spec, args["via"]), args["end"]])
+        pieces = _Pieces(basis.grid, vertices)
+        steps, samples = pieces.steps, len(pieces.steps)
+        if globe := crs.globe_of(spec):
+            steps *= _metres(globe, pieces.heights)
         # The kernel puts a line's last sample at its very end, so there is one more, which no segment has.
         segments, first = [], 0
-        for count, start, end in [run for it in stretches for run in it.runs]:
+        for count, start, end in pieces.runs:
             shares = first / samples, (first + max(count - 1, 1)) / samples
             segments.append(formats.SEGMENT.pack(first, first + count, *start, 0, *end, 0, *shares))
             first += count
-        steps = np.concatenate([it.steps for it in stretches])
-        if globe := crs.globe_of(spec):
-            steps *= _metres(globe, np.concatenate([it.heights for it in stretches]))
         line = args | {"via": [], "samples": samples + 1, "length": 1.0, "packed": False}
         lists = formats.lists(segments=b"".join(segments))
         plans = [Line().along(basis, line | {"field": args[axis]}, lists) for axis in "xy"]
@@ -75,35 +67,45 @@ class Flux(Several):
         return result | {"nonfinite": int(np.count_nonzero(~np.isfinite(flows))), "unit": unit}
 
 
-class _Stretch:
+class _Pieces:
     """Each of `runs` is a count of samples, and the places of the first and the last.
 
     `steps` has the extent in x and y of each sample's piece, and `heights` the y of its middle.
     """
 
-    def __init__(self, grid: Grid, start: list[float], end: list[float], samples_max: int) -> None:
-        way, spacing = np.subtract(end, start), grid.spacing[-1][:2]
-        nudge = _NUDGE / max(np.abs(way / spacing).max(), 1)
-        outset = (start + nudge * way).tolist()
-        self.runs: list[tuple[Any, ...]] = [(1, outset, outset)]
-        shares = [np.zeros(1)]  # of the way, at which each piece begins
-        for axis in range(2):
-            low, high = sorted((it[axis] - grid.low[axis]) / spacing[axis] for it in (start, end))
-            first, last = max(math.floor(low) + 1, 0), min(math.ceil(high) - 1, grid.counts[axis])
-            samples_max -= max(last + 1 - first, 0)
-            if samples_max < 1:
-                raise BadRequest(f"the line crosses over {LINE_SAMPLES_MAX - 1} of the finest cells; split it")
-            if first <= last:
-                edges = grid.low[axis] + np.arange(first, last + 1) * spacing[axis]
-                shares.append((edges - start[axis]) / way[axis])
-                places = start + (shares[-1][[0, -1], None] + nudge) * way
-                places[:, axis] = edges[[0, -1]] + math.copysign(spacing[axis] / 2, way[axis])
-                self.runs.append((len(edges), *places.tolist()))
-        begins = np.concatenate(shares).clip(0, 1)
-        order, widths = begins.argsort(kind="stable"), np.empty_like(begins)
-        widths[order] = np.diff(begins[order], append=1)
-        self.steps = widths[:, None] * way
-        self.heights = start[1] + (begins + widths / 2) * way[1]
+    def __init__(self, grid: Grid, vertices: np.ndarray) -> None:
+        ways = np.diff(vertices, axis=0)
+        if not (moves := ways.any(1)).any():
+            raise BadRequest("the line has no length")
+        self._grid = grid
+        starts = self._starts = vertices[:-1][moves]
+        ways = self._ways = ways[moves]
+        self._nudges = _NUDGE / np.abs(ways / grid.spacing[-1][:2]).max(1, initial=1)
+        self.runs = [(1, it, it) for it in (starts + self._nudges[:, None] * ways).tolist()]
+        beginnings = (np.arange(len(ways)), np.zeros(len(ways))), self._cross(0), self._cross(1)
+        stretch, begins = map(np.concatenate, zip(*beginnings, strict=True))
+        order, ends = np.lexsort((begins, stretch)), np.ones_like(begins)
+        ends[order[:-1]] = np.where(np.diff(stretch[order]), 1, begins[order[1:]])
+        self.steps = (ends - begins)[:, None] * ways[stretch]
+        self.heights = starts[stretch, 1] + (begins + ends) / 2 * ways[stretch, 1]
+
+    def _cross(self, axis: int) -> tuple[np.ndarray, np.ndarray]:
+        """Add the runs for one axis's edges. Gives the stretch of each crossing, and the share of the way along it."""
+        low, spacing = self._grid.low[axis], self._grid.spacing[-1][axis]
+        starts, ways = self._starts, self._ways
+        least, most = np.sort([starts[:, axis] - low, starts[:, axis] + ways[:, axis] - low], 0) / spacing
+        first, last = np.maximum(np.floor(least) + 1, 0), np.minimum(np.ceil(most) - 1, self._grid.counts[axis])
+        counts = (last + 1 - first).clip(0, LINE_SAMPLES_MAX).astype(int)
+        if counts.sum() + sum([run[0] for run in self.runs]) >= LINE_SAMPLES_MAX:
+            raise BadRequest(f"the line crosses over {LINE_SAMPLES_MAX - 1} of the finest cells; split it")
+        stretch, after = np.repeat(np.arange(len(ways)), counts), counts.cumsum()
+        edges = low + (first[stretch] + np.arange(len(stretch)) - (after - counts)[stretch]) * spacing
+        shares = (edges - starts[stretch, axis]) / ways[stretch, axis]
+        places = starts[stretch] + (shares + self._nudges[stretch])[:, None] * ways[stretch]
+        places[:, axis] = edges + np.copysign(spacing / 2, ways[stretch, axis])
+        counts, after = counts[counts > 0], after[counts > 0]
+        self.runs += zip(counts.tolist(), places[after - counts].tolist(), places[after - 1].tolist(), strict=True)
+        return stretch, shares.clip(0, 1)
 
 
 def _metres(globe: crs.Globe, heights: np.ndarray) -> np.ndarray:
