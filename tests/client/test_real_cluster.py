@@ -68,6 +68,8 @@ def test_a_window_is_the_same_whether_the_client_or_the_gateway_paints_it(start_
 
 def test_every_view_can_be_shown_and_converted(run):
     some = {"field": "level", "at": (10, 10), "start": (0, 0), "end": (900, 900)}
+    ward = {"type": "Polygon", "coordinates": [[(0, 0), (900, 0), (0, 900)]]}
+    some |= {"x": "u", "y": "v", "regions": {"type": "FeatureCollection", "features": [{"geometry": ward}]}}
     some["id"] = int(run["gauges"].layout().value["id"][0])
     for target in run.objects().values():
         for name, view in target.spec.views.items():
