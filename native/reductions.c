@@ -2,6 +2,7 @@
  *
  * Selected tiles are queued in chunks, since the simulation's own functions are slow to call. Then each is read, where
  * it lies if possible, and summarised while it is in the first cache.
+ *
  * Summaries of whole tiles are kept for the step's other questions, which therefore share one scan. If the
  * solver gave bounds, an extreme reads the likeliest patches first, and then only those that could still win.
  * If one that it reads exceeds its bound, it starts again and reads all.

@@ -1,4 +1,4 @@
-"""Saltmarsh's own views and derived field. They run in agents, stations and gateways, never in the ranks."""
+"""Saltmarsh's speed, and its own views, which run in agents, stations and gateways, never in the ranks."""
 
 from __future__ import annotations
 

@@ -39,7 +39,7 @@ def test_rows_equal_single_views(how, shape, silent):
         ({"regions": layer(None, {"type": "Point", "coordinates": [0, 0]})}, "feature '1': .*made of polygons"),
         ({"by": "name"}, r"no property 'name'; it has \['ward'\]"),
         ({"field": "salt"}, "^water has no field 'salt'"),
-        ({"field": None}, "field is required"),
+        ({"field": None, "how": "max"}, "field is required"),
     ],
 )
 def test_refusals(args, message):

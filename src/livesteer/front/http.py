@@ -278,46 +278,46 @@ async def _session(request: web.Request) -> web.StreamResponse:
 
 async def _status(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), StatusOptions)
-    return await _json(request, await _ask(request, api.Inspect(0, options.nodes, options.timeout), options))
+    return await _json(request, await ask(request, api.Inspect(0, options.nodes, options.timeout), options))
 
 
 async def _objects(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
-    return await _json(request, await _ask(request, api.Describe(0, options.timeout), options))
+    return await _json(request, await ask(request, api.Describe(0, options.timeout), options))
 
 
 async def _history(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), HistoryOptions)
     return await _json(
-        request, await _ask(request, api.History(0, options.after, options.limit, False, options.timeout), options)
+        request, await ask(request, api.History(0, options.after, options.limit, False, options.timeout), options)
     )
 
 
 async def _outcome(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
     return await _json(
-        request, await _ask(request, api.Await(0, int(request.match_info["index"]), options.timeout), options)
+        request, await ask(request, api.Await(0, int(request.match_info["index"]), options.timeout), options)
     )
 
 
 async def _budget(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
     budget = (await _body(request, Budget) or _missing('{"budget": 0.05}')).budget
-    answer = await _ask(request, api.SetBudget(0, budget, options.timeout), options)
+    answer = await ask(request, api.SetBudget(0, budget, options.timeout), options)
     return await _json(request, answer if isinstance(answer, api.Failure) else {"budget": budget})
 
 
 async def _view(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, ViewOptions, _params(request, "views"))
+    options, args = await read_call(request, ViewOptions, _params(request, "views"))
     query = api.Query(0, request.match_info["object"], request.match_info["name"], args, *_freshness(options))
-    return await _replies(request, await _ask(request, query, options), options)
+    return await _replies(request, await ask(request, query, options), options)
 
 
 async def _updates(request: web.Request) -> web.StreamResponse:
     """A plain query comes first, so that a mistake gets its usual status."""
-    options, args = await _call(request, UpdateOptions, _params(request, "views"))
+    options, args = await read_call(request, UpdateOptions, _params(request, "views"))
     asked = request.match_info["object"], request.match_info["name"], args
-    answer = await _ask(request, api.Query(0, *asked, options.timeout, options.newest_seen), options)
+    answer = await ask(request, api.Query(0, *asked, options.timeout, options.newest_seen), options)
     if isinstance(answer, api.Failure):
         return _failure(answer)
     del answer
@@ -331,7 +331,7 @@ async def _query_all(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), ViewOptions)
     questions = await _body(request, Questions, "a JSON list of objects with object, view and args")
     query = api.QueryAll(0, questions or _missing('[{"object": "water", "view": "layout"}]'), *_freshness(options))
-    return await _replies(request, await _ask(request, query, options), options)
+    return await _replies(request, await ask(request, query, options), options)
 
 
 def _freshness(options: ViewOptions) -> tuple[float, api.Seen, int, bool]:
@@ -365,14 +365,14 @@ async def _with_arrays(request: web.Request, body: dict[str, Any]) -> web.Stream
 
 
 async def _command(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, CommandOptions, _params(request, "commands"))
+    options, args = await read_call(request, CommandOptions, _params(request, "commands"))
     in_url = args.keys() & request.query.keys() - set(CommandOptions.__struct_fields__)
     untyped = {name: _untyped(request.query[name]) for name in in_url}
     return await _submit(request, options, request.match_info["object"], request.match_info["name"], args, untyped)
 
 
 def _untyped(value: str) -> Any:
-    """As `_call` reads it once the object has been deleted, and `text.check_args` orders it."""
+    """As `read_call` reads it once the object has been deleted, and `text.check_args` orders it."""
     read = arguments.from_text(value)
     try:
         arguments.encoded({"": read})
@@ -389,12 +389,14 @@ async def _command_all(request: web.Request) -> web.StreamResponse:
 
 
 async def _define(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, CommandOptions, dict.fromkeys(api.Define.__struct_fields__, Param(type="str")))
+    options, args = await read_call(
+        request, CommandOptions, dict.fromkeys(api.Define.__struct_fields__, Param(type="str"))
+    )
     return await _submit(request, options, "", DEFINE, args | {"object": request.match_info["object"]})
 
 
 async def _schedule(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, CommandOptions, {})
+    options, args = await read_call(request, CommandOptions, {})
     action = {name: args.pop(name) for name in api.Call.__struct_fields__ if name in args}
     if "commands" in args and not action:
         action = {"object": "", "command": GROUP, "args": {"commands": args.pop("commands")}}
@@ -404,7 +406,7 @@ async def _schedule(request: web.Request) -> web.StreamResponse:
 async def _schedules(request: web.Request) -> web.StreamResponse:
     options = _options({"limit": str(SCHEDULES_MAX)} | dict(request.query), HistoryOptions)
     return await _json(
-        request, await _ask(request, api.History(0, options.after, options.limit, True, options.timeout), options)
+        request, await ask(request, api.History(0, options.after, options.limit, True, options.timeout), options)
     )
 
 
@@ -414,21 +416,19 @@ async def _cancel(request: web.Request) -> web.StreamResponse:
 
 
 async def _kept_view(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, CommandOptions, {})
+    options, args = await read_call(request, CommandOptions, {})
     return await _submit(request, options, "", request.match_info["kind"], args)
 
 
 async def _recorded(request: web.Request) -> web.StreamResponse:
     it = _options(dict(request.query), RecordedOptions)
-    answer = await _ask(
-        request, api.ReadRecorded(0, request.match_info["name"], it.at_step, it.at_time, it.timeout), it
-    )
+    answer = await ask(request, api.ReadRecorded(0, request.match_info["name"], it.at_step, it.at_time, it.timeout), it)
     return _failure(answer) if isinstance(answer, api.Failure) else await _replies(request, answer.reply, ViewOptions())
 
 
 async def _series(request: web.Request) -> web.StreamResponse:
     it, name = _options(dict(request.query), SeriesOptions), request.match_info["name"]
-    answer = await _ask(request, api.ReadSeries(0, name, it.since_step, it.until_step, it.values, it.timeout), it)
+    answer = await ask(request, api.ReadSeries(0, name, it.since_step, it.until_step, it.values, it.timeout), it)
     if isinstance(answer, api.Failure):
         return _failure(answer)
     return await _with_arrays(request, {key: item for key, item in text.fields(answer).items() if key != "newest"})
@@ -436,24 +436,24 @@ async def _series(request: web.Request) -> web.StreamResponse:
 
 async def _alarms(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), Options)
-    return await _json(request, await _ask(request, api.ListAlarms(0, options.timeout), options))
+    return await _json(request, await ask(request, api.ListAlarms(0, options.timeout), options))
 
 
 async def _track(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, CommandOptions, {"field": FIELD, "region": REGION})
+    options, args = await read_call(request, CommandOptions, {"field": FIELD, "region": REGION})
     return await _submit(request, options, "", TRACK, args | dict(request.match_info))
 
 
 async def _tracked(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, ViewOptions, {})
+    options, args = await read_call(request, ViewOptions, {})
     query = api.Query(0, "", api.TRACKED, args | dict(request.match_info), *_freshness(options))
-    return await _replies(request, await _ask(request, query, options), options)
+    return await _replies(request, await ask(request, query, options), options)
 
 
 async def _orders(request: web.Request) -> web.StreamResponse:
     options = _options(dict(request.query), SeenOptions)
     seen = conversation_of(request).added_to(options.newest_seen)
-    return await _json(request, await _ask(request, api.ListOrders(0, options.timeout, seen), options))
+    return await _json(request, await ask(request, api.ListOrders(0, options.timeout, seen), options))
 
 
 async def _forget(request: web.Request) -> web.StreamResponse:
@@ -463,7 +463,7 @@ async def _forget(request: web.Request) -> web.StreamResponse:
 
 async def _follow(request: web.Request) -> web.StreamResponse:
     """A series that is too long for an entry is stored as the Python client would upload it."""
-    options, args = await _call(request, CommandOptions, {})
+    options, args = await read_call(request, CommandOptions, {})
     lengths = [len(it) for name in series.COLUMNS if isinstance(it := args.get(name), list)]
     uploads = []
     if 8 * sum(lengths) > ENTRY_BYTES_MAX // 2 and caller_of(request).can_steer and _name_of(request, options):
@@ -473,7 +473,7 @@ async def _follow(request: web.Request) -> web.StreamResponse:
 
 
 async def _pausing(request: web.Request) -> web.StreamResponse:
-    options, args = await _call(request, CommandOptions, {})
+    options, args = await read_call(request, CommandOptions, {})
     return await _submit(request, options, "", request.match_info["kind"], args)
 
 
@@ -501,13 +501,13 @@ async def _submit(
     submit.uploads = uploads or []
     again = {"client": client, "seq": seq, "born": options.born} if options.client else {}
     head_before = log.head
-    ack = await _ask(request, submit, options)
+    ack = await ask(request, submit, options)
     if isinstance(ack, api.Failure):
         return _failure(ack, **again)
     body = text.fields(ack) | again
     status = 200
     if options.wait:
-        done = await _ask(request, api.Await(0, ack.index, options.timeout), options)
+        done = await ask(request, api.Await(0, ack.index, options.timeout), options)
         if isinstance(done, api.Failure):
             body["outcome"] = None
             status = 202
@@ -566,7 +566,9 @@ def _params(request: web.Request, kind: str) -> dict[str, Param]:
     return declared.params if declared else {}
 
 
-async def _call(request: web.Request, kind: type[Chosen], params: dict[str, Param]) -> tuple[Chosen, dict[str, Any]]:
+async def read_call(
+    request: web.Request, kind: type[Chosen], params: dict[str, Param]
+) -> tuple[Chosen, dict[str, Any]]:
     """The options, and the arguments: those in the body, and the rest of the query string."""
     query = dict(request.query)
     if len(query) != len(request.query):
@@ -622,7 +624,7 @@ def conversation_of(request: web.Request) -> Conversation:
     return conversation
 
 
-async def _ask(request: web.Request, message: Any, options: Options) -> Any:
+async def ask(request: web.Request, message: Any, options: Options) -> Any:
     text.check_args(message)
     conversation = conversation_of(request)
     try:
@@ -665,6 +667,3 @@ def _failure(
     wait = {"Retry-After": str(math.ceil(failure.retry_after_s or 1))} if status in (429, 503) else {}
     body = text.to_json(text.fields(failure) | more) + b"\n"
     return web.Response(body=body, status=status, headers=wait | (headers or {}), content_type=JSON)
-
-
-read_call, ask = _call, _ask  # for routes in other modules

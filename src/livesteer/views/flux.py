@@ -83,7 +83,8 @@ class _Pieces:
         self._nudges = _NUDGE / np.abs(ways / grid.spacing[-1][:2]).max(1, initial=1)
         self.runs = [(1, it, it) for it in (starts + self._nudges[:, None] * ways).tolist()]
         beginnings = (np.arange(len(ways)), np.zeros(len(ways))), self._cross(0), self._cross(1)
-        stretch, begins = map(np.concatenate, zip(*beginnings, strict=True))
+        stretch = np.concatenate([it[0] for it in beginnings])
+        begins = np.concatenate([it[1] for it in beginnings])
         order, ends = np.lexsort((begins, stretch)), np.ones_like(begins)
         ends[order[:-1]] = np.where(np.diff(stretch[order]), 1, begins[order[1:]])
         self.steps = (ends - begins)[:, None] * ways[stretch]

@@ -24,6 +24,7 @@ from livesteer.views.several import Several
 
 _KEPT_MAX, _KEPT_CHARS_MAX = 64, 4 * features.TEXT_BYTES_MAX
 _WAITING_MAX = 8
+_VIEWS = ("sum", "mean", "max", "min", "area")
 _COLUMNS = ("value", "area", "count", "nonfinite")
 
 
@@ -33,7 +34,7 @@ class Totals(Several):
     params: ClassVar = {
         "regions": Param(type="features", required=True, doc="A GeoJSON FeatureCollection."),
         "field": replace(FIELD, required=False, nullable=True),
-        "how": Param("sum", type="str", choices=("sum", "mean", "max", "min", "area")),
+        "how": Param(type="str", nullable=True, choices=_VIEWS, doc="The sum by default, or with no field the area."),
         "where": WHERE,
         "by": Param(type="str", nullable=True, doc="The property that names each row; otherwise its id or place."),
     }
@@ -63,7 +64,7 @@ class Totals(Several):
         return kept[key][1]
 
     def _plan_each(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        path = stock_views(spec.kind)[args["how"]].path
+        path = stock_views(spec.kind)[args["how"] or ("area" if args["field"] is None else "sum")].path
         view, plans = load_view(path), []
         shared = {name: args[name] for name in ("field", "where") if args[name] is not None}
         beyond = 1 + 2 * max(map(abs, spec.domain))
