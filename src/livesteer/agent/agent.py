@@ -200,7 +200,7 @@ class Agent:
                 self._backlog.keep(message)
         if is_usual or answers:
             courier.note_words(frames.readers)
-        if answers and ranks.board:
+        if (is_usual or answers) and ranks.board:
             ranks.board.ints[board.WARY] = self._wariness.hear(answers, courier.take_count())
         if not self._speak(answers, is_usual, in_full):
             courier.stop_sending()
@@ -245,7 +245,7 @@ class Agent:
     def _receive(self, link: Link, message: Any) -> None:
         if type(message) is tree.Batch:
             return self._take_batch(link, message)
-        self._courier.stop_sending()
+        self._courier.await_look()
         if isinstance(message, tree.Entries):
             self._take_entries(message)
         elif isinstance(message, tree.Keep) and message.each_step:
@@ -307,7 +307,7 @@ class Agent:
                 ranks.note_watched()
                 self._courier.stage_like(batch, ranks.board)
             return  # its cost is charged with the boundary's
-        self._courier.stop_sending()
+        self._courier.await_look()
         if batch.pin:
             self.answerer.pin(batch)
         if batch.ask.view in self.answerer.services if batch.ask else not batch.wanted_s:

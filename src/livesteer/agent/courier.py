@@ -9,6 +9,7 @@ before the agent's last look. Everything else goes to the agent. See journal/cou
 from __future__ import annotations
 
 import asyncio
+import math
 import os
 from collections.abc import Callable
 from typing import Any
@@ -22,7 +23,7 @@ from livesteer.agent.ranks import NodeRanks
 from livesteer.budget import clock
 from livesteer.budget.allowance import Allowance
 from livesteer.frames import control
-from livesteer.frames.board import CATALOGUE, WARY, Board
+from livesteer.frames.board import CATALOGUE, Board
 from livesteer.frames.reader import RankReader
 from livesteer.model import bits
 from livesteer.wire import codec, tree
@@ -94,7 +95,7 @@ class Courier(Rounds):
     def send_until(self, until: float) -> None:
         """Call it once the agent has reported all that it found after `note_words`, and has charged for that."""
         ranks, board = self._ranks, self._ranks.board
-        if not board or board.ints[WARY] or not self._link:
+        if not board or not self._link:
             return
         allowance = ranks.state().allowance
         if (described := (ranks.attempt, allowance, *ranks.outboxes)) != self._described:
@@ -108,6 +109,10 @@ class Courier(Rounds):
     @property
     def is_sending(self) -> bool:
         return self._outboxes is not None
+
+    def await_look(self) -> None:
+        """The agent is to look at the next boundary, even if that is a usual one."""
+        self._sends_until = -math.inf
 
     def stop_sending(self) -> None:
         self._outboxes = None
