@@ -103,7 +103,7 @@ def test_the_link_that_is_printed_to_a_terminal_opens_the_console(tmp_path, page
             assert json.loads((tmp_path / "run/connection.json").read_text())["token"] not in printed
             page.goto(re.search(r"Console +(http\S+)", printed)[1])
             Console(page).drawn().shows("#user", "owner")
-            assert "#" not in page.url
+            assert "ticket" not in page.url and "lst_" not in page.url
         finally:
             job.terminate()
             with suppress(OSError):  # The terminal is read until the job has let go of it.

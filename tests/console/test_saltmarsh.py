@@ -91,7 +91,7 @@ def test_a_node_that_is_down_is_drawn_as_missing(start_cluster, page):
     console.hover(places[1])
     console.shows("#readout", "missing")
     console.hover(places[0])
-    console.shows("#readout", "level = ")
+    console.shows("#readout", "depth = ")
 
     cluster.release("agent1")
     expect(page.locator("#map-problem")).to_be_hidden()
@@ -148,7 +148,7 @@ def test_a_map_that_is_only_watched_is_rounded_and_its_numbers_are_exact(start_c
     with page.expect_download() as saved:
         page.locator("#saving button", has_text="CSV").dispatch_event("click")  # with the pointer still elsewhere
     rows = list(csv.DictReader(saved.value.path().read_text().splitlines()))
-    assert "tolerance" not in rows[0] and any(float(row["level (m)"]) * 2**30 % 1 for row in rows)
+    assert "tolerance" not in rows[0] and any(float(row["depth (m)"]) * 2**30 % 1 for row in rows)
     console.hover((5000, 4000))
     wait_for_windows("float64")
-    console.shows("#readout", "level = ")
+    console.shows("#readout", "depth = ")

@@ -19,6 +19,7 @@ from typing import Any, NoReturn
 
 import click
 
+from livesteer.cli import demo_past
 from livesteer.cli import launch_options as options
 from livesteer.cli.console import console_link
 from livesteer.launch import LaunchError, LocalCluster, Pins
@@ -121,6 +122,11 @@ _run_id = click.option("--run", "run_id", metavar="ID", help="Resume this earlie
 @click.option(
     "--checkpoints/--no-checkpoints", "keep_checkpoints", default=True, help="Whether Saltmarsh writes checkpoints."
 )
+@click.option(
+    "--past/--no-past",
+    default=None,
+    help="Start with gauges, recorded maps and tracks. Default: unless --duration or Saltmarsh's options are given.",
+)
 @options.budget
 @options.store_size
 @click.option("--mpi", is_flag=True, help="Run the ranks under mpiexec.")
@@ -134,14 +140,22 @@ _run_id = click.option("--run", "run_id", metavar="ID", help="Resume this earlie
 def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_dir: Path, **given: Any) -> None:
     """Run a flood model and all the steering processes on this machine, until Ctrl-C."""
     pins = Pins(*(given.pop(f"pin_{role}") for role in ("ranks", "agents", "stations", "gateways")))
+    past = given.pop("past")
+    if past is None:  # A run that is set up for a measurement should do no other work, and start with an empty log.
+        past = duration is None and not given["saltmarsh"]
     settings = {"shm_dir": str(shm_dir), "allow_pause": True}
     settings |= {} if shared_cores is None else {"shared_cores": shared_cores}
     if given["resume"] or given["run_id"] or holds_new_branch(folder):
         given |= _as_last_time(folder, given["run_id"], given["saltmarsh"])
         del given["allow_pause"]
+        past = False  # Its log says what it keeps.
+    if past:
+        given["saltmarsh"] = (*demo_past.PACE, *given["saltmarsh"])
     cluster = LocalCluster(folder, pins=pins, settings=settings | given.pop("settings", {}), **given)
     click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes.")
     with suppress(_Interrupted), _started(cluster) as terminal:
+        if past:
+            demo_past.begin(cluster, terminal.say)
         _announce(cluster, terminal)
         _watch(cluster, math.inf if duration is None else duration, terminal)
         _finish(cluster, terminal)

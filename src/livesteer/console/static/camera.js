@@ -1,4 +1,4 @@
-// Between the model's coordinates and the canvas's pixels. Both axes have one scale.
+// Between the model's coordinates and the canvas's pixels. Both axes have one scale, unless it is stretched.
 
 const MARGIN = { left: 62, top: 12, right: 96, bottom: 34 };
 const ZOOM_MAX = 1e7;
@@ -7,6 +7,7 @@ export class Camera {
   home = [0, 0, 1, 1];
   centre = [0.5, 0.5];
   zoom = 1;
+  isStretched = false;
   frame = { left: 0, top: 0, width: 1, height: 1 };
 
   constructor(margin = MARGIN) {
@@ -22,31 +23,41 @@ export class Camera {
     [this.home, this.zoom, this.centre] = [box, 1, [(box[0] + box[2]) / 2, (box[1] + box[3]) / 2]];
   }
 
-  /** Pixels for each of the model's units. */
+  get isHome() {
+    return this.zoom === 1 && this.centre.every((value, i) => value === (this.home[i] + this.home[i + 2]) / 2);
+  }
+
+  look(centre, zoom) {
+    this.centre = centre.map((value, i) => Math.max(this.home[i], Math.min(this.home[i + 2], value)));
+    this.zoom = Math.max(0.5, Math.min(ZOOM_MAX, zoom));
+  }
+
+  /** Pixels for each of the model's units, across and up. */
   get scale() {
     const [u0, v0, u1, v1] = this.home;
-    return this.zoom * Math.min(this.frame.width / (u1 - u0), this.frame.height / (v1 - v0));
+    const filling = [this.frame.width / (u1 - u0), this.frame.height / (v1 - v0)];
+    return filling.map((each) => this.zoom * (this.isStretched ? each : Math.min(...filling)));
   }
 
   toScreen([u, v]) {
     const { frame, centre, scale } = this;
     return [
-      frame.left + frame.width / 2 + (u - centre[0]) * scale,
-      frame.top + frame.height / 2 - (v - centre[1]) * scale,
+      frame.left + frame.width / 2 + (u - centre[0]) * scale[0],
+      frame.top + frame.height / 2 - (v - centre[1]) * scale[1],
     ];
   }
 
   toModel([x, y]) {
     const { frame, centre, scale } = this;
     return [
-      centre[0] + (x - frame.left - frame.width / 2) / scale,
-      centre[1] - (y - frame.top - frame.height / 2) / scale,
+      centre[0] + (x - frame.left - frame.width / 2) / scale[0],
+      centre[1] - (y - frame.top - frame.height / 2) / scale[1],
     ];
   }
 
   /** A box as x, y, width and height on the canvas. */
   rectangle([u0, v0, u1, v1]) {
-    return [...this.toScreen([u0, v1]), (u1 - u0) * this.scale, (v1 - v0) * this.scale];
+    return [...this.toScreen([u0, v1]), (u1 - u0) * this.scale[0], (v1 - v0) * this.scale[1]];
   }
 
   /** The part of the domain in sight. It is never empty, because the centre stays inside. */
@@ -57,13 +68,12 @@ export class Camera {
   }
 
   pan(dx, dy) {
-    const moved = [this.centre[0] - dx / this.scale, this.centre[1] + dy / this.scale];
-    this.centre = moved.map((value, i) => Math.max(this.home[i], Math.min(this.home[i + 2], value)));
+    this.look([this.centre[0] - dx / this.scale[0], this.centre[1] + dy / this.scale[1]], this.zoom);
   }
 
   magnify(factor, pixel = this.toScreen(this.centre)) {
     const fixed = this.toModel(pixel);
-    this.zoom = Math.max(0.5, Math.min(ZOOM_MAX, this.zoom * factor));
+    this.look(this.centre, this.zoom * factor);
     const [x, y] = this.toScreen(fixed);
     this.pan(pixel[0] - x, pixel[1] - y);
   }

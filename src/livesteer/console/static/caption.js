@@ -1,6 +1,6 @@
 // The words under the map: which step it shows, what its colours mean, and what is under the pointer.
 
-import { NOT_FINITE, ofLevel, ofRank } from "./colours.js";
+import { DRY, GROUND, NOT_FINITE, ofLevel, ofRank } from "./colours.js";
 import { make } from "./dom.js";
 import { count, moment, quantity, withUnit } from "./format.js";
 import { distance } from "./gestures.js";
@@ -10,12 +10,12 @@ import { holds, magnitudeName, sampleAt } from "./scene.js";
 const NEAR_PIXELS = 9;
 const SWATCHES_MAX = 12;
 
-export function title({ spec, field, main }) {
-  return withUnit(magnitudeName(field, main.columns), spec.fields[field].unit);
+export function title({ field, main }) {
+  return withUnit(magnitudeName(field, main.columns), main.reply.result.unit);
 }
 
-export function shown({ spec, plane, window, main, patches, pointSets }) {
-  const notes = [moment(main.reply, spec)];
+export function shown({ spec, plane, window, main, patches, pointSets, notes: more = [] }) {
+  const notes = [moment(main.reply, spec), ...more];
   if (window && dimOf(spec) === 3) notes.push(`${plane.axis} = ${quantity(plane.offset, spec.unit, 5)}`);
   if (main.reply.isOld) notes.push("the last that was kept before the run stopped");
   for (const layer of [patches, ...pointSets].filter(Boolean)) {
@@ -25,13 +25,17 @@ export function shown({ spec, plane, window, main, patches, pointSets }) {
   return notes.join(" · ");
 }
 
-export function key({ main, patches }, outlines) {
+export function key({ main, patches, isOfFirstTimes }, outlines, scale) {
   const swatch = (colour, text) => {
     const square = make("i");
     square.style.background = colour;
     return make("span", {}, square, text);
   };
-  const items = [];
+  const items = isOfFirstTimes ? [swatch(`rgb(${GROUND})`, "not yet")] : [];
+  if (scale?.shades[0] === DRY) {
+    const limit = quantity(scale.low + (scale.high - scale.low) / 256, main.reply.result.unit, 2);
+    items.push(swatch(`rgb(${DRY})`, `under ${limit}`));
+  }
   if (main.values?.some((value, i) => !Number.isFinite(Number(value)) && !main.mask?.[i])) {
     items.push(swatch(`rgb(${NOT_FINITE})`, "NaN or infinite"));
   }
@@ -56,19 +60,24 @@ export function nearestPoint(scene, camera, pixel) {
 export function readout(scene, camera, pixel, pointer) {
   const point = nearestPoint(scene, camera, pixel);
   if (!holds(camera.visible, pointer) && !point) return "";
-  const sample = scene.window && sampleAt(scene, pointer);
+  const sample = [scene.window, scene.backdrop]
+    .map((window) => window && sampleAt({ ...scene, window }, pointer))
+    .find(Boolean);
   const at = sample?.place ?? pointer;
-  const unit = scene.spec.fields[scene.field]?.unit;
+  const unit = scene.main.reply.result.unit;
   const parts = [scene.plane.names.map((name, i) => `${name} ${quantity(at[i], scene.spec.unit, 15)}`).join(", ")];
   if (point) parts.push(point.set.spec.ids ? `${point.set.spec.name} ${point.id}` : point.set.spec.name);
   const patch = scene.patches?.list.findLast(({ box }) => holds(box, at));
   const mayBeCovered = scene.spec.nested && scene.patches?.listed < scene.patches?.total;
   if (patch && !mayBeCovered) parts.push(`patch level ${patch.level}, rank ${patch.rank}`);
   const value = scene.window ? sample?.value : point?.value;
-  if (value === null) parts.push(sample.isLost ? "missing" : `no ${scene.spec.kind === "mesh" ? "patch" : "cell"} here`);
+  const lacking = `no ${scene.isStored ? "sample" : scene.spec.traits.item} here`;
+  if (value === null) parts.push(sample.isLost ? "missing" : sample.isToCome ? "not yet" : lacking);
   else if (value !== undefined && scene.tolerance)
     parts.push(`${scene.field} ≈ ${quantity(value, unit, 5)} ± ${quantity(scene.tolerance, unit, 2)}`);
   else if (value !== undefined)
-    parts.push(`${magnitudeName(scene.field, scene.main.columns)} = ${quantity(value, unit, 5)}`);
+    parts.push(
+      `${magnitudeName(scene.field, scene.main.columns)}${/[<>=]/.test(scene.field) ? ":" : " ="} ${quantity(value, unit, 5)}`,
+    );
   return parts.join(" · ");
 }

@@ -1,14 +1,15 @@
 // A small chart of values against steps or distance.
 
-import { QUIET, RULE } from "./colours.js";
+import { ALARM, INK, QUIET, RULE } from "./colours.js";
 import { surface } from "./dom.js";
 import { limits, number, quantity, ticks } from "./format.js";
 
 /**
- * `series` is {pairs, across, unit, colour}, where `across` is {name, unit, whole}. A value that isn't finite breaks
- * the line, and so does a gap between whole numbers. Returns the pair under the pointer, which is a pixel's x or null.
+ * `series` is {pairs, across, unit, colour, gaps, mark}, where `across` is {name, unit, whole}. A value that isn't finite breaks
+ * the line, and so does a gap between whole numbers. `gaps` are stretches to shade, and `mark` a place for a rule.
+ * Returns the pair under the pointer, which is a pixel's x or null.
  */
-export function paintChart(canvas, { pairs, across, unit, colour }, pointer = null) {
+export function paintChart(canvas, { pairs, across, unit, colour, gaps = [], mark }, pointer = null) {
   const { pen, width, height } = surface(canvas);
   if (!pairs.length) return null;
   const [left, right, top, bottom] = [48, width - 14, unit ? 20 : 8, height - 30];
@@ -19,6 +20,9 @@ export function paintChart(canvas, { pairs, across, unit, colour }, pointer = nu
   const y = (value) => bottom - ((bottom - top) * (value / 2 - low / 2)) / (high / 2 - low / 2);
   const write = (text, at, textAlign, ...most) =>
     Object.assign(pen, { fillStyle: QUIET, textAlign, textBaseline: "middle" }).fillText(text, ...at, ...most);
+  pen.fillStyle = `${ALARM}30`;
+  for (const [from, to] of gaps) pen.fillRect(x(from), top, Math.max(1, x(to) - x(from)), bottom - top);
+  if (mark >= first && mark <= last) Object.assign(pen, { fillStyle: INK }).fillRect(x(mark), top, 1.5, bottom - top);
   for (const [value, text] of ticks(low, high, Math.min(10, (bottom - top) / 18))) {
     Object.assign(pen, { fillStyle: RULE }).fillRect(left, Math.round(y(value)), right - left, 1);
     write(text, [left - 5, y(value)], "right", left - 5);
@@ -29,7 +33,8 @@ export function paintChart(canvas, { pairs, across, unit, colour }, pointer = nu
   const picked = pointer === null ? null : (pairs.findLast(([place]) => x(place) <= pointer) ?? pairs[0]);
   if (picked) {
     const place = `${across.name} ${across.whole ? picked[0] : number(picked[0])}`;
-    write(`${place}: ${quantity(picked[1], unit, 5)}`, [0, 6], "left", width);
+    const isInGap = gaps.some(([from]) => from === picked[0]);
+    write(isInGap ? "not recorded" : `${place}: ${quantity(picked[1], unit, 5)}`, [0, 6], "left", width);
     pen.fillRect(x(picked[0]), top, 1, bottom - top);
   } else write(unit ?? "", [Math.max(0, left - 5 - pen.measureText(unit).width), 6], "left");
   Object.assign(pen, { strokeStyle: colour, fillStyle: colour, lineWidth: 1.5, lineJoin: "round" });

@@ -1,4 +1,4 @@
-// Colour scales. Viridis and magma are matplotlib's (CC0); blue–red is Cynthia Brewer's RdBu.
+// Colour scales. Viridis and magma are matplotlib's (CC0); blue–red and water are Cynthia Brewer's RdBu and Blues.
 
 import { limits } from "./format.js";
 
@@ -6,6 +6,7 @@ export const PALETTES = {
   viridis: "440154 472d7b 3b528b 2c728e 21918c 28ae80 5ec962 addc30 fde725",
   magma: "000004 1c1044 4f127b 812581 b5367a e55064 fb8761 fec287 fcfdbf",
   "blue–red": "2166ac 4393c3 92c5de d1e5f0 f7f7f7 fddbc7 f4a582 d6604d b2182b",
+  water: "9ecae1 4292c6 2171b5 08519c 08306b",
   grey: "111111 f4f4f4",
 };
 export const INK = "#1b2430";
@@ -14,6 +15,7 @@ export const QUIET = "#5f6b7a";
 export const RULE = "#dde2e8";
 export const ALARM = "#b3261e";
 export const GROUND = [238, 241, 244];
+export const DRY = [233, 226, 207]; // the lowest shade of water
 export const NOT_FINITE = [255, 0, 255];
 
 const LEVELS = ["#ffffff", "#8fd8ff", "#ffd166", "#ffa45e", "#ff7a7a", "#c59bff", "#7dffb0", "#b0b8c4"];
@@ -24,6 +26,7 @@ export const ofRank = (rank) => `hsl(${(rank * 137.508 + 20) % 360} 95% 68%)`;
 function shades(palette) {
   const stops = PALETTES[palette].split(" ").map((hex) => hex.match(/../g).map((pair) => parseInt(pair, 16)));
   return Array.from({ length: 256 }, (_, shade) => {
+    if (palette === "water" && !shade) return DRY;
     const place = (shade / 255) * (stops.length - 1);
     const below = Math.min(Math.floor(place), stops.length - 2);
     return stops[below].map((start, channel) =>

@@ -6,7 +6,6 @@ import { drawButton, inputFor } from "./inputs.js";
 import { dimOf } from "./plane.js";
 import { isStockView, pathOf } from "./results.js";
 import { encode } from "./wire.js";
-import { hasCells } from "./scene.js";
 
 const STOCK_WINDOW = "livesteer.views.window:Window";
 const PATH = ["start", "via", "end"];
@@ -24,23 +23,29 @@ function unasked(spec, view) {
   return dimOf(spec) === 3 ? ["packed"] : ["packed", "axis", "offset"];
 }
 
+const textOf = ({ control, typed }) => (typed ? typed.text : control.value);
+const write = ({ control, typed }, text) => (typed ? (typed.text = text) : (control.value = text));
+
 export class Form {
   #inputs;
 
-  /** `kind` is "commands" or "views". `places` holds what the user has put in inputs that have a place. */
-  constructor(spec, kind, name, map, places) {
-    const declared = spec[kind][name];
+  /**
+   * `kind` is "commands" or "views", or "run" for inputs that are `declared` by the console. `places` holds what the
+   * user has put in inputs that have a place. Forms that are shown together each have their own `group`.
+   */
+  constructor(spec, kind, name, map, places, { declared = spec[kind][name], group = "argument" } = {}) {
+    const isView = kind === "views";
     const isCommand = kind === "commands";
-    const keeps = isCommand && declared.stock && spec.kind === "parameters";
+    const keeps = isCommand && declared.stock && !spec.traits.spatial;
     Object.assign(this, { spec, name, declared, isCommand, keeps });
-    const isOwn = isCommand ? keeps || !declared.stock : !isStockView(spec, name);
+    const isOwn = isCommand ? keeps || !declared.stock : isView && !isStockView(spec, name);
     const context = { spec, map, keeps, writes: declared.stock, isOwn };
-    const params = Object.entries(declared.params).filter(([key]) => isCommand || !unasked(spec, name).includes(key));
+    const params = Object.entries(declared.params).filter(([key]) => !isView || !unasked(spec, name).includes(key));
     this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));
-    this.isLine = hasCells(spec) && !isCommand && name === "line" && "start" in declared.params;
+    this.isLine = spec.traits.windows && isView && ["line", "flux"].includes(name) && "start" in declared.params;
     if (this.isLine) this.#inputs.get("start").extras.push(this.#lineButton(context));
     if (!keeps) for (const [key] of params) this.#share(key, places);
-    this.rows = params.flatMap(([key, param], i) => this.#row(key, param, `argument-${i}`));
+    this.rows = params.flatMap(([key, param], i) => this.#row(key, param, `${group}-${i}`));
   }
 
   /** The arguments that are filled in. Throws, and marks the input, if one is unclear or is needed. */
@@ -57,12 +62,17 @@ export class Form {
     return args;
   }
 
+  /** What to submit. */
+  call() {
+    return { object: this.spec.name, incarnation: this.spec.incarnation, command: this.name, args: this.read() };
+  }
+
   get texts() {
-    return new Map([...this.#inputs].map(([name, { control }]) => [name, control.value]));
+    return new Map([...this.#inputs].map(([name, input]) => [name, textOf(input)]));
   }
 
   set texts(texts) {
-    for (const [name, { control }] of this.#inputs) if (texts.has(name)) control.value = texts.get(name);
+    for (const [name, input] of this.#inputs) if (texts.has(name)) write(input, texts.get(name));
   }
 
   /** Empties the inputs that still hold these texts. */
@@ -112,9 +122,10 @@ export class Form {
     if (!place) return;
     // Every object shares a region. Its fields and ids are its own.
     const key = ["field", "ids"].includes(place) ? `${place}/${this.spec.name}` : place;
-    const { control } = this.#inputs.get(name);
-    if (places.has(key)) control.value = places.get(key); // A field that isn't offered leaves the choice blank.
-    control.addEventListener("input", () => places.set(key, control.value));
+    const input = this.#inputs.get(name);
+    if (places.has(key)) write(input, places.get(key)); // A field that isn't offered leaves the choice blank.
+    for (const control of [input.control, input.typed?.typed])
+      control?.addEventListener("input", () => places.set(key, textOf(input)));
   }
 
   #row(name, param, id) {

@@ -71,10 +71,19 @@ export function brief(value, digits = 6) {
   if (Array.isArray(value))
     return value.length > 8 ? `${value.length} values` : `[${value.map((it) => brief(it, digits)).join(", ")}]`;
   if (value.$floats) return brief(value.$floats, digits);
-  if (value.coordinates) return "polygon";
+  if (value.coordinates) return polygonWords(value.coordinates);
+  if (Array.isArray(value.features)) return count(value.features.length, "feature");
   return Object.entries(value)
     .map(([name, item]) => `${name}: ${brief(item, digits)}`)
     .join(", ");
+}
+
+function polygonWords(coordinates) {
+  const pointsIn = (list) => (!Array.isArray(list) ? [] : Array.isArray(list[0]) ? list.flatMap(pointsIn) : [list]);
+  const points = pointsIn(coordinates);
+  const along = (axis) => points.map((point) => point[axis]);
+  const [x, y] = [0, 1].map((axis) => extremes(along(axis)).map((edge) => number(edge, 7)));
+  return points.length ? `polygon within x ${x.join(" to ")}, y ${y.join(" to ")}` : "polygon";
 }
 
 /** Which nodes a partial reply lacks, or "" if it is whole. */

@@ -27,6 +27,7 @@ export class Gestures {
   pixel = null; // under the pointer
   #press = null;
   #sketch = null;
+  #fingers = new Map(); // the pixel of each pointer that is down
 
   constructor(canvas, camera, on) {
     Object.assign(this, { canvas, camera, on });
@@ -41,9 +42,9 @@ export class Gestures {
         { passive: false },
       );
     listen("pointerdown", (event) => this.#down(event));
-    listen("pointermove", () => this.#move());
-    listen("pointerup", () => this.#up());
-    listen("pointercancel", () => (this.#press = null));
+    listen("pointermove", (event) => (this.#pinch(event), this.#move()));
+    listen("pointerup", (event) => (this.#fingers.delete(event.pointerId), this.#up()));
+    listen("pointercancel", (event) => (this.#fingers.delete(event.pointerId), (this.#press = null)));
     listen("pointerleave", () => {});
     listen("wheel", (event) => {
       event.preventDefault();
@@ -87,15 +88,26 @@ export class Gestures {
 
   /** The flat point under the pointer, with no more digits than a pixel is worth. */
   get here() {
-    const step = 1 / this.camera.scale;
-    return this.camera.toModel(this.pixel).map((value) => Number(value.toPrecision(digitsFor(value, step))));
+    const { scale } = this.camera;
+    return this.camera.toModel(this.pixel).map((value, i) => Number(value.toPrecision(digitsFor(value, 1 / scale[i]))));
   }
 
   #down(event) {
     if (event.button !== 0) return;
     this.canvas.setPointerCapture(event.pointerId);
-    this.#press = { last: this.pixel, dragged: false };
+    this.#fingers.set(event.pointerId, this.pixel);
+    this.#press = this.#fingers.size > 1 ? null : { last: this.pixel, dragged: false };
     if (this.#sketch?.kind === "box") this.#sketch.points = [this.here];
+  }
+
+  #pinch({ pointerId }) {
+    const before = this.#fingers.get(pointerId);
+    if (!before) return;
+    this.#fingers.set(pointerId, this.pixel);
+    const [, other] = [...this.#fingers].find(([id]) => id !== pointerId) ?? [];
+    if (!other) return;
+    this.camera.magnify(Math.max(1, distance(this.pixel, other)) / Math.max(1, distance(before, other)), other);
+    this.on.moved();
   }
 
   #move() {

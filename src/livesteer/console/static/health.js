@@ -3,7 +3,6 @@
 import { byId, describe, make } from "./dom.js";
 import { clip, count, number, percent, quantity, rankList } from "./format.js";
 
-const NOUNS = { mesh: ["patch", "patches"], points: ["point"] };
 const TONES = { ok: "", silent: "warn" };
 const toneOf = (state) => TONES[state] ?? "bad";
 const SLOW_SHOWN = 4;
@@ -12,6 +11,21 @@ const ms = (seconds) => `${number(1000 * seconds, 3)} ms`;
 export function showState(state) {
   byId("state").textContent = byId("state").dataset.state = state;
   document.body.classList.toggle("offline", ["reconnecting", "not answering"].includes(state));
+}
+
+export function showConnected({ connections, users, uncounted }) {
+  const others = connections - users.reduce((sum, user) => sum + user.connections, 0);
+  const lines = [
+    ...users.map(
+      (it) => `${it.name}${it.can_steer ? "" : " (watching)"}${it.connections > 1 ? ` ×${it.connections}` : ""}`,
+    ),
+    ...(others ? [`and ${others.toLocaleString("en")} more`] : []),
+    ...(uncounted.length ? [`Not counting ${uncounted.join(", ")}`] : []),
+  ];
+  const [summary, list] = byId("people").children;
+  summary.textContent = `${uncounted.length ? "≥ " : ""}${connections.toLocaleString("en")} connected`;
+  list.replaceChildren(...lines.map((line) => make("li", {}, line)));
+  byId("people").hidden = false;
 }
 
 export function showStatus(status, objects) {
@@ -26,10 +40,10 @@ export function showStatus(status, objects) {
           ["per step", `${number(1000 * step_s, 3)} ms`],
         ];
   const whole = status.ranks_reachable === status.ranks;
-  const counted = objects.filter(({ name, kind }) => NOUNS[kind] && name in status.pieces).slice(0, 3);
-  const sizes = counted.map(({ name, kind }) => [
+  const counted = objects.filter(({ name, traits }) => traits.item && name in status.pieces).slice(0, 3);
+  const sizes = counted.map(({ name, traits }) => [
     clip(name, 20),
-    `${whole ? "" : "≥ "}${count(status.pieces[name], ...NOUNS[kind])}`,
+    `${whole ? "" : "≥ "}${count(status.pieces[name], traits.item, traits.items)}`,
   ]);
   describe(byId("vitals"), [...progress, ...(attempt > 1 ? [["attempt", String(attempt)]] : []), ...sizes]);
   const dead = status.dead_ranks.length;

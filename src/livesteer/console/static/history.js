@@ -1,10 +1,13 @@
 // Who changed what, and at which step and model time: the newest entries of the log, under the pending schedules.
 
 import { byId, make, say } from "./dom.js";
-import { EVERY_DIGIT, brief, count, quantity, rankList } from "./format.js";
+import { EVERY_DIGIT, count, quantity, rankList } from "./format.js";
+import { outline } from "./inputs.js";
+import { argumentWords, orderWords } from "./orders.js";
 
 const RECORDS_MAX = 100;
 const REVISIONS_MS = 3000; // a resumed run can revise an outcome, and the status doesn't show that
+const ORDERS = ["define", "track", "record", "alarm"];
 const TONES = { applied: "good", scheduled: "warn", cancelled: "quiet" };
 const WORDS = { missed: "touched nothing", partial: "applied only in part", not_applied: "not applied" };
 
@@ -22,9 +25,14 @@ export function fate(outcome, timeUnit) {
 
 export class History {
   #shown = "";
+  #pointed = []; // the regions of the entry under the pointer
 
-  constructor(link) {
-    this.link = link;
+  constructor(link, map, onCancel) {
+    Object.assign(this, { link, map, onCancel });
+    map.annotators.push((plane) =>
+      this.#pointed.flatMap((region) => outline(region, "region", plane, map.spec.domain)),
+    );
+    byId("history").onpointerleave = () => this.#point([]);
   }
 
   /** Reads the log when the status says that it has changed, and while an outcome is still to come or may be revised. */
@@ -42,7 +50,14 @@ export class History {
       entries.set(record.index, { ...entries.get(record.index), [record.outcome?.action ? "action" : "own"]: record });
     const isPending = ({ action }) => action?.outcome?.status === "scheduled";
     const rows = [...entries.values()].sort((a, b) => isPending(b) - isPending(a) || b.own.index - a.own.index);
-    const fresh = rows.map((row) => entry(row, timeUnit));
+    const fresh = rows.map((row) => {
+      const { index, command } = row.own;
+      const item = Object.assign(entry(row, timeUnit), { onpointerenter: () => this.#point(regionsIn(command)) });
+      const cancel = { className: "link steering", onclick: () => this.onCancel(index), ariaLabel: `Cancel #${index}` };
+      if (state !== "ended" && (isPending(row) || isFollowed(row, rows)))
+        item.append(make("button", cancel, "Cancel…"));
+      return item;
+    });
     const list = byId("history");
     if (list.textContent !== fresh.map((row) => row.textContent).join("")) list.replaceChildren(...fresh);
     const lacking = [
@@ -54,6 +69,11 @@ export class History {
     this.#shown = rows.some(isPending) && state !== "ended" ? "" : version;
   }
 
+  #point(regions) {
+    this.#pointed = regions;
+    this.map.redraw();
+  }
+
   async #ask(fields) {
     try {
       return await this.link.ask("History", fields);
@@ -63,6 +83,21 @@ export class History {
       throw error;
     }
   }
+}
+
+const regionsIn = ({ args, parts }) =>
+  [args.region, args.args?.region, ...parts.flatMap(regionsIn)].filter((it) => Array.isArray(it) || it?.coordinates);
+
+/** Whether it is a forcing series that no later command has ended. */
+function isFollowed({ own: { index, command, outcome } }, rows) {
+  if (command.key || command.name !== "follow" || outcome?.status !== "applied") return false;
+  const [{ key, args }] = command.parts;
+  const [parameter] = Object.keys(args);
+  const sets = (it) =>
+    (it.key === key && it.name === "set" && (it.args[parameter] ?? null) !== null) || it.parts.some(sets);
+  const ends = (it) => sets(it) || (!it.key && it.name === "cancel" && it.args.index === index);
+  const isLater = ({ status, step }, other) => status === "applied" && (step > outcome.step || other > index);
+  return !rows.some(({ own, action }) => isLater((action ?? own).outcome ?? {}, own.index) && ends(own.command));
 }
 
 function entry({ own: { index, command, outcome }, action }, timeUnit) {
@@ -80,16 +115,25 @@ function entry({ own: { index, command, outcome }, action }, timeUnit) {
 /** What a command is, and then a line for its arguments or for each of its parts. */
 function inWords({ key, name, args, blob, more_blobs, parts }, timeUnit) {
   if (key) {
-    const given = Object.entries(args).filter(([, value]) => value !== null);
     const uploads = [...(blob ? [blob] : []), ...more_blobs].map(
       ({ param, shape }) => `${param}=${shape.join("×")} values`,
     );
-    const words = [...given.map(([param, value]) => `${param}=${brief(value, EVERY_DIGIT)}`), ...uploads];
+    const words = [argumentWords(args), ...uploads].filter(Boolean);
     return [`${key.replace(/#\d+$/, "")}.${name}`, words.join(" ")];
   }
   if (name === "cancel") return [`cancels #${args.index}`];
+  if (name === "forget") return [`forgets “${args.name}”`];
+  if (name === "follow") {
+    const [points] = (blob ?? args.times).shape ?? [args.times.length];
+    return [
+      `forces ${parts[0].key.replace(/#\d+$/, "")}.${Object.keys(parts[0].args)}`,
+      `a series of ${count(points, "point")}`,
+    ];
+  }
   const lines = parts.flatMap((part) => (part.key ? [inWords(part).join(" ")] : inWords(part).slice(1)));
   if (name === "all") return [`${count(parts.length, "command")} together`, ...lines];
+  if (ORDERS.includes(name)) return [`${name} “${args.name}”`, orderWords({ kind: name, args }, timeUnit), ...lines];
+  if (name !== "schedule") return [name, argumentWords(args), ...lines];
   const due =
     args.at_time === undefined || args.at_time === null
       ? `step ${args.at_step}`

@@ -1,22 +1,24 @@
 // One input for each type of declared parameter.
 //
-// An input is {control, read, shapes?, extras?}. `read()` gives its value in wire form, or undefined if it is blank,
-// and throws if it is unclear. All of an input's state is the `value` of its control.
+// An input is {control, read, shapes?, extras?, typed?}. `read()` gives its value in wire form, or undefined if it is blank,
+// and throws if it is unclear. All of an input's state is the `value` of its control, or the `text` of `typed`.
 
 import { make } from "./dom.js";
+import { FieldChoice } from "./expression.js";
 import { brief, number } from "./format.js";
 import { corners } from "./gestures.js";
 import { dimOf } from "./plane.js";
 import { readNumber, readStructure } from "./typed.js";
 import { asFloats, encode, hadFloats } from "./wire.js";
-import { hasCells } from "./scene.js";
 
 const HINTS = {
   point: "x, y",
   array: "1, 2, 3 or [[1, 2], [3, 4]]",
   shape: "rows, columns",
   region: "whole domain",
+  features: "GeoJSON",
 };
+const FILE_BYTES_MAX = 1 << 20;
 const UNFINISHED = /^unfinished (point|box|polygon|line)$/;
 const BUTTONS = { point: "Pick", box: "Box", polygon: "Polygon", line: "Draw" };
 
@@ -30,7 +32,11 @@ export function inputFor(name, param, context) {
     const names = Object.keys(spec.fields).filter(
       (key) => !writes || (spec.fields[key].writable && !spec.fields[key].derive),
     );
-    return choice(name, param, names, keeps);
+    return param.expression ? fieldOrExpression(param, names) : choice(name, param, names, keeps);
+  }
+  if (param.type === "file") {
+    const control = make("input", { type: "file" });
+    return { control, read: () => control.files[0], typed: { text: "" } };
   }
   if (param.type === "bool") return choice(name, param, [false, true], keeps);
   if (param.choices.length) return choice(name, param, param.choices, keeps);
@@ -53,9 +59,31 @@ export function inputFor(name, param, context) {
     const value = text === unwritable ? undefined : readText(name, param, text, spec);
     return param.type === "array" && isOwn && Array.isArray(value) && /\.|\de/i.test(text) ? asFloats(value) : value;
   };
+  if (param.type === "features") return { control, read, extras: fileButton(control) };
   return param.type === "region" || param.type === "point"
     ? drawable(name, { control, read }, param, context)
     : { control, read };
+}
+
+function fieldOrExpression({ required }, names) {
+  const typed = new FieldChoice(make("select"));
+  const options = [...(required ? [] : [""]), ...names].map((name) => new Option(name, name));
+  typed.offer(options, names);
+  return { control: typed.select, typed, read: () => typed.text || undefined, extras: [typed.typed] };
+}
+
+/** A button that fills in a control with a file's text. */
+function fileButton(control) {
+  const onchange = async () => {
+    const [file] = chooser.files;
+    if (!file) return;
+    control.setCustomValidity(file.size > FILE_BYTES_MAX ? "That file is over 1 MiB. Use the Python client." : "");
+    if (control.reportValidity()) control.value = await file.text();
+    control.setCustomValidity((chooser.value = ""));
+    control.dispatchEvent(new Event("input", { bubbles: true }));
+  };
+  const chooser = make("input", { type: "file", hidden: true, onchange });
+  return [make("button", { type: "button", onclick: () => chooser.click() }, "File"), chooser];
 }
 
 function listed(value) {
@@ -73,8 +101,8 @@ function hint(name, { type, low, high, required }, spec) {
   if (type === "point" && dimOf(spec) === 3) return "x, y, z";
   if (name === "ids") return "7, 9, 12";
   if (name === "via") return "[[x, y], [x, y]], optional";
-  if (type !== "region" || hasCells(spec)) return HINTS[type];
-  return spec.kind === "points" ? "every point" : "";
+  if (type !== "region" || spec.traits.windows) return HINTS[type];
+  return spec.traits.roams ? `every ${spec.traits.item}` : "";
 }
 
 function choice(name, param, values, keeps) {
@@ -118,12 +146,14 @@ export function drawButton(kind, controls, toTexts, { spec, map }) {
     button.ariaPressed = map.gestures.drawing === kind && !points && !escaped;
     if (points) fill(toTexts(points));
     else if (escaped) fill(controls.map(({ dataset }) => dataset.before ?? ""));
+    return Boolean(points);
   };
   const fill = (texts) => {
     controls.forEach((control, i) => (control.value = texts[i]));
     for (const control of controls) control.dispatchEvent(new Event("input", { bubbles: true }));
   };
   const button = make("button", { type: "button", title: `Draw a ${kind} on the map`, onclick }, BUTTONS[kind]);
+  button.dataset.draws = kind;
   for (const control of controls)
     control.addEventListener(
       "input",
@@ -160,7 +190,7 @@ function drawable(name, { control, read }, param, context) {
 }
 
 /** A flat region reaches through the whole height of the map's `domain`. */
-function outline(value, type, plane, domain) {
+export function outline(value, type, plane, domain) {
   if (!value) return [];
   const closed = (box) => ({ points: corners(box), closed: true });
   if (Array.isArray(value)) {

@@ -1,12 +1,13 @@
 // The connection to the gateway. It logs in, matches answers to requests, and reconnects until its login is refused.
 
 import { Login } from "./login.js";
-import { decode, encodeMessage } from "./wire.js";
+import { decode, encode, encodeMessage } from "./wire.js";
 
 const TIMEOUT_S = 5;
 const PATIENCE_S = 2; // for a query, beside the steps that it may wait for
 const QUERY_S_MAX = 300;
 const GRACE_S = 10; // past a request's own deadline, after which the socket counts as dead
+const POST_S = 60;
 const RETRY_MS_MAX = 3000;
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -67,6 +68,22 @@ export class Link extends EventTarget {
     return this.#up ? this.#send(type, fields) : Promise.reject(lost());
   }
 
+  /** Resolves to the text of the answer. It is for what a socket's message can't hold. */
+  async post(route, body) {
+    if (!this.#up) throw lost();
+    const headers = { Authorization: `Bearer ${this.#login.secret}` };
+    const options = { method: "POST", headers, body: encode(body), signal: AbortSignal.timeout(1000 * POST_S) };
+    const response = await fetch(`api/${route}`, options).catch(() => Promise.reject(lost()));
+    const text = await response.text().catch(() => Promise.reject(lost()));
+    if (!response.ok) throw text.startsWith("{") ? new Failure(JSON.parse(text)) : lost();
+    return text;
+  }
+
+  /** A track's reply. If the run has hung or died, it is the gateways' last copy. */
+  tracked(args) {
+    return this.ask("Query", { object: "", view: "tracked", args, timeout_s: this.#timeout(10), last_kept: true });
+  }
+
   /** A view's reply, which may be partial but is never older than one that came before it. */
   async query(object, view, args = {}, patienceS = PATIENCE_S) {
     const timeout_s = this.#timeout(patienceS);
@@ -79,8 +96,8 @@ export class Link extends EventTarget {
    * The replies to several questions, each {object, view, args}, all from one step. A run that has hung or died answers
    * from the last step that it kept, and then a reply says if it `isOld`.
    */
-  async queryAll(questions) {
-    const [seen, timeout_s] = [this.#seen, this.#timeout(PATIENCE_S)];
+  async queryAll(questions, patienceS = PATIENCE_S) {
+    const [seen, timeout_s] = [this.#seen, this.#timeout(patienceS)];
     const { replies } = await this.ask("QueryAll", { questions, timeout_s, seen, last_kept: true });
     const [{ attempt, step, index }] = replies;
     this.#note(replies[0]);
@@ -126,6 +143,10 @@ export class Link extends EventTarget {
   /** Replies will show this command of the page's own, even after a resume. They wait for nobody else's. */
   noteApplied(index) {
     this.#seen = this.#seen.with(2, Math.max(index, this.#seen[2]));
+  }
+
+  get ownApplied() {
+    return this.#seen[2];
   }
 
   #note({ attempt, step }) {

@@ -1,33 +1,52 @@
 // Logging in, and joining the panels to one connection.
 
+import { keepAddress, viewInAddress, writeAddress } from "./address.js";
 import { byId } from "./dom.js";
-import { showState, showStatus } from "./health.js";
+import { offerGis } from "./gis.js";
+import { showConnected, showState, showStatus } from "./health.js";
 import { History } from "./history.js";
+import { Kept } from "./kept.js";
 import { Link } from "./link.js";
 import { secretIn } from "./login.js";
 import { MapView } from "./map.js";
+import { orderOf } from "./orders.js";
+import { offerPausing } from "./pausing.js";
 import { Plots } from "./plots.js";
 import { poll } from "./poll.js";
 import { Steer } from "./steer.js";
 import { encode } from "./wire.js";
 
 const SILENCE_MS = 1500;
+const CONNECTED_MS = 5000; // between askings of who is connected
 
 const link = new Link();
-const log = new History(link);
 const map = new MapView(link);
 const plots = new Plots(link, map);
 const steer = new Steer(link, map, () => (status.wake(), map.poller.wake()));
+const log = new History(link, map, (index) => steer.open(null, "run/cancel", { index }));
+const kept = new Kept(link, map, plots, steer);
+const showPausing = offerPausing(steer);
 let declared = [];
+let listed = { version: "", orders: [] };
+let awaitedView = viewInAddress(); // until the run's objects are known
+let countedAt = -Infinity;
+
+offerGis(link, map);
+plots.onRecord = (object, view, texts) => steer.open(object, `record/${view}`, texts);
 
 const showSilence = () => link.up && showState("not answering");
 const status = poll(link, 700, readStatus, showSilence);
 
 async function readStatus() {
   const silence = setTimeout(showSilence, SILENCE_MS);
-  const answer = await link.ask("Inspect").finally(() => clearTimeout(silence));
+  const connected = performance.now() > countedAt + CONNECTED_MS;
+  const answer = await link.ask("Inspect", { connected }).finally(() => clearTimeout(silence));
   link.noteStatus(answer);
   showStatus(answer, declared);
+  showPausing(answer);
+  if (connected) countedAt = performance.now();
+  if (answer.connected) showConnected(answer.connected);
+  if (link.ownApplied > listed.applied) catalogue.wake();
   records.wake();
 }
 
@@ -39,18 +58,36 @@ const records = poll(link, 3000, async () => {
 const catalogue = poll(link, 3000, async () => {
   const { objects } = await link.ask("Describe", { timeout_s: 5 });
   const timeUnit = objects.find((spec) => spec.time_unit)?.time_unit ?? ""; // A run has one clock.
-  for (const spec of objects) spec.time_unit = timeUnit;
-  if (encode(objects) === encode(declared)) return;
-  map.setObjects(objects);
-  steer.setObjects(objects);
-  await plots.setObjects(objects);
+  for (const spec of objects) Object.assign(spec, { time_unit: timeUnit, traits: link.session.traits[spec.kind] });
+  const fresh = await listOrders();
+  const indices = ({ orders }) => orders.map(({ index }) => index).join();
+  if (encode(objects) !== encode(declared) || indices(fresh) !== indices(listed)) {
+    const view = awaitedView;
+    awaitedView = null;
+    map.setObjects(objects, fresh.orders);
+    if (view) map.show(view);
+    steer.setObjects(objects);
+    kept.setObjects(objects, fresh.orders);
+    await plots.setObjects(objects, fresh.orders, view?.plots);
+    status.wake();
+  }
   declared = objects;
-  status.wake();
+  listed = fresh;
 });
+
+/** Only a command or a resume can change them. */
+async function listOrders() {
+  const { attempt, applied = 0, state } = link.status ?? {};
+  const version = [attempt, applied, state].join();
+  if (version === listed.version) return listed;
+  const { orders } = await link.ask("ListOrders", { timeout_s: 5 });
+  return { version, applied, orders: orders.map(orderOf) };
+}
 
 function signOut(reason) {
   showState("signed out");
   document.querySelector("main").hidden = true;
+  document.body.classList.add("watching");
   byId("login").hidden = false;
   byId("login-problem").textContent = reason;
 }
@@ -58,13 +95,14 @@ function signOut(reason) {
 /** The secret leaves the address, where it would be bookmarked or shown on a shared screen. */
 function openAddress() {
   const secret = secretIn(location.hash);
-  history.replaceState(null, "", location.pathname);
+  writeAddress(viewInAddress());
   link.open(secret);
 }
 
 link.addEventListener("up", () => {
   const { user, can_steer } = link.session;
   byId("user").textContent = can_steer ? user : `${user} (watching)`;
+  document.body.classList.toggle("watching", !can_steer);
   document.querySelector("main").hidden = false;
   byId("login").hidden = true;
   for (const poller of [status, catalogue, map.poller]) poller.wake();
@@ -72,7 +110,7 @@ link.addEventListener("up", () => {
 });
 link.addEventListener("down", () => showState("reconnecting"));
 link.addEventListener("refused", (event) => signOut(event.detail));
-addEventListener("hashchange", openAddress);
+addEventListener("hashchange", () => (secretIn(location.hash) ? openAddress() : location.reload()));
 byId("login").onsubmit = (event) => {
   event.preventDefault();
   link.open(secretIn(byId("token").value));
@@ -80,3 +118,4 @@ byId("login").onsubmit = (event) => {
 };
 
 openAddress();
+keepAddress(() => declared.length && map.spec && { ...map.view, plots: plots.sources });

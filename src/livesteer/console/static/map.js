@@ -1,23 +1,29 @@
-// The live map: its controls choose a scene, which is fetched again and again and painted.
+// The map: its controls choose a scene, which is fetched again and again and painted.
 // While it is only being watched, its samples are rounded by less than colours can show. Numbers are read from exact ones.
 
 import { Camera } from "./camera.js";
 import * as caption from "./caption.js";
 import { PALETTES, Scale } from "./colours.js";
 import { byId, offer, say, surface } from "./dom.js";
-import { quantity, shortfall, withUnit } from "./format.js";
+import { digitsFor, quantity, shortfall, withUnit } from "./format.js";
 import { Gestures } from "./gestures.js";
+import { Layers } from "./layers.js";
 import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
 import { Plane, dimOf, refinement, spacing } from "./plane.js";
 import { poll } from "./poll.js";
 import { tableOf } from "./results.js";
 import { saveButtons, stamped, totalIfCut } from "./save.js";
-import { fetchScene, hasCells, holds, unseenError } from "./scene.js";
+import { fetchScene, holds, unseenError } from "./scene.js";
+import { recordedScene, trackedScene } from "./stored.js";
+import { Timeline } from "./timeline.js";
 import { readNumber } from "./typed.js";
 
 const REST_MS = 200;
 const IDLE_REST_MS = 1000; // while the step stays the same
+const TRACK_REST_MS = 2000;
+const FRAME_MS = 80;
 const OVERLAYS_MAX = 4;
+const SLENDER = 4; // A flat domain that is so many times as long as it is wide may be stretched, as any slice may.
 
 const gridOf = ({ domain, cells, levels, ratio }) => [domain, cells, levels, ratio].join("/");
 
@@ -45,15 +51,19 @@ function colourLimits() {
 
 export class MapView {
   camera = new Camera();
-  plane = new Plane();
   spec = null;
   annotators = []; // functions from the plane to the shapes to draw in it
   onPick = () => {};
+  onScene = () => {};
   #objects = [];
+  #orders = [];
+  #plane = new Plane();
   #scene = null;
   #colours = {};
+  #usualPalette = "viridis"; // for what is shown. Any other is the user's choice, and stays.
   #revision = 0; // of the choices that make a scene on its way useless
   #held = false;
+  #lacksBackdrop = false; // A held map gets the whole domain too, so that it can be panned.
   #idle = false; // the last two scenes were of one step
   #due = false;
 
@@ -76,12 +86,14 @@ export class MapView {
     byId("object").onchange = () => this.#choose();
     byId("axis").onchange = () => this.#cut();
     byId("offset").oninput = () => this.#slide();
-    byId("field").onchange = () => this.#changeField();
+    byId("stretch").onchange = () => ((this.camera.isStretched = byId("stretch").checked), moved());
+    this.layers = new Layers(() => this.#changeField());
+    this.timeline = new Timeline(link, () => this.#hold(false));
     for (const id of ["outlines", "marks"]) byId(id).onchange = () => this.#refetch();
     for (const id of ["palette", "low", "high"]) byId(id).oninput = () => this.#recolour();
     byId("viewer").onpointerenter = () => this.poller.wake();
     byId("fit").onclick = () => (this.camera.fit(), moved());
-    byId("pause").onclick = () => this.#hold(!this.#held);
+    byId("hold").onclick = () => this.#hold(!this.#held);
     byId("profile").onclick = () => this.#drawProfile();
     byId("saving").append(...this.#saveButtons());
     new ResizeObserver(() => (this.camera.resize(this.canvas.clientWidth, this.canvas.clientHeight), moved())).observe(
@@ -89,14 +101,75 @@ export class MapView {
     );
   }
 
-  setObjects(objects) {
-    this.#objects = objects.filter((spec) => dimOf(spec) >= 2 && (spec.views.layout || Object.keys(spec.fields).length));
-    this.#objects.sort((a, b) => hasCells(b) - hasCells(a));
+  setObjects(objects, orders) {
+    this.#orders = orders;
+    this.#objects = objects.filter(
+      (spec) => dimOf(spec) >= 2 && (spec.views.layout || Object.keys(spec.fields).length),
+    );
+    this.#objects.sort((a, b) => b.traits.windows - a.traits.windows);
     offer(
       byId("object"),
       this.#objects.map((spec) => spec.name),
     );
     this.#choose();
+  }
+
+  /** Whether it shows what the run has kept, and not the present. */
+  get isStored() {
+    return Boolean(this.layers.choice.track) || this.timeline.step !== null;
+  }
+
+  get plane() {
+    return this.#scene?.isStored ? this.#scene.plane : this.#plane;
+  }
+
+  get scale() {
+    return this.#colours.scale;
+  }
+
+  /** The reply of the recorded map that is shown, if one is. */
+  get past() {
+    return this.timeline.step === null ? null : this.#scene?.main.reply;
+  }
+
+  /** What is shown, as the address holds it. */
+  get view() {
+    const { camera, timeline, spec } = this;
+    const { field, track, isWhen } = this.layers.choice;
+    const [x, y] = camera.centre.map((value, i) => Number(value.toPrecision(digitsFor(value, 0.1 / camera.scale[i]))));
+    const changed = (id, usual) => (byId(id).value === usual ? "" : byId(id).value);
+    return {
+      object: spec.name,
+      ...(track ? { track: track.name, when: isWhen } : { field }),
+      ...(timeline.step !== null && { record: timeline.record.name, step: timeline.step }),
+      ...(dimOf(spec) === 3 && { axis: byId("axis").value, layer: byId("offset").valueAsNumber }),
+      ...(!camera.isHome && { x, y, zoom: Number(camera.zoom.toPrecision(5)) }),
+      ...{ low: byId("low").value, high: byId("high").value, palette: changed("palette", this.#usualPalette) },
+      ...{ outlines: changed("outlines", "level"), bare: !byId("marks").checked, stretch: camera.isStretched },
+    };
+  }
+
+  /** Shows a view. What it leaves out stays as it is, and so does what the run doesn't have. */
+  show(view) {
+    const { camera } = this;
+    const set = (id) => {
+      const isNew = [...byId(id).options].some(({ value, selected }) => value === view[id] && !selected);
+      if (isNew) byId(id).value = view[id];
+      return isNew;
+    };
+    if (set("object")) this.#choose();
+    if (this.spec?.name !== view.object) return;
+    if (set("axis")) this.#cut();
+    if ("layer" in view) ((byId("offset").value = view.layer), this.#slide());
+    if ("bare" in view) byId("marks").checked = !view.bare;
+    if ("stretch" in view) byId("stretch").checked = camera.isStretched = view.stretch && !byId("stretching").hidden;
+    this.layers.choose({ field: view.field, track: view.track, isWhen: view.when });
+    this.#changeField();
+    ["palette", "outlines"].forEach(set);
+    this.timeline.seek(view.record, view.step);
+    for (const id of ["low", "high"]) byId(id).value = view[id] ?? "";
+    if (["x", "y", "zoom"].every((name) => name in view)) camera.look([view.x, view.y], view.zoom);
+    this.canvas.scrollIntoView({ block: "nearest" });
   }
 
   redraw() {
@@ -107,18 +180,31 @@ export class MapView {
   #choose() {
     const old = this.spec;
     const spec = (this.spec = this.#objects.find(({ name }) => name === byId("object").value));
-    offer(byId("field"), Object.keys(spec?.fields ?? {}));
+    const isOtherLayer = this.layers.offer(spec, this.#orders);
     say(byId("map-problem"), spec ? "" : "This simulation has no mesh or point set to draw.");
     byId("slicing").hidden = !spec || dimOf(spec) < 3;
-    byId("offset").hidden = byId("offset-text").hidden = byId("outlining").hidden = spec?.kind !== "mesh";
-    byId("profile").hidden = !hasCells(spec);
-    byId("marking").hidden = !this.#objects.some((other) => other !== spec && other.kind === "points");
-    if (spec?.name !== old?.name || spec?.incarnation !== old?.incarnation) this.#changeField();
+    byId("outlining").hidden = !spec?.traits.boxes;
+    byId("profile").hidden = byId("open-gis").hidden = !spec?.traits.windows;
+    byId("discharge").hidden = !spec?.views.flux?.params.start || dimOf(spec) !== 2;
+    byId("marking").hidden = !this.#objects.some((other) => other !== spec && other.traits.roams);
+    if (isOtherLayer || spec?.name !== old?.name || spec?.incarnation !== old?.incarnation) this.#changeField();
     if (spec && gridOf(spec) !== gridOf(old ?? {})) this.#cut();
+    this.#offerPast();
+  }
+
+  #offerPast() {
+    this.timeline.offer(this.spec, this.#orders, this.layers.choice, byId("axis").value);
   }
 
   #changeField() {
+    const axis = this.layers.choice.track?.args.axis;
+    byId("axis").disabled = Boolean(axis);
+    if (axis && axis !== byId("axis").value) ((byId("axis").value = axis), this.#cut());
     byId("low").value = byId("high").value = "";
+    const usual = this.layers.choice.field === "depth" && !this.layers.choice.isWhen ? "water" : "viridis";
+    if (byId("palette").value === this.#usualPalette) byId("palette").value = usual;
+    this.#usualPalette = usual;
+    this.#offerPast();
     this.#dropScene();
     this.#refetch();
   }
@@ -131,6 +217,11 @@ export class MapView {
     const layers = (spec.cells[plane.through] ?? 1) * refinement(spec, spec.levels - 1);
     Object.assign(byId("offset"), { min: 0, max: layers - 1, value: Math.floor(layers / 2) });
     this.camera.fit(plane.flatBox(spec.domain));
+    const [left, bottom, right, top] = this.camera.home;
+    const isSlender = Math.abs(Math.log((right - left) / (top - bottom))) >= Math.log(SLENDER);
+    byId("stretching").hidden = dimOf(spec) < 3 && !isSlender;
+    if (byId("stretching").hidden) byId("stretch").checked = this.camera.isStretched = false;
+    this.#offerPast();
     this.gestures.cancel();
     this.#dropScene();
     this.#slide();
@@ -138,7 +229,7 @@ export class MapView {
 
   #slide() {
     const { domain } = this.spec;
-    const plane = (this.plane = new Plane(byId("axis").value));
+    const plane = (this.#plane = new Plane(byId("axis").value));
     if (domain.length === 6) {
       const cell =
         spacing(this.spec, this.spec.levels - 1)[plane.through] ?? domain[3 + plane.through] - domain[plane.through];
@@ -161,20 +252,24 @@ export class MapView {
   }
 
   #hold(held) {
-    byId("pause").ariaPressed = this.#held = held;
+    byId("hold").ariaPressed = this.#held = held;
+    this.#lacksBackdrop = held && !this.isStored && !this.camera.isHome;
     this.poller.wake();
   }
 
   async #fetch(feed) {
-    if (!this.spec || this.#held || this.camera.frame.width < 2) return IDLE_REST_MS;
-    const { spec, plane, camera } = this;
+    if (!this.spec || (this.#held && !this.#lacksBackdrop) || this.camera.frame.width < 2) return IDLE_REST_MS;
+    if (this.isStored) return (feed.stop(), this.#fetchStored());
+    const [{ spec, camera }, plane, wasHeld] = [this, this.#plane, this.#held];
     const [revision, started] = [this.#revision, performance.now()];
-    const others = this.#objects.filter((other) => other !== spec && other.kind === "points" && plane.suits(other));
-    const watched = this.#scene?.window && !this.#idle && !byId("viewer").matches(":hover, :has(:focus-visible)");
+    const others = this.#objects.filter((other) => other !== spec && other.traits.roams && plane.suits(other));
+    const isInUse = wasHeld || byId("viewer").matches(":hover, :has(:focus-visible)");
+    const watched = this.#scene?.window && !this.#scene.isStored && !this.#idle && !isInUse;
     let scene = await fetchScene(feed, {
       spec,
       plane,
-      field: byId("field").value,
+      field: this.layers.choice.field,
+      backdrop: wasHeld && { box: camera.home, pixelsPerUnit: camera.scale.map((each) => each / camera.zoom) },
       box: camera.visible,
       pixelsPerUnit: camera.scale,
       outlines: byId("outlines").value !== "none",
@@ -184,36 +279,62 @@ export class MapView {
     // The tolerance came from the last picture, and the values' range may have shrunk since.
     if (scene.tolerance && scene.tolerance > 4 * unseenError(scene.window, this.#colours.scale))
       scene = await fetchScene(feed, { ...scene, tolerance: 0 });
-    if (revision !== this.#revision || this.#held) return 0;
+    if (revision !== this.#revision || this.#held !== wasHeld || this.isStored) return 0;
+    this.#lacksBackdrop = false;
     this.#idle = scene.main.reply.step === this.#scene?.main.reply.step;
-    this.#scene = scene;
-    say(byId("map-problem"), shortfall(scene.missing));
-    this.#recolour();
+    this.#take(scene);
     return this.#idle ? IDLE_REST_MS : Math.max(REST_MS, Math.min(IDLE_REST_MS, performance.now() - started));
+  }
+
+  /** While the slider is being dragged, each map that arrives is shown. */
+  async #fetchStored() {
+    const { link, spec, timeline } = this;
+    const [{ track, isWhen }, revision] = [this.layers.choice, this.#revision];
+    const key = track ? null : [timeline.record.index, timeline.wanted, link.status?.attempt].join();
+    if (!key || key !== this.#scene?.key) {
+      const scene = await (track
+        ? trackedScene(link, spec, track, isWhen)
+        : recordedScene(link, spec, timeline.record, timeline.wanted));
+      if (revision !== this.#revision || this.#held || !this.isStored) return 0;
+      this.#take({ ...scene, key });
+    }
+    if (!timeline.isPlaying) return TRACK_REST_MS;
+    timeline.playOn();
+    return FRAME_MS;
+  }
+
+  #take(scene) {
+    this.#scene = scene;
+    say(byId("map-problem"), shortfall(scene.missing) || (scene.problem ?? ""));
+    this.#recolour();
+    this.onScene();
   }
 
   #recolour() {
     if (!this.#scene) return;
-    const { main, window } = this.#scene;
+    const { main, window, backdrop } = this.#scene;
     const scale = main.values && new Scale(byId("palette").value, ...colourLimits(), main.values, main.mask);
-    this.#colours = { scale, picture: window && scale.picture(window.value, window.mask, window.unreachable) };
-    byId("key").replaceChildren(...caption.key(this.#scene, byId("outlines").value));
+    const pictureOf = (layer) => layer && scale.picture(layer.value, layer.mask, layer.unreachable);
+    this.#colours = { scale, picture: pictureOf(window), backdrop: pictureOf(backdrop) };
+    byId("key").replaceChildren(...caption.key(this.#scene, byId("outlines").value, scale));
     this.redraw();
   }
 
   #paint() {
     this.#due = false;
     const { camera, gestures } = this;
-    const [scene, { scale, picture }, { pen }] = [this.#scene, this.#colours, surface(this.canvas)];
+    const [scene, { scale }, { pen }] = [this.#scene, this.#colours, surface(this.canvas)];
     say(byId("hint"), gestures.hint);
     byId("shown").textContent = scene ? caption.shown(scene) : "";
     byId("readout").value =
       scene && gestures.pixel ? caption.readout(scene, camera, gestures.pixel, gestures.here) : "";
+    byId("offset").hidden = byId("offset-text").hidden = !this.spec?.traits.windows;
+    for (const id of ["offset", "outlines", "marks"]) byId(id).disabled = this.isStored;
     if (!this.spec) return;
     pen.save();
     pen.rect(...camera.rectangle(camera.visible));
     pen.clip();
-    if (scene) paintScene(pen, camera, scene, scale, picture, byId("outlines").value);
+    if (scene) paintScene(pen, camera, scene, this.#colours, byId("outlines").value);
     paintShapes(pen, camera, [...this.annotators.flatMap((shapes) => shapes(this.plane)), ...gestures.shapes]);
     pen.restore();
     paintAxes(pen, camera, this.plane.names, this.spec.unit);
@@ -221,27 +342,28 @@ export class MapView {
   }
 
   #saveButtons() {
-    const table = ({ spec, field, plane, tolerance, main: { reply } }) => {
+    const table = ({ spec, field, plane, tolerance, facts = [], main: { reply } }) => {
       const rows = tableOf({ spec, args: { field: field || undefined, axis: plane.axis }, result: reply.result });
       const more = tolerance ? [["tolerance", tolerance]] : totalIfCut(rows, reply);
-      return stamped(rows, reply, withUnit("time", spec.time_unit), more);
+      return stamped(rows, reply, withUnit("time", spec.time_unit), [...facts, ...more]);
     };
     const words = (scene) => `${scene.spec.name} ${scene.field}. ${caption.shown(scene)}. ${shortfall(scene.missing)}`;
     return saveButtons({
       name: () => this.#scene && `${this.spec.name} ${this.#scene.field} step ${this.#scene.main.reply.step}`,
-      ready: () => this.#makeExact(),
+      ready: () => this.exactScene(),
       table: () => table(this.#scene),
       picture: () => (this.#paint(), { rows: [[words(this.#scene)]], canvas: this.canvas }),
     });
   }
 
   /** A picture that is held, or can't be fetched again, stays as it is. */
-  async #makeExact() {
-    if (!this.#scene?.tolerance || this.#held) return;
+  async exactScene() {
+    if (!this.#scene?.tolerance || this.#held || this.#scene.isStored) return this.#scene;
     const revision = ++this.#revision;
     const scene = await fetchScene(this.link, { ...this.#scene, tolerance: 0 }).catch(() => null);
     if (scene && revision === this.#revision) this.#scene = scene;
     this.#recolour();
+    return this.#scene;
   }
 
   async #drawProfile() {
@@ -249,7 +371,10 @@ export class MapView {
     if (!points) return;
     const path = points.map((point) => this.plane.point(this.spec, point));
     const via = path.length > 2 ? { via: path.slice(1, -1) } : {};
-    this.onPick({ spec: this.spec, line: { field: byId("field").value, start: path[0], end: path.at(-1), ...via } });
+    this.onPick({
+      spec: this.spec,
+      line: { field: this.layers.choice.field, start: path[0], end: path.at(-1), ...via },
+    });
   }
 
   #pick(pixel) {
@@ -259,6 +384,6 @@ export class MapView {
     if (point?.set.spec.ids) return this.onPick({ spec: point.set.spec, id: point.id, field: point.set.field });
     const at = this.gestures.here;
     if (scene.window && holds(this.camera.visible, at))
-      this.onPick({ spec: scene.spec, field: scene.field, at: scene.plane.point(scene.spec, at) });
+      this.onPick({ spec: scene.spec, field: this.layers.choice.field, at: scene.plane.point(scene.spec, at) }, pixel);
   }
 }

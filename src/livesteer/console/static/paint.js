@@ -6,13 +6,14 @@ import { clip, ticks, withUnit } from "./format.js";
 const LABELS_MAX = 40;
 const BAR_PIXELS_MIN = 150;
 
-export function paintScene(pen, camera, scene, scale, picture, outlines) {
+export function paintScene(pen, camera, scene, { scale, picture, backdrop }, outlines) {
   pen.fillStyle = `rgb(${GROUND})`;
   pen.fillRect(...camera.rectangle(camera.visible));
   if (scene.window) {
     const place = camera.rectangle(scene.window.extent);
-    if (scene.window.reply.missing.length) hatch(pen, place, "#d9dde2");
     pen.imageSmoothingEnabled = false;
+    if (backdrop) pen.drawImage(backdrop, ...camera.rectangle(scene.backdrop.extent));
+    if (scene.window.reply.missing.length) hatch(pen, place, "#d9dde2");
     pen.drawImage(picture, ...place);
   }
   if (scene.patches) paintPatches(pen, camera, scene.patches.list, outlines, !scene.window);
@@ -83,12 +84,12 @@ function label(pen, text, x, y, halo = INK) {
   pen.fillText(text, x, y);
 }
 
-/** Shapes are {points, closed, colour, text}, flat. One point is drawn as a ring. */
+/** Shapes are {points, closed, colour, text, radius}, flat. One point is drawn as a ring. */
 export function paintShapes(pen, camera, shapes) {
-  for (const { points, closed, text, colour = "#ff3b30" } of shapes) {
+  for (const { points, closed, text, radius = 8, colour = "#ff3b30" } of shapes) {
     const path = new Path2D();
     const pixels = points.map((point) => camera.toScreen(point));
-    if (pixels.length === 1) path.arc(...pixels[0], 8, 0, 2 * Math.PI);
+    if (pixels.length === 1) path.arc(...pixels[0], radius, 0, 2 * Math.PI);
     else for (const pixel of pixels) path.lineTo(...pixel);
     if (closed) path.closePath();
     for (const [strokeStyle, lineWidth] of [

@@ -1,14 +1,18 @@
-// Live plots: a value against the step, or a profile against the distance along a line.
+// Plots: a record's past, a live value against the step, or a profile against the distance along a line.
 //
 // A point set that declares a view `series(id)` keeps every step itself. Anything else is sampled by the console,
 // and drawn as dots, because what happened between them is unknown. Only the user closes a plot.
 
 import { paintChart } from "./chart.js";
-import { ACCENT } from "./colours.js";
+import { ACCENT, INK } from "./colours.js";
 import { byId, make, say, sheet } from "./dom.js";
-import { moment, number, quantity, shortfall, withUnit } from "./format.js";
+import { clip, moment, number, quantity, shortfall, withUnit } from "./format.js";
+import { distance } from "./gestures.js";
+import { hasSeries } from "./orders.js";
+import { dimOf } from "./plane.js";
 import { poll } from "./poll.js";
-import { along, pathOf, profileOf, tableOf } from "./results.js";
+import { Recorded, placesOf } from "./recorded.js";
+import { along, arrowAcross, pathOf, profileOf, tableOf } from "./results.js";
 import { saveButtons, stamped } from "./save.js";
 import { magnitudeName, magnitudes } from "./scene.js";
 import { encode } from "./wire.js";
@@ -16,38 +20,126 @@ import { encode } from "./wire.js";
 const COLOURS = [ACCENT, "#c2570c", "#17753f", "#8e3bb5", "#0b7a85", "#a3285f", "#7a6400", "#4a5568"];
 const SAMPLES_MAX = 500_000; // Past this, a plot drops its oldest tenth, and says so.
 const REST_MS = 400;
+const GAUGES_MAX = 2048; // that are drawn on the map
 
 export class Plots {
+  onRecord = () => {}; // It is given an object's name, a view's, and the texts of its arguments.
   #plots = [];
+  #objects = [];
+  #orders = [];
+  #gauges = []; // the places of recorded probes, as {spec, order, column, at}
   #begun = false;
 
   constructor(link, map) {
     Object.assign(this, { link, map });
-    map.onPick = (source) => this.add(source);
-    map.annotators.push((plane) => this.#plots.flatMap((plot) => plot.shapes(plane)));
+    map.onPick = (source, pixel) => this.add(this.#gaugeAt(pixel) ?? this.#recordOf(source) ?? source);
+    map.onScene = () => this.#plots.forEach((plot) => plot.mark(map.past));
+    map.annotators.push((plane) => [...this.#gaugeShapes(plane), ...this.#plots.flatMap((plot) => plot.shapes(plane))]);
   }
 
-  /** Starts with the first few points of a set that keeps series. */
-  async setObjects(objects) {
-    for (const plot of this.#plots) {
-      const { name, incarnation } = plot.curve.spec;
-      if (!objects.some((spec) => spec.name === name && spec.incarnation === incarnation)) plot.freeze();
+  /** What is plotted, as the address holds it. */
+  get sources() {
+    return this.#plots.filter((plot) => !plot.isFrozen).map(({ curve }) => curve.source);
+  }
+
+  /** Starts with the `sources` of an address, or else the first few recorded gauges, or points that keep series. */
+  async setObjects(objects, orders, sources) {
+    this.#objects = objects;
+    this.#orders = orders;
+    for (const plot of this.#plots.filter((each) => !each.isFrozen)) {
+      const { spec, order } = plot.curve;
+      // A name that is used again starts a new series, and the gateways no longer serve the old one.
+      if (order && orders.some(({ name, index }) => name === order.name && index !== order.index)) this.#remove(plot);
+      else if (!order && this.#specOf(spec.name)?.incarnation !== spec.incarnation) plot.freeze();
     }
-    const spec = objects.find((each) => each.kind === "points" && keepsSeries(each));
-    if (this.#begun || !spec) return;
-    const { result } = await this.link.query(spec.name, "layout", { limit: 3 });
-    this.#begun = true;
-    for (const id of result.value.id.data) this.add({ spec, id });
+    this.#gauges = orders.flatMap((order) => {
+      const spec = order.kind === "record" && this.#specOf(order.args.object);
+      return spec ? placesOf(order, spec).map((at, column) => ({ spec, order, column, at })) : [];
+    });
+    if (this.#begun) return;
+    const first = sources?.map((source) => this.#checked(source)) ?? (await this.#firstGauges());
+    this.#begun = Boolean(sources) || first.length > 0;
+    for (const source of first.filter(Boolean)) this.add(source);
   }
 
-  /** `source` is {spec, id, field?} for a point, {spec, field, at} for a place, or {spec, line} with its arguments. */
+  addRecord(order) {
+    const spec = this.#specOf(order.args.object);
+    if (spec) this.add({ spec, order });
+    byId("plots").lastElementChild.scrollIntoView({ block: "nearest" });
+  }
+
+  #specOf(name) {
+    return this.#objects.find((spec) => spec.name === name);
+  }
+
+  async #firstGauges() {
+    const spec = this.#objects.find((each) => each.traits.roams && keepsSeries(each));
+    if (this.#gauges.length || !spec) return this.#gauges.slice(0, 3);
+    const { result } = await this.link.query(spec.name, "layout", { limit: 3 });
+    return Array.from(result.value.id.data, (id) => ({ spec, id }));
+  }
+
+  /** An address may hold anything. Returns null unless this is a source that the run has. */
+  #checked({ object, record, column = 0, id, field, at, line, flux }) {
+    const order = this.#orders.find((each) => each.name === record && hasSeries(each));
+    const spec = this.#specOf(order ? order.args.object : object);
+    if (!spec || typeof (field ?? "") !== "string") return null;
+    if (order) return Number.isSafeInteger(column) && column >= 0 ? { spec, order, column } : null;
+    const isPoint = (point) => Array.isArray(point) && point.length === dimOf(spec) && point.every(Number.isFinite);
+    const { start, end, via = [] } = line ?? flux ?? {};
+    if (spec.traits.roams) return typeof id === "bigint" || Number.isInteger(id) ? { spec, id, field } : null;
+    if (!spec.traits.windows) return null;
+    if (isPoint(start) && isPoint(end) && Array.isArray(via)) return { spec, line, flux };
+    return isPoint(at) ? { spec, field, at } : null;
+  }
+
+  /** The record of just this point of a set. */
+  #recordOf({ spec, id, field }) {
+    const isOfIt = ({ object, view, args }) =>
+      object === spec.name &&
+      view === "values" &&
+      `${args.ids?.data ?? args.ids}` === `${id}` &&
+      args.field === (field ?? args.field);
+    const order = id !== undefined && this.#orders.find(({ kind, args }) => kind === "record" && isOfIt(args));
+    return order ? { spec, order } : null;
+  }
+
+  #gaugesIn(plane) {
+    return this.#gauges.slice(0, GAUGES_MAX).filter(({ spec }) => plane.suits(spec));
+  }
+
+  #gaugeShapes(plane) {
+    const pointed = this.#gaugeAt(this.map.gestures.pixel);
+    const shape = ({ at, order }) => ({
+      points: [plane.flatPoint(at)],
+      radius: 3,
+      colour: INK,
+      text: at === pointed?.at && clip(order.name, 40),
+    });
+    return this.#gaugesIn(plane).map(shape);
+  }
+
+  #gaugeAt(pixel) {
+    const { camera, plane } = this.map;
+    return pixel && this.#gaugesIn(plane).find(({ at }) => distance(camera.toScreen(plane.flatPoint(at)), pixel) < 7);
+  }
+
+  /**
+   * `source` is {spec, id, field?} for a point, {spec, field, at} for a place, {spec, order, column?} for a record, or
+   * {spec, line} or {spec, flux} with that view's arguments.
+   */
   add(source) {
-    const curve = source.line ? new Profile(source) : new Trace(source);
+    const curve = source.order
+      ? new Recorded(source, this.link)
+      : source.line
+        ? new Profile(source)
+        : new Trace(source);
     if (!curve.name || this.#plots.some((plot) => !plot.isFrozen && plot.curve.key === curve.key)) return;
     if (this.#plots.length === COLOURS.length)
       return say(byId("plots-problem"), `There is room for ${COLOURS.length} plots. Close one to add another.`);
     const colour = COLOURS.find((each) => !this.#plots.some((plot) => plot.colour === each));
-    const plot = new Plot(this.link, this.map, curve, colour, () => this.#remove(plot));
+    const plot = new Plot(this.link, this.map, curve, colour, () => this.#remove(plot), this.onRecord);
+    plot.mark(this.map.past);
     this.#plots.push(plot);
     byId("plots").append(plot.element);
     byId("plots").scrollLeft = byId("plots").scrollWidth;
@@ -82,14 +174,26 @@ class Trace {
   #wasGone = false;
   #lastAt = null; // where it was last seen
 
-  constructor({ spec, id, at, field }) {
-    field ||= keepsSeries(spec) ? null : Object.keys(spec.fields)[0];
-    Object.assign(this, { spec, id, field, place: at, at });
-    this.key = this.name;
+  constructor({ spec, id, at, field, flux }) {
+    this.source = { object: spec.name, id, at, field: field || undefined, flux };
+    field ||= flux ? "discharge" : keepsSeries(spec) ? null : Object.keys(spec.fields)[0];
+    Object.assign(this, { spec, id, field, flux, place: at, at });
+    this.key = flux ? encode(this.source) : this.name;
+  }
+
+  /** The view that would record it, with the texts of its arguments. */
+  get recordable() {
+    const { spec, id, place, flux } = this;
+    const field = this.field ?? Object.keys(spec.fields)[0];
+    if (id !== undefined) return field && ["values", { name: `${spec.name} ${id} ${field}`, field, ids: id }];
+    if (!flux) return place && ["probe", { name: `${field} at ${place.join(", ")}`, field, at: place.join(", ") }];
+    const texts = Object.entries(flux).map(([name, value]) => [name, Array.isArray(value) ? encode(value) : value]);
+    return ["flux", { name: "discharge", ...Object.fromEntries(texts) }];
   }
 
   get name() {
     const { spec, id, field, place } = this;
+    if (this.flux) return `discharge of ${this.flux.x}, ${this.flux.y}`;
     if (place) return `${spec.name} ${field} at ${place.map((value) => number(value, 12)).join(", ")}`;
     return field === undefined ? null : `${spec.name} ${id} ${magnitudeName(field ?? "", this.#columns)}`.trim();
   }
@@ -164,11 +268,16 @@ class Trace {
   }
 
   paths() {
+    if (this.flux) return [pathOf(this.flux), arrowAcross(pathOf(this.flux))];
     return this.at?.length ? [[this.at]] : [];
   }
 
   async #read(link) {
     const { spec, id, field, place } = this;
+    if (this.flux) {
+      const reply = await link.query(spec.name, "flux", this.flux);
+      return { reply, pairs: reply.missing.length ? [] : [[reply.step, ...numbersOf([reply.result.value])]] };
+    }
     if (place) {
       const reply = await link.query(spec.name, "probe", { field, at: place });
       return { reply, pairs: reply.result.mask ? [] : [[reply.step, ...numbersOf([reply.result.value])]] };
@@ -228,9 +337,10 @@ class Plot {
   isFrozen = false;
   #pointer = null;
   #picked = null;
+  #past = null; // the reply of the recorded map that is shown
   #paintAgainAt = 0; // A long series is painted less often than it is read.
 
-  constructor(link, map, curve, colour, onClose) {
+  constructor(link, map, curve, colour, onClose, onRecord) {
     Object.assign(this, { curve, colour, canvas: make("canvas"), latest: make("output") });
     this.note = make("small", { hidden: true });
     const heading = (this.heading = make("b", { className: curve.line ? "wide" : "" }, curve.name));
@@ -239,6 +349,7 @@ class Plot {
     const saves = saveButtons({
       name: () => curve.reply && `${curve.name} step ${curve.reply.step}`,
       table: () => curve.table,
+      ready: () => curve.ready?.().catch((error) => (say(byId("plots-problem"), `Not saved: ${error.message}`), false)),
       picture: () => {
         const { name, reply, spec } = curve;
         const canvas = sheet();
@@ -246,7 +357,14 @@ class Plot {
         return { rows: [[name], [`${moment(reply, spec)}. ${shortfall(reply.missing)} ${curve.note}`]], canvas };
       },
     });
-    const caption = make("figcaption", {}, heading, close, this.latest, make("span", {}, ...saves), this.note);
+    if (curve.recordable) {
+      const title = "Have the run keep this at every step. Until then, only this page samples it.";
+      const onclick = () => onRecord(curve.spec.name, ...curve.recordable);
+      saves.unshift(make("button", { className: "steering", title, onclick }, "Record…"));
+    }
+    curve.control?.addEventListener("change", () => (this.poller.wake(), map.redraw()));
+    const buttons = make("span", {}, ...saves);
+    const caption = make("figcaption", {}, heading, close, curve.control ?? "", this.latest, buttons, this.note);
     this.element = make("figure", {}, caption, this.canvas);
     const point = (x) => ((this.#pointer = x), this.#paint(), map.redraw());
     this.canvas.onpointermove = (event) => point(event.offsetX);
@@ -269,6 +387,12 @@ class Plot {
     say(this.latest, `${this.curve.spec.name} was deleted`, "bad");
   }
 
+  mark(past) {
+    if (past?.step === this.#past?.step) return;
+    this.#past = past;
+    this.#paint();
+  }
+
   close() {
     this.poller.stop();
     this.watcher.disconnect();
@@ -285,7 +409,7 @@ class Plot {
     const words = await this.curve.update(feed);
     if (this.isFrozen) return REST_MS;
     say(this.note, this.curve.note, "warn");
-    const { missing, ended } = this.curve.reply;
+    const { missing = [], ended } = this.curve.reply ?? {};
     const hasGap = missing.length && this.curve.pairs.some(([, value]) => Number.isNaN(value));
     if (words) say(this.latest, hasGap ? `${words}, partly missing` : words, hasGap ? "bad" : "");
     else say(this.latest, missing.length ? "missing" : "nothing there", "bad");
@@ -296,8 +420,8 @@ class Plot {
   }
 
   get #series() {
-    const { pairs, across, reply } = this.curve;
-    return { pairs, across, unit: reply?.result.unit, colour: this.colour };
+    const { pairs, across, gaps, reply, unit = reply?.result.unit } = this.curve;
+    return { pairs, across, gaps, unit, colour: this.colour, mark: this.#past?.[across.name] };
   }
 
   #paint() {

@@ -23,7 +23,7 @@ export const isStockView = (spec, view) => spec.views[view].path.startsWith("liv
 export const pathOf = ({ start, via, end }) => [start, ...pointsOf(via, start.length), end];
 
 /** They may be given as one list of all their numbers. */
-function pointsOf(given, dim) {
+export function pointsOf(given, dim) {
   const numbers = isArray(given) ? Array.from(given.data, Number) : (given ?? []).flat();
   return Array.from({ length: numbers.length / dim }, (_, i) => numbers.slice(i * dim, (i + 1) * dim).map(Number));
 }
@@ -37,6 +37,12 @@ export function along(path, distance) {
     distance -= leg;
   }
   return path.at(-1);
+}
+
+/** An arrow from the middle of a flat path's first leg, towards the side to which a flux is positive. */
+export function arrowAcross([[x0, y0], [x1, y1]]) {
+  const at = (ahead, right) => [x0 + ahead * (x1 - x0) + right * (y1 - y0), y0 + ahead * (y1 - y0) - right * (x1 - x0)];
+  return [at(0.5, 0), at(0.5, 0.16), at(0.46, 0.1), at(0.5, 0.16), at(0.54, 0.1)];
 }
 
 export const lengthOf = (path) =>
@@ -54,7 +60,7 @@ const isDeclared = (name, { units }) => Object.hasOwn(units ?? {}, name);
 
 function unitOf(name, { spec, view, args, result }) {
   if (isDeclared(name, result)) return result.units[name];
-  if (name === "value") return result.unit;
+  if (name === "value" || (name === "forward" && view === "flux")) return result.unit;
   if (view && !isStockView(spec, view)) return ["position", "positions"].includes(name) ? spec.unit : "";
   if (PLACES.includes(name)) return spec.unit;
   if (name === "area") return spec.unit && spec.unit + (dimOf(spec) === 3 ? "³" : "²");
@@ -72,7 +78,7 @@ const isVia = (name, result) => name === "via" && isLine(result);
 /** The arrays that are as long as the first. Those among parameters are values of their own. */
 function columnsOf({ spec, result }) {
   const arrays = entriesOf(result).filter(([name, value]) => isArray(value) && !isVia(name, result));
-  return spec.kind === "parameters" ? [] : arrays.filter(([, { shape }]) => shape[0] === arrays[0][1].shape[0]);
+  return !spec.traits.spatial ? [] : arrays.filter(([, { shape }]) => shape[0] === arrays[0][1].shape[0]);
 }
 
 /** [name, value, unit] for all that isn't in the table. `answer` is {spec, view, args, result}. */

@@ -8,13 +8,12 @@ const LINE_PIXELS = 18;
 const EDGE_PIXELS = 10;
 const KEEP_MS = 60_000;
 
-/** A button for each kind of file. `name`, `table` and `picture` are asked at the click, or for a CSV once it is `ready`. */
+/** A button for each kind of file. `name`, `table` and `picture` are asked at the click, or for a CSV unless `ready` gives false. */
 export function saveButtons({ name, table, picture, ready }) {
   const button = (text, title, onclick) => make("button", { type: "button", title, onclick }, text);
   return [
     button("CSV", "Save the numbers as CSV", async () => {
-      await ready?.();
-      if (name()) download(`${name()}.csv`, csv(table()));
+      if ((await ready?.()) !== false && name()) download(`${name()}.csv`, csv(table()));
     }),
     button("PNG", "Save a picture", () => {
       const file = name();
@@ -78,7 +77,7 @@ function compose({ rows: [title, ...rows], canvas }) {
   return page;
 }
 
-function download(name, blob) {
+export function download(name, blob) {
   const href = URL.createObjectURL(blob);
   make("a", { href, download: name.replace(/[^\p{L}\p{N}.]+/gu, "-") }).click();
   setTimeout(() => URL.revokeObjectURL(href), KEEP_MS);

@@ -9,20 +9,18 @@ const PATCHES_MAX = 4000;
 const POINTS_MAX = 10_000;
 const MARKS_MAX = 500; // of each point set that is drawn over another object
 
-/** Whether it is made of cells, be they in boxes or not, and so has windows and lines. */
-export const hasCells = (spec) => ["mesh", "unstructured"].includes(spec?.kind);
-
-/** `wish` is {spec, field, plane, box, pixelsPerUnit, outlines, overlays, tolerance}. */
+/** `wish` is {spec, field, plane, box, pixelsPerUnit, outlines, overlays, tolerance}, and a `backdrop` to add the whole domain. */
 export async function fetchScene(link, wish) {
   const { spec, field, outlines, overlays } = wish;
-  const isMesh = hasCells(spec);
+  const isMesh = spec.traits.windows;
   const wanted = [
     isMesh && field ? windowLayer(wish) : isMesh ? null : pointsLayer(spec, field, wish, POINTS_MAX),
-    spec.kind === "mesh" && (outlines || !field) ? patchesLayer(wish) : null,
+    spec.traits.boxes && (outlines || !field) ? patchesLayer(wish) : null,
+    isMesh && field && wish.backdrop ? windowLayer({ ...wish, ...wish.backdrop }) : null,
     ...overlays.map((other) => pointsLayer(other, null, wish, MARKS_MAX)),
   ];
   const replies = await link.queryAll(wanted.filter(Boolean).map((layer) => layer.question));
-  const [main, patches, ...marks] = wanted.map((layer) => layer?.read(replies.shift()));
+  const [main, patches, backdrop, ...marks] = wanted.map((layer) => layer?.read(replies.shift()));
   const layers = [main, patches, ...marks].filter(Boolean);
   const gaps = new Map(
     layers
@@ -31,7 +29,8 @@ export async function fetchScene(link, wish) {
       .map((gap) => [gap.node, gap]),
   );
   const pointSets = isMesh ? marks : [main, ...marks];
-  return { ...wish, main: layers[0], window: isMesh ? main : null, patches, pointSets, missing: [...gaps.values()] };
+  const missing = [...gaps.values()];
+  return { ...wish, main: layers[0], window: isMesh ? main : null, backdrop, patches, pointSets, missing };
 }
 
 /** How far a window's samples may be off without that showing. It is a power of two, so it seldom changes. */
@@ -44,8 +43,10 @@ export function unseenError({ values, mask }, { low, high }) {
 /** The box, widened to whole blocks of finest cells, so that samples stay put while the map is panned. */
 function lattice({ spec, plane, box, pixelsPerUnit }) {
   const domain = plane.flatBox(spec.domain);
-  const size = Math.max(1 / pixelsPerUnit, Math.sqrt(((box[2] - box[0]) * (box[3] - box[1])) / SAMPLES_MAX));
+  const [width, height] = pixelsPerUnit.map((scale, i) => scale * (box[i + 2] - box[i]));
+  const pixels = Math.max(1, Math.sqrt((width * height) / SAMPLES_MAX)); // along a sample's side
   const [across, up] = finestCell(spec, plane).map((cell, i) => {
+    const size = pixels / pixelsPerUnit[i];
     if (!cell) return evenSamples(box[i], box[i + 2], Number(size.toPrecision(2)));
     const step = cell * Math.max(1, Math.round(size / cell));
     const first = Math.floor((box[i] - domain[i]) / step);
@@ -78,11 +79,12 @@ function windowLayer(wish) {
   const slice = dimOf(spec) === 3 ? { axis: plane.axis, offset: plane.offset } : {};
   const rounding = tolerance ? { tolerance, dtype: "float32" } : {};
   const args = { field, region: plane.box(spec, flat), shape, ...slice, ...rounding };
-  const read = (reply) => {
-    const { value, mask, unreachable, extent } = reply.result;
-    return { reply, args, value, values: value.data, mask: mask?.data, unreachable: unreachable?.data, extent };
-  };
-  return { question: { object: spec.name, view: "window", args }, read };
+  return { question: { object: spec.name, view: "window", args }, read: readWindow };
+}
+
+export function readWindow(reply) {
+  const { value, mask, unreachable, extent } = reply.result;
+  return { reply, value, values: value.data, mask: mask?.data, unreachable: unreachable?.data, extent };
 }
 
 function patchesLayer({ spec, plane, box }) {
@@ -149,12 +151,13 @@ export const holds = ([u0, v0, u1, v1], [u, v]) => u0 <= u && u < u1 && v0 <= v 
  * The window's sample at a flat point, or null outside it. Its `value` is null if it is missing. A sample may be many
  * cells wide, so its `place` is in the finest cell that was read: the point itself, or else that cell's centre.
  */
-export function sampleAt({ spec, plane, window: { value, mask, unreachable, extent, reply } }, at) {
+export function sampleAt({ spec, plane, isStored, window: { value, mask, unreachable, extent, reply } }, at) {
   if (!holds(extent, at)) return null;
   const [domain, cells] = [plane.flatBox(spec.domain), finestCell(spec, plane)];
   const [across, up] = value.shape.toReversed().map((samples, i) => {
     const step = (extent[i + 2] - extent[i]) / samples;
     const index = Math.min(samples - 1, Math.floor((at[i] - extent[i]) / step));
+    if (!cells[i] && isStored) return { index, place: Number((extent[i] + (index + 0.5) * step).toPrecision(12)) };
     if (!cells[i]) {
       const even = Number(step.toPrecision(2));
       return { index, place: Number(((Math.round(extent[i] / even + 0.5) + index) * even).toPrecision(14)) };
@@ -165,5 +168,6 @@ export function sampleAt({ spec, plane, window: { value, mask, unreachable, exte
   });
   const i = up.index * value.shape[1] + across.index;
   const isLost = Boolean(unreachable ? unreachable[i] : reply.missing.length);
-  return { place: [across.place, up.place], value: mask?.[i] ? null : value.data[i], isLost };
+  const isToCome = Boolean(mask?.[i] && !reply.result.mask?.data[i]); // in a track of first times
+  return { place: [across.place, up.place], value: mask?.[i] ? null : value.data[i], isLost, isToCome };
 }

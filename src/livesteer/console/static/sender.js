@@ -17,7 +17,7 @@ const ABANDONED_MS = 10_000; // without a touch, after which a command's tab cou
 const OVERTAKEN = "its tab was closed, reloading, asleep or signed out for 10 s while another tab had a later command";
 
 const newName = () => [...crypto.getRandomValues(new Uint32Array(4))].map((it) => it.toString(16)).join("-");
-const nameOf = ({ object, command }) => `${object}.${command}`;
+const nameOf = ({ object, command }) => (object ? `${object}.${command}` : command);
 const inFull = (request) =>
   [nameOf(request), ...Object.entries(request.args).map(([name, value]) => `${name}=${brief(value)}`)].join(" ");
 const contentOf = ({ object, command, args }) => encode([object, command, args]);
@@ -40,16 +40,17 @@ export class Sender {
     return Boolean(this.#unsent);
   }
 
-  /** Resolves to whether the command was logged. Throws if it is not even tried. */
-  async send(spec, command, args) {
+  /** Resolves to whether the command was logged. Throws if it is not even tried. `call` is part of a Submit. */
+  async send(call, timeUnit) {
+    if (this.busy) throw new Error("Not sent: an earlier command is still being sent");
     const client = newName();
     const seen = this.link.shown;
-    const request = { client, seq: 1, object: spec.name, incarnation: spec.incarnation, command, args, seen };
+    const request = { client, seq: 1, ...call, seen };
     encodeMessage({ ...request, room: " ".repeat(1024) }); // Whatever is added, it must be possible to withdraw it.
     for (const [index, content] of this.#awaited)
       if (content === contentOf(request)) throw new Error(`Not sent again: the same command is waiting as #${index}`);
     const { run_id, user, position } = this.link.session;
-    const unsent = { run_id, user, request, timeUnit: spec.time_unit, inDoubt: false, position };
+    const unsent = { run_id, user, request, timeUnit, inDoubt: false, position };
     return this.#deliver(unsent, () => outbox.add({ run_id, user, request }));
   }
 
@@ -169,7 +170,11 @@ export class Sender {
       const outcome = await this.#outcome(index, request, tell);
       if (outcome.step !== null && outcome.status !== "skipped") this.link.noteApplied(index);
       const { text, clock, tone, detail } = fate(outcome, timeUnit);
-      tell(`#${index} ${text}${clock && `, ${clock}`}${detail && `: ${detail}`}`, tone, true);
+      tell(
+        `#${index} ${request.object ? "" : `${request.command} `}${text}${clock && `, ${clock}`}${detail && `: ${detail}`}`,
+        tone,
+        true,
+      );
     } finally {
       this.link.removeEventListener("resumed", waiting);
       this.#awaited.delete(index);

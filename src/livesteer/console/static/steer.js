@@ -6,9 +6,11 @@ import { Fates } from "./fates.js";
 import { Form } from "./form.js";
 import { moment, shortfall } from "./format.js";
 import { poll } from "./poll.js";
+import { RunForm, runCommands } from "./runforms.js";
 import { Sender } from "./sender.js";
 import { encode } from "./wire.js";
 
+const NOT_NUMBERS = ["layout", "rows", "totals"];
 const PAUSE_MS = 600; // after a command, so that a second click or key press in haste sends nothing
 
 export class Steer {
@@ -19,6 +21,7 @@ export class Steer {
   #built = ""; // the declaration that the form was made from
   #turn = 0; // An answer is shown only if nothing has been changed or asked since its question.
   #paused = false;
+  #isReading = false; // a file, for the command that is about to be sent
 
   constructor(link, map, onApplied) {
     Object.assign(this, { link, map, answer: new Answer(map) });
@@ -36,6 +39,8 @@ export class Steer {
     byId("steer").onkeydown = (event) => void (event.repeat && event.key === "Enter" && event.preventDefault());
     byId("send").onclick = (event) => void (event.detail > 1 && this.#form?.isCommand && event.preventDefault());
     byId("withdraw").onclick = () => this.sender.withdraw();
+    byId("last-kept").onclick = () => this.#submit(true);
+    byId("discharge").onclick = () => this.#measureDischarge();
     map.annotators.push((plane) => this.#form?.shapes(plane) ?? []);
     this.poller = poll(link, 1000, () => this.#showValues());
   }
@@ -57,22 +62,86 @@ export class Steer {
     this.#enable();
   }
 
+  /** Shows a form, filled in with `texts`, for the user to send. With no `object`, the chosen one stays. */
+  open(object, action, texts = {}) {
+    if (object || !this.#spec) byId("target").value = object ?? this.#objects[0]?.name;
+    this.#offerActions();
+    byId("action").value = action;
+    this.#build(new Map(Object.entries(texts).map(([name, text]) => [name, String(text)])));
+    this.#edited();
+    byId("steer").scrollIntoView({ block: "nearest" });
+    byId("steer").parentElement.animate({ background: ["#dcebfb", "white"] }, 900);
+  }
+
+  /** Starts the form's drawing of a point or a line. Resolves to whether the user finished it. */
+  draw(kind) {
+    return byId("arguments").querySelector(`[data-draws=${kind}]`)?.onclick();
+  }
+
+  /** Sends one of the run's own commands at once. `read` gives its arguments. */
+  async sendToRun(command, read) {
+    try {
+      await this.sender.send({ object: "", command, args: read() }, this.#objects[0]?.time_unit);
+    } catch (error) {
+      this.#fates.say(error.message, "bad");
+    }
+  }
+
+  /** Shows a record's reply as an answer: its newest, or that at a step. */
+  async showRecorded(name, step) {
+    this.#edited();
+    const turn = this.#turn;
+    try {
+      const { reply, question, spec } = await this.link.ask("ReadRecorded", { name, at_step: step });
+      if (turn !== this.#turn) return;
+      spec.traits = this.link.session.traits[spec.kind];
+      this.#fates.say(`The record “${name}”. ${moment(reply, spec)}.`, "quiet");
+      this.answer.show(spec, question.view, question.args, reply);
+    } catch (error) {
+      this.#fates.say(error.message, "bad");
+    }
+  }
+
+  /** The form shows what flows. Unless the mesh has the usual fields of a flood, that is left to the user. */
+  async #measureDischarge() {
+    const { name, fields } = this.map.spec;
+    const isUsual = ["depth", "u", "v"].every((field) => Object.hasOwn(fields, field));
+    if (this.#spec?.name !== name || byId("action").value !== "views/flux")
+      this.open(name, "views/flux", isUsual ? { x: "depth * u", y: "depth * v" } : { x: "", y: "" });
+    const form = this.#form;
+    if ((await this.draw("line")) && form === this.#form) this.#submit();
+  }
+
   get #spec() {
     return this.#objects.find((spec) => spec.name === byId("target").value);
   }
 
   #offerActions() {
-    const options = (kind) => Object.keys(this.#spec?.[kind] ?? {}).map((name) => new Option(name, `${kind}/${name}`));
-    byId("action").replaceChildren(
-      make("optgroup", { label: "Commands" }, ...options("commands")),
-      make("optgroup", { label: "Views" }, ...options("views")),
-    );
+    const spec = this.#spec;
+    const views = Object.keys(spec?.views ?? {});
+    const groups = [
+      ["Commands", "commands", Object.keys(spec?.commands ?? {})],
+      ["Views", "views", views],
+      ["For the run", "run", spec ? Object.keys(runCommands(spec, this.link.status?.may_pause)) : []],
+      ["Record a view", "record", views, "record "],
+      [
+        "Set an alarm",
+        "alarm",
+        views.filter((view) => spec.traits.spatial && !NOT_NUMBERS.includes(view)),
+        "alarm on ",
+      ],
+    ];
+    const group = ([label, kind, names, verb = ""]) =>
+      make("optgroup", { label }, ...names.map((name) => new Option(verb + name, `${kind}/${name}`)));
+    byId("action").replaceChildren(...groups.filter(([, , names]) => names.length).map(group));
     this.#built = encode(this.#spec);
   }
 
   #build(texts = null) {
     const [, kind, name] = byId("action").value.match(/^(\w+)\/(.*)$/s) ?? [];
-    const form = (this.#form = kind ? new Form(this.#spec, kind, name, this.map, this.#places) : null);
+    const given = [this.#spec, kind, name, this.map, this.#places];
+    const isDeclared = ["commands", "views"].includes(kind);
+    const form = (this.#form = isDeclared ? new Form(...given) : kind ? new RunForm(...given, this.#objects) : null);
     if (form && texts) form.texts = texts;
     byId("arguments").replaceChildren(...(form?.rows ?? []));
     byId("doc").textContent = (form?.declared.doc ?? "").split("\n\n")[0];
@@ -87,9 +156,10 @@ export class Steer {
   #edited(keepsFate = false) {
     this.#turn++;
     this.answer.clear();
+    byId("last-kept").hidden = true;
     if (this.#forbidden) this.#fates.say("Your token may only watch.", "quiet");
     else if (!keepsFate) this.#fates.say("");
-    const everywhere = this.#spec?.kind === "points" ? "every point" : "the whole domain";
+    const everywhere = this.#spec?.traits.roams ? `every ${this.#spec.traits.item}` : "the whole domain";
     say(byId("reach"), this.#form?.boundless ? `With no region, this goes to ${everywhere}.` : "", "warn");
     this.map.redraw();
   }
@@ -99,7 +169,7 @@ export class Steer {
   }
 
   #enable() {
-    const held = this.#form?.isCommand && (this.sender.busy || this.#paused);
+    const held = this.#form?.isCommand && (this.sender.busy || this.#paused || this.#isReading);
     byId("arguments").disabled = this.#forbidden;
     byId("action").disabled = !this.#spec;
     byId("send").disabled = !this.#form || !this.#spec || this.#forbidden || held;
@@ -111,31 +181,40 @@ export class Steer {
     if (form?.keeps) form.showValues((await this.link.query(form.spec.name, "values")).result.value ?? {});
   }
 
-  async #submit() {
+  async #submit(lastKept = false) {
     if (byId("send").disabled) return;
     const [form, turn] = [this.#form, ++this.#turn];
     this.answer.clear();
+    byId("last-kept").hidden = true;
     try {
-      await (form.isCommand ? this.#command(form, form.read()) : this.#ask(form, form.read(), turn));
+      await (form.isCommand ? this.#command(form) : this.#ask(form, form.read(), turn, lastKept));
     } catch (error) {
+      const mayBeStopped = ["rank_died", "unavailable"].includes(error.code) && this.link.up;
+      if (turn === this.#turn) byId("last-kept").hidden = form.isCommand || lastKept || !mayBeStopped;
       if (form.isCommand || turn === this.#turn) this.#fates.say(error.message, "bad");
     }
   }
 
-  async #command(form, args) {
-    const { texts } = form;
+  async #command(form) {
+    const [{ texts }, reading] = [form, form.call(this.link)];
+    this.#isReading = true;
+    this.#enable();
+    const call = await Promise.resolve(reading).finally(() => ((this.#isReading = false), this.#enable()));
     this.#paused = true;
     setTimeout(() => ((this.#paused = false), this.#enable()), PAUSE_MS);
-    if ((await this.sender.send(form.spec, form.name, args)) && form.keeps) form.clear(texts);
+    if ((await this.sender.send(call, form.spec.time_unit)) && form.keeps) form.clear(texts);
   }
 
-  async #ask(form, args, turn) {
+  async #ask(form, args, turn, lastKept) {
     this.#fates.say("Asking…", "quiet");
-    const reply = await this.link.query(form.spec.name, form.name, args, 10);
+    const [reply] = lastKept
+      ? await this.link.queryAll([{ object: form.spec.name, view: form.name, args }], 10)
+      : [await this.link.query(form.spec.name, form.name, args, 10)];
     if (turn !== this.#turn) return;
     const { spec, name } = form;
-    this.#fates.say(`${moment(reply, spec)}. ${shortfall(reply.missing)}`, reply.missing.length ? "bad" : "quiet");
+    const when = moment(reply, spec) + (lastKept ? ", the last that was kept" : "");
+    this.#fates.say(`${when}. ${shortfall(reply.missing)}`, reply.missing.length ? "bad" : "quiet");
     this.answer.show(spec, name, args, reply);
-    if (form.isLine) this.map.onPick({ spec, line: args });
+    if (form.isLine && !lastKept) this.map.onPick({ spec, [name]: args });
   }
 }

@@ -52,6 +52,16 @@ export function encodeMessage(message) {
   return text;
 }
 
+/** A file's or blob's bytes, as JSON carries them. */
+export function toBase64(blob) {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(reader.result.split(",")[1] ?? "");
+    reader.onerror = () => reject(new Error("The file can't be read, or has changed. Choose it again"));
+    reader.readAsDataURL(blob);
+  });
+}
+
 export function parse(text, revive = (value) => value) {
   const mark = (token, fraction, exponent) =>
     Number.isInteger(+token) && (fraction || exponent || !Number.isSafeInteger(+token)) ? `"${MARK}${token}"` : token;

@@ -1,0 +1,51 @@
+// The page's address says what is shown, so that it can be reloaded, bookmarked or sent to a colleague.
+//
+// It never holds a secret, and nothing in it can send a command. What can't be read in it is passed over.
+
+import { encode, parse } from "./wire.js";
+
+const WRITE_MS = 400; // Browsers limit how often an address may change.
+const TEXTS = ["object", "field", "track", "record", "axis", "outlines", "palette", "low", "high"];
+const NUMBERS = ["step", "layer", "x", "y", "zoom"];
+const FLAGS = ["when", "stretch", "bare"];
+
+/** The view in the address, or null if it has none. */
+export function viewInAddress() {
+  const given = new URLSearchParams(location.hash.slice(1));
+  if (!given.has("object")) return null;
+  const numbers = NUMBERS.map((name) => [name, Number(given.get(name) || NaN)]);
+  return Object.fromEntries([
+    ...TEXTS.filter((name) => given.has(name)).map((name) => [name, given.get(name)]),
+    ...numbers.filter(([name, value]) => (name === "step" ? Number.isSafeInteger : Number.isFinite)(value)),
+    ...FLAGS.map((name) => [name, given.has(name)]),
+    ["plots", listIn(given.get("plots"))],
+  ]);
+}
+
+function listIn(text) {
+  try {
+    const list = parse(text ?? "");
+    return Array.isArray(list) ? list.filter(Boolean) : null;
+  } catch {
+    return null;
+  }
+}
+
+export function writeAddress(view) {
+  const { plots, ...others } = view ?? {};
+  const given = Object.entries({ ...others, plots: plots && encode(plots) });
+  const fields = new URLSearchParams(given.filter(([, value]) => value || value === 0));
+  const hash = String(fields) && `#${fields}`;
+  if (hash !== location.hash) history.replaceState(null, "", location.pathname + hash);
+}
+
+/** `viewOf` gives the view, or null while there is none. */
+export function keepAddress(viewOf) {
+  let written = location.hash;
+  setInterval(() => {
+    // An address that the user has just entered must last until its event has come.
+    const view = location.hash === written && viewOf();
+    if (view) writeAddress(view);
+    written = location.hash;
+  }, WRITE_MS);
+}

@@ -1,0 +1,46 @@
+// The map, for a GIS: contours of the picture that is shown, and an address for live tiles.
+
+import { byId, say } from "./dom.js";
+import { number, ticks } from "./format.js";
+import { download } from "./save.js";
+import { readStructure } from "./typed.js";
+import { toBase64 } from "./wire.js";
+
+export function offerGis(link, map) {
+  const attempt = (work) => async (event) => {
+    event.preventDefault();
+    say(byId("gis-problem"), "");
+    await work().catch((error) => say(byId("gis-problem"), error.message, "bad"));
+  };
+  byId("open-gis").onclick = () => {
+    const { low = 0, high = 1 } = map.scale ?? {};
+    const levels = ticks(low, high, 5).filter(([value]) => low < value && value < high);
+    byId("levels").value = levels.map(([, text]) => text).join(", ");
+    byId("tiles").hidden = true;
+    say(byId("gis-problem"), "");
+    byId("tiling").hidden = !map.spec.crs || map.isStored;
+    byId("tile-limits").textContent = `${number(low)} to ${number(high)}`;
+    byId("ask-tiles").onclick = attempt(() => showTiles(link, map, [low, high]));
+    byId("gis").showModal();
+  };
+  byId("contouring").onsubmit = attempt(() => saveContours(link, map));
+  byId("close-gis").onclick = () => byId("gis").close();
+}
+
+async function saveContours(link, map) {
+  const levels = readStructure("levels", byId("levels").value, true);
+  const { spec, field, plane, window } = (await map.exactScene()) ?? {};
+  if (!window || plane.axis !== "z") throw new Error("Contours need a map of a field in x and y");
+  const { step, time, missing, result } = window.reply;
+  const values = Float64Array.from(window.values, (value, i) => (window.mask?.[i] ? NaN : Number(value)));
+  const picture = { data: await toBase64(new Blob([values])), columns: window.value.shape[1], extent: window.extent };
+  const facts = { field, step, time: Number(time), unit: result.unit ?? "", complete: !missing.length };
+  const asked = { object: spec.name, levels, lines: byId("lines").checked, ...picture, ...facts };
+  const text = await link.post("console/contours", asked);
+  download(`${spec.name} ${field} step ${step}.geojson`, new Blob([text], { type: "application/geo+json" }));
+}
+
+async function showTiles(link, map, limits) {
+  const { path } = await link.ask("AskTiles", { object: map.spec.name, field: map.layers.choice.field, limits });
+  Object.assign(byId("tiles"), { hidden: false, value: location.origin + path }).select();
+}

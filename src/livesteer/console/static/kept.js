@@ -1,0 +1,139 @@
+// The panel of what the run keeps, and the banner of alarms that have fired.
+//
+// Its buttons only fill in the form, so that every command is seen before it is sent.
+
+import { byId, make, say } from "./dom.js";
+import { clip, count, number } from "./format.js";
+import { hasSeries, isRecordedMap, orderWords } from "./orders.js";
+import { dimOf } from "./plane.js";
+import { poll } from "./poll.js";
+import { followable } from "./runforms.js";
+
+const ROWS_MAX = 50;
+const NAMED_MAX = 3; // of the alarms in the banner
+const MAP_SAMPLES = 10_000;
+const MAP_APART_S = 2;
+const NOUNS = { alarm: "alarm", track: "track", record: "record", define: "field" };
+
+export class Kept {
+  #objects = [];
+  #orders = [];
+  #alarms = new Map(); // by the index of the order
+  #shown = "";
+
+  constructor(link, map, plots, steer) {
+    Object.assign(this, { link, map, plots, steer });
+    const onFailure = (error) => say(byId("kept-problem"), `Alarms are not updating: ${error.message}`, "bad");
+    this.poller = poll(link, 1000, () => this.#readAlarms(), onFailure);
+    byId("kept-filter").oninput = () => this.#show();
+    for (const button of document.querySelectorAll("[data-keep]"))
+      button.onclick = () => this.#begin(button.dataset.keep);
+  }
+
+  setObjects(objects, orders) {
+    this.#objects = objects;
+    this.#orders = Object.keys(NOUNS).flatMap((kind) => orders.filter((order) => order.kind === kind));
+    for (const button of byId("keeping").children) button.hidden = !this.#objectFor(button.dataset.keep);
+    this.#show();
+    this.poller.wake();
+  }
+
+  async #readAlarms() {
+    const orders = this.#orders.filter(({ kind }) => kind === "alarm");
+    const { alarms } = orders.length ? await this.link.ask("ListAlarms") : { alarms: [] };
+    this.#alarms = new Map(orders.map(({ index, name }) => [index, alarms.find((alarm) => alarm.name === name)]));
+    say(byId("kept-problem"), "");
+    this.#show();
+  }
+
+  #show() {
+    const wanted = byId("kept-filter").value.toLowerCase();
+    const orders = this.#orders.filter(({ name }) => name.toLowerCase().includes(wanted));
+    const rows = orders.slice(0, ROWS_MAX).map((order) => this.#row(order));
+    if (orders.length > ROWS_MAX) rows.push(make("li", { className: "quiet" }, `and ${orders.length - ROWS_MAX} more`));
+    const shown = rows.map((row) => row.title + row.textContent).join();
+    if (shown !== this.#shown) byId("kept").replaceChildren(...rows);
+    this.#shown = shown;
+    byId("kept-filter").hidden = !wanted && this.#orders.length <= ROWS_MAX;
+    const fired = [...this.#alarms.values()].filter((alarm) => alarm?.fired).sort((a, b) => b.step - a.step);
+    const words = fired.slice(0, NAMED_MAX).map((alarm) => `Alarm “${clip(alarm.name, 40)}” ${stateOf(alarm)}.`);
+    if (fired.length > NAMED_MAX) words.push(`${fired.length - NAMED_MAX} more fired earlier.`);
+    if (byId("alarms").textContent !== words.join(" ")) say(byId("alarms"), words.join(" "));
+  }
+
+  #row(order) {
+    const { kind, name, args, index, user, step } = order;
+    const [alarm, words] = [this.#alarms.get(index), clip(orderWords(order, this.#objects[0]?.time_unit), 300)];
+    const forget = () => this.steer.open(null, "run/forget", { name });
+    const line = make(
+      "div",
+      {},
+      make("span", { className: "kind" }, NOUNS[kind]),
+      make("button", { className: "link name", onclick: () => this.#reveal(order) }, name),
+      make("span", { className: "quiet words" }, words.replace(`${args.object}.`, "")),
+      make("button", { className: "link steering", onclick: forget, ariaLabel: `Forget ${name}` }, "Forget…"),
+    );
+    const state = alarm ? [make("div", { className: alarm.fired ? "bad" : "good" }, stateOf(alarm))] : [];
+    return make("li", { title: `#${index}, by ${user}, since step ${step}: ${words}` }, line, ...state);
+  }
+
+  #reveal(order) {
+    const { kind, name, args } = order;
+    if (kind === "define") this.map.show({ object: args.object, field: name });
+    else if (kind === "track") this.map.show({ object: args.object, track: name });
+    else if (isRecordedMap(order)) {
+      const { field, axis = "z" } = args.args;
+      this.map.show({ object: args.object, field, axis, record: name, step: order.step });
+    } else if (hasSeries(order)) this.plots.addRecord(order);
+    else this.steer.showRecorded(name, this.map.timeline.step);
+  }
+
+  #objectFor(what) {
+    if (what === "forcing") return this.#objects.find((spec) => followable(spec).length);
+    return [this.map.spec, ...this.#objects].find((spec) =>
+      ["alarm", "field"].includes(what) ? spec?.traits.spatial : spec?.traits.windows,
+    );
+  }
+
+  #begin(what) {
+    const { map, steer } = this;
+    const spec = this.#objectFor(what);
+    const open = (action, texts) => steer.open(spec.name, action, texts);
+    if (what === "forcing") return open("run/follow");
+    if (what === "field") return open("run/define");
+    if (spec !== map.spec) map.show({ object: spec.name });
+    const { field } = map.layers.choice;
+    const named = (name) => ({ name: this.#freeName(name), field });
+    const every = Math.max(1, Number((MAP_APART_S / (this.link.status?.step_s || 1)).toPrecision(1)) | 0);
+    const condition = /[<>=]/.test(field) ? field : `${field} > 0.05`;
+    if (what === "alarm") open("alarm/max", named(`${field} alarm`));
+    if (what === "map") open("record/window", { ...named(`${field} map`), ...this.#window(), every });
+    if (what === "peak") open("run/track", { ...named(`peak ${field}`), ...this.#window(), how: "max" });
+    if (what === "arrival")
+      open("run/track", { ...named("arrival"), ...this.#window(), how: "first", field: condition });
+    if (what === "gauge") (open("record/probe", named(`${field} gauge`)), steer.draw("point"));
+  }
+
+  /** The arguments of a window of what is in sight, with square samples. */
+  #window() {
+    const { spec, camera, plane } = this.map;
+    const box = camera.visible.map((edge) => Number(edge.toPrecision(9)));
+    const [, , width, height] = camera.rectangle(box);
+    const shape = [height / width, width / height].map((ratio) => Math.ceil(Math.sqrt(MAP_SAMPLES * ratio) / 10) * 10);
+    const region = camera.zoom > 1 ? plane.box(spec, box).join(", ") : "";
+    return { region, shape: shape.join(", "), ...(dimOf(spec) === 3 && { axis: plane.axis, offset: plane.offset }) };
+  }
+
+  #freeName(wish) {
+    const taken = new Set(this.#orders.map(({ name }) => name));
+    let name = wish;
+    for (let n = 2; taken.has(name); n++) name = `${wish} ${n}`;
+    return name;
+  }
+}
+
+function stateOf({ fired, step, value, steps_missed, index }) {
+  const missed = steps_missed ? `; ${count(steps_missed, "step")} could not be tested` : "";
+  if (!fired) return `armed${missed}`;
+  return `fired at step ${step}, with ${number(value, 6)}${index ? `, and sent #${index}` : ""}${missed}`;
+}

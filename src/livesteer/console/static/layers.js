@@ -1,0 +1,62 @@
+// The choice of what the map shows: a field, an expression, or what a track has kept.
+
+import { byId, make } from "./dom.js";
+import { FieldChoice } from "./expression.js";
+import { clip } from "./format.js";
+import { isRecordedMap, trackWords } from "./orders.js";
+
+export const firstField = (spec) => (Object.hasOwn(spec.fields, "depth") ? "depth" : Object.keys(spec.fields)[0]);
+
+export class Layers {
+  choice = { field: "" }; // or {field, track, isWhen}, where `track` is an order
+  #control = new FieldChoice(byId("field"), byId("expression"));
+  #spec = null;
+  #offered = "";
+
+  constructor(onChange) {
+    byId("field").onchange = byId("expression").onchange = () => {
+      const [{ track, isWhen }] = byId("field").selectedOptions;
+      if (!this.#control.text) return;
+      this.choice = track ? { field: track.args.field, track, isWhen } : { field: this.#control.text };
+      onChange();
+    };
+  }
+
+  /** Returns whether the choice had to change. */
+  offer(spec, orders) {
+    const own = orders.filter(({ args }) => args.object === spec?.name);
+    const fields = Object.keys(spec?.fields ?? {});
+    const names = [...new Set([...fields, ...own.filter(isRecordedMap).map(({ args }) => args.args.field)])];
+    const tracks = own.filter(({ kind }) => kind === "track");
+    const offered = JSON.stringify([spec?.name, names, tracks.map(({ index }) => index)]);
+    if (offered === this.#offered) return false;
+    const [old, before] = [this.#spec, this.choice];
+    this.#spec = spec;
+    this.#offered = offered;
+    const kept = tracks.length ? [make("optgroup", { label: "Over time" }, ...tracks.flatMap(optionsOf))] : [];
+    this.#control.offer([...names.map((name) => new Option(name, name)), ...kept], fields);
+    const isLost = old?.name !== spec?.name || Object.hasOwn(old?.fields ?? {}, before.field);
+    const field = isLost && !fields.includes(before.field) ? "" : before.field;
+    this.choose({ field, track: before.track?.name, isWhen: before.isWhen });
+    return this.choice.field !== before.field || this.choice.track?.index !== before.track?.index;
+  }
+
+  /** `track` is a name. If the run has no such track, the field is shown. */
+  choose({ field, track, isWhen = false }) {
+    const option = [...byId("field").options].find((it) => it.track && it.track.name === track && it.isWhen === isWhen);
+    if (option) {
+      this.#control.pick(option);
+      this.choice = { field: option.track.args.field, track: option.track, isWhen };
+    } else {
+      this.choice = { field: field || (this.#spec && firstField(this.#spec)) || "" };
+      this.#control.text = this.choice.field;
+    }
+  }
+}
+
+function optionsOf(track) {
+  return (["max", "min"].includes(track.args.how) ? [false, true] : [false]).map((isWhen) => {
+    const option = new Option(clip(`${trackWords(track, isWhen)} (${track.name})`, 80));
+    return Object.assign(option, { value: `${isWhen ? "when" : "track"}/${track.name}`, track, isWhen });
+  });
+}

@@ -1,0 +1,42 @@
+// What the run keeps under a name: definitions, tracks, records and alarms. An order is {index, kind, name, args, ...}.
+
+import { EVERY_DIGIT, brief, number, quantity } from "./format.js";
+
+const WITHOUT_SERIES = ["window", "layout", "rows", "totals"];
+
+export const orderOf = ({ index, step, command: { name: kind, args, user } }) => ({
+  index,
+  step,
+  kind,
+  args,
+  user,
+  name: args.name,
+});
+
+export const isRecordedMap = ({ kind, args }) =>
+  kind === "record" && args.view === "window" && typeof args.args.field === "string";
+
+/** Whether its values can be plotted against time. */
+export const hasSeries = ({ kind, args }) => ["record", "alarm"].includes(kind) && !WITHOUT_SERIES.includes(args.view);
+
+export function trackWords({ args: { how, field } }, isWhen = false) {
+  const words = { max: "greatest", min: "least", first: "first time that", duration: "time for which" }[how];
+  return `${isWhen ? "time of " : ""}${words} ${field}`;
+}
+
+export function argumentWords(args, digits = EVERY_DIGIT) {
+  const given = Object.entries(args).filter(([, value]) => value !== null);
+  return given.map(([name, value]) => `${name}=${brief(value, digits)}`).join(" ");
+}
+
+/** What an order does. */
+export function orderWords({ kind, args }, timeUnit) {
+  if (kind === "define") return `= ${args.expression}`;
+  if (kind === "track") return trackWords({ args });
+  const { field, ...others } = args.args;
+  const view = [`${args.object}.${args.view}`, field, argumentWords(others)].filter(Boolean).join(" ");
+  const side = "above" in args ? "above" : "below";
+  if (kind === "alarm") return `${side} ${number(args[side], EVERY_DIGIT)}: ${view}`;
+  const apart = args.every_time ? quantity(args.every_time, timeUnit) : args.every > 1 ? `${args.every} steps` : "step";
+  return `${view}, every ${apart}`;
+}

@@ -1,0 +1,103 @@
+// The slider under the map. It goes through the recorded maps of the chosen field, and its right end is now.
+
+import { byId, offer, say } from "./dom.js";
+import { clip, quantity } from "./format.js";
+import { isRecordedMap } from "./orders.js";
+import { poll } from "./poll.js";
+import { Series } from "./series.js";
+
+const FRAMES_MAX = 300; // in a playing of the whole past
+
+export class Timeline {
+  record = null; // an order
+  step = null; // or null for now
+  isPlaying = false;
+  #records = [];
+  #series = null;
+  #timeUnit = "";
+
+  constructor(link, onMove) {
+    Object.assign(this, { link, onMove });
+    const onFailure = (error) => say(byId("past-note"), `Not updating: ${error.message}`, "bad");
+    this.poller = poll(link, 1500, () => this.#update(), onFailure);
+    byId("moment").oninput = () => this.#move(this.#rows[byId("moment").valueAsNumber]?.[0] ?? null);
+    byId("live").onclick = () => this.#move(null);
+    byId("play").onclick = () => this.#move(this.step ?? this.#rows[0]?.[0] ?? null, !this.isPlaying);
+    byId("record").onchange = () => (this.seek(byId("record").value, this.step), onMove());
+  }
+
+  /** Follows the map's choice. */
+  offer(spec, orders, { field, track }, axis) {
+    const fits = ({ args: { object, args } }) =>
+      object === spec?.name && args.field === field && (args.axis ?? "z") === axis;
+    this.#records = track ? [] : orders.filter(isRecordedMap).filter(fits);
+    this.#timeUnit = spec?.time_unit;
+    const names = this.#records.map(({ name }) => name);
+    offer(byId("record"), names);
+    byId("record").hidden = names.length < 2;
+    byId("timeline").hidden = !spec?.traits.windows || !field;
+    byId("past").hidden = !names.length;
+    byId("no-past").hidden = names.length > 0;
+    byId("record-map").hidden = Boolean(track);
+    byId("why-no-past").textContent = track
+      ? `This map covers the run since step ${track.step}.`
+      : `No past maps of ${clip(field, 40)} are being kept.`;
+    this.seek(byId("record").value, names.includes(this.record?.name) ? this.step : null);
+  }
+
+  seek(name, step = null) {
+    const record = this.#records.find((order) => order.name === name) ?? this.#records[0] ?? null;
+    if (record?.index !== this.record?.index) this.#series = record && new Series(this.link, record.name);
+    this.record = record;
+    this.step = record && step;
+    this.isPlaying &&= this.step !== null;
+    byId("record").value = record?.name;
+    this.#show();
+    this.poller.wake();
+  }
+
+  /** The step to ask the record for, which is never before its first. */
+  get wanted() {
+    return Math.max(this.step, this.#rows[0]?.[0] ?? this.step);
+  }
+
+  /** The map calls this once it has shown a step. */
+  playOn() {
+    const next = this.#rows[this.#place + Math.ceil(this.#rows.length / FRAMES_MAX)];
+    this.step = next?.[0] ?? null;
+    this.isPlaying = Boolean(next);
+    this.#show();
+  }
+
+  get #rows() {
+    return this.#series?.rows ?? [];
+  }
+
+  get #place() {
+    return this.step === null ? this.#rows.length : this.#rows.findLastIndex(([step]) => step <= this.wanted);
+  }
+
+  #move(step, isPlaying = false) {
+    this.step = step;
+    this.isPlaying = isPlaying && step !== null;
+    this.#show();
+    this.onMove();
+  }
+
+  async #update() {
+    const hasMore = await this.#series?.update();
+    this.#show();
+    return hasMore ? 0 : undefined;
+  }
+
+  #show() {
+    const [first] = this.#rows;
+    Object.assign(byId("moment"), { max: this.#rows.length, value: this.#place, disabled: !first });
+    byId("moment").ariaValueText = this.step === null ? "now" : `step ${this.step}`;
+    byId("first-moment").textContent = first ? quantity(first[1], this.#timeUnit) : "";
+    byId("live").ariaPressed = this.step === null;
+    byId("play").textContent = this.isPlaying ? "Stop" : "Play";
+    say(byId("past-note"), this.#series?.note ?? "", "warn");
+    byId("past-note").title = byId("past-note").textContent;
+  }
+}
