@@ -53,6 +53,7 @@ _BY_TYPE = {
     "bool": st.booleans(),
     "str": texts,
     "region": regions,
+    "features": st.lists(regions, max_size=3).map(lambda them: {"features": [{"geometry": it} for it in them]}),
     "point": points,
     "shape": st.lists(integers, min_size=2, max_size=2),
     "array": ndarrays | st.lists(integers, max_size=3) | st.lists(points, max_size=3),
@@ -61,6 +62,9 @@ _BY_TYPE = {
 
 def _value(spec: ObjectSpec, param: Param) -> st.SearchStrategy:
     choices = list(spec.fields) if param.type == "field" else param.choices
+    if param.expression:
+        words = st.sampled_from([*choices, "1", "1e308", "-", "/", "**", "<", "and", "not", "max(", "(", ",", ")", "`"])
+        return mostly(st.sampled_from(choices) | st.lists(words, max_size=5).map(" ".join))
     return mostly(st.sampled_from(choices) if choices else _BY_TYPE[param.type])
 
 
