@@ -61,6 +61,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [The path of a query in the frame lane](query-path.md)
 - [Overload lowered what a gateway served](query-capacity.md)
 - [Standing queries](standing-queries.md)
+- [Records and alarms](records.md)
 - [Nested levels, silent nodes and overlapping patches](views-nested.md)
 - [Regions as a GIS saves them](regions-gis.md)
 
