@@ -11,6 +11,7 @@ import traceback
 from dataclasses import replace
 from random import Random
 from typing import Any
+from unittest.mock import patch
 
 from livesteer.model.entries import RAN, Outcome, Progress
 from livesteer.wire import codec
@@ -352,6 +353,8 @@ def run_program_trial(seed: int, may_vouch: bool = True) -> Result:
     )
     kind = detail = ""
     with World(shape, seed) as world:
+        if seed % 8 == 1:  # Actions then seem so dear that they are weighed against the budget.
+            world.enter_context(patch("livesteer.gateway.command_bills._UNTIMED_ACTION_S", 0.2))
         trial = ProgramTrial(world, random, launch)
         world.say(f"{shape} {launch.program}")
         try:

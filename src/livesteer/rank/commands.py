@@ -499,7 +499,7 @@ class Commands:
         elif not command.key and command.name in PAUSING:
             result = self._pause(command, saved)
         elif not command.key and command.name == CANCEL:
-            result = self._cancel(command.args["index"])
+            result = self._cancel(command.args["index"], self._repeats.binds(saved))
         elif not command.key and command.name in ORDER_KINDS:
             result = self._order(index, command, saved)
         elif not command.key and "alarm" in command.args and (ending := self._fire(index, command)):
@@ -713,13 +713,17 @@ class Commands:
             self.pauses.obey(command, self.step)
         return Result("applied", True)
 
-    def _cancel(self, index: int) -> Result:
+    def _cancel(self, index: int, has_applied: bool) -> Result:
+        """`has_applied` says that it did in an earlier attempt."""
         if self._plans.remove(index):
             return Result("applied", True)
         saved, resumed = self._repeats.actions.pop(index, None), self.resumed
-        if saved and index <= resumed.index and index not in resumed.schedules and saved.step == resumed.step:
+        was_gone = index <= resumed.index and index not in resumed.schedules
+        if saved and was_gone and saved.step == resumed.step and not has_applied:
             saved = None  # it had ended when the checkpoint was taken
         if self._schedules.remove(index) is None and not (saved and saved.status == "cancelled"):
+            if has_applied and index in self._skipped:
+                return Result("applied", True)
             return refusal(
                 Cause.SCHEDULE, f"command {index} has no action that is still to run, and no series in force"
             )
