@@ -386,3 +386,13 @@ def test_a_resume_waits_for_the_steps_that_only_the_nodes_have():
         check_exact(world, series := read(user), first)
         assert not series.gaps and len(notes(world)) == 1
         assert [(it.step, it.steps_missed) for it in alarms(user)] == [(step, 0)]
+
+
+def test_a_record_is_judged_by_a_budget_that_has_only_just_been_raised():
+    large = "row", "window", {"field": "level", "shape": (1000, 1000)}
+    with World(SHAPE) as world:
+        user = start(world)
+        with pytest.raises(Overloaded, match="raise the budget"):
+            do(user, "record", "map", *large)
+        user.call(lambda run: run.set_budget(1.0))
+        do(user, "record", "map", *large)

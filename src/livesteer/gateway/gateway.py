@@ -37,6 +37,7 @@ from livesteer.gateway.topology import Mover
 from livesteer.gateway.track_copies import TrackCopies
 from livesteer.gateway.tracks import Tracks
 from livesteer.model.cluster import Cluster
+from livesteer.model.entries import ALARM, RECORD, TRACK
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
 from livesteer.tree.children import Child, Children
@@ -48,6 +49,7 @@ from livesteer.wire.receipts import Receipts
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
+_NEW_BUDGET_S = 3.0  # An order waits this long at most for the ranks to take it up.
 logger = logging.getLogger(__name__)
 
 
@@ -135,9 +137,8 @@ class Gateway:
                             claims.hear_out(run_state, self.tallies, request.seen), caller, request, respond
                         )
                     )
-                elif caller.can_steer and defining.wants_trial(run_state, request):
-                    trial = defining.time_view(run_state, self.queries.submit, caller, request)
-                    self.spawn(self._submit_after(trial, caller, request, respond))
+                elif caller.can_steer and (self._awaits_budget(request) or defining.wants_trial(run_state, request)):
+                    self.spawn(self._submit_after(self._prepare_order(caller, request), caller, request, respond))
                 else:
                     self.commands.submit(caller, request, respond)
             else:
@@ -266,6 +267,19 @@ class Gateway:
             self._settings = settings
             for child in self.children.by_name.values():
                 child.link.send(settings)
+
+    def _awaits_budget(self, request: api.Submit) -> bool:
+        """Whether an order would be judged by a budget that has been raised since the ranks last settled theirs."""
+        run_state, is_order = self.run_state, not request.object and request.command in (TRACK, RECORD, ALARM)
+        is_stepping = is_order and run_state.is_whole and not run_state.is_idle
+        return is_stepping and run_state.allowance.budget < 0.999 * self.budget()
+
+    async def _prepare_order(self, caller: Caller, request: api.Submit) -> None:
+        deadline = self._loop.time() + _NEW_BUDGET_S
+        while self._awaits_budget(request) and self._loop.time() < deadline:
+            await asyncio.sleep(_NEW_BUDGET_S / 100)
+        if defining.wants_trial(self.run_state, request):
+            await defining.time_view(self.run_state, self.queries.submit, caller, request)
 
     async def _submit_after(
         self, first: Awaitable[None], caller: Caller, request: api.Submit, respond: Respond
