@@ -151,16 +151,17 @@ def _row(name: str, queries: Any, acks: Any, overhead: float, calm_s: float, oth
 @click.option("--case", "cases", type=click.Choice(list(CASES)), multiple=True, help="By default, all.")
 @click.option("--tuned", is_flag=True, help="Lent memory and a spare core for each agent.")
 @click.option("--seconds", default=10.0, show_default=True, help="Of each case.")
-@click.option("--ranks-per-node", default=2, show_default=True, help="On each of two nodes.")
+@click.option("--nodes", default=2, show_default=True)
+@click.option("--ranks-per-node", default=2, show_default=True)
 @click.option("--cores-per-node", default=0, help="That its ranks share; by default a core each.")
 @click.option("--patches", default=1950, show_default=True)
 @click.option("--work", default=4.0, show_default=True, help="Saltmarsh's, to set the step time.")
 def fairness(cases: tuple[str, ...], tuned: bool, seconds: float, **size: Any) -> None:
     """Time modest users beside a greedy one."""
     layout = {"placement": "spare", "frames": "lent"} if tuned else {"placement": "shared", "frames": "copied"}
-    setting = Setting(nodes=2, **layout, **size)
+    setting = Setting(**layout, **size)
     cores = setting.cores()
-    spare = sorted(os.sched_getaffinity(0) - {*cores["ranks"], *cores["agents"], *cores["gateways"]}) or cores["load"]
+    spare = cores["load"]
     solver = setting.solver(fresh_seed(), witness=True)
     options = flags({name: value for name, value in solver.items() if name not in ("ranks", "pin")})
     warm_up()
