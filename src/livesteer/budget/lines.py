@@ -32,7 +32,6 @@ Line = deque[tuple[float, _Item]]  # with when each was queued
 
 class Turn(Enum):
     GO = auto()
-    FREE = auto()  # it goes, and takes nothing that others are waiting for
     WAIT = auto()  # this connection has to wait
     ALL_WAIT = auto()  # and so do the user's others
 
@@ -138,12 +137,11 @@ class Lines(Generic[_Item]):
                 connection = connections.popleft()
                 if (answer := offer(user, own.lines[connection][0][1])) is Turn.ALL_WAIT:
                     break
-                if answer is not Turn.WAIT:
+                if answer is Turn.GO:
                     own.served.add(1, now)
                     self._excess -= not own.patient
                     self._users[user] = self._users.pop(user)
-                    if answer is Turn.GO:
-                        self._turns.note(connection, now)
+                    self._turns.note(connection, now)
                     self._take(user, connection)
                     if connection in own.lines:
                         connections.append(connection)

@@ -23,8 +23,8 @@ from livesteer.budget.lines import BACKLOG, PATIENCE_S_MAX
 _WORK_S = 0.03
 _BYTES_MIN, _BYTES_AHEAD_S = 2 << 20, 0.05
 _RATE_S, _BLOCKED_S = 0.25, 0.1
-# Beyond so many seconds of work a second, a user's window shrinks with the square, down to this part of it.
-_BUSY, _PART_MIN = 0.25, 1 / 16
+# Beyond so many seconds of work a second, a user's window shrinks steeply, down to this part of it.
+_BUSY, _PART_MIN = 0.25, 1 / 64
 _COMPANY_S = 2.0  # Another user counts as asking for this long after a query.
 _SHARE_MAX = 0.5  # One slow query leaves room for its user's others.
 _STEP_S_MIN = 0.1  # No reply is stale sooner.
@@ -72,7 +72,7 @@ class Window:
             del works[oldest]
         if len(works) == 1 or (busy := work.per_s(now)) <= _BUSY:
             return 1.0
-        return max((_BUSY / busy) ** 2, _PART_MIN)
+        return max((_BUSY / busy) ** 6, _PART_MIN)
 
 
 class BoundaryWindow(Window):

@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 from livesteer.front.sessions import Sessions
 from livesteer.front.tokens import Keyring, Permit
+from livesteer.front.turnstile import Turnstile
 from livesteer.gateway import Caller, Gateway, memory
 from livesteer.model.errors import Overloaded, Unauthorized
 from livesteer.wire import api, public
@@ -275,6 +276,7 @@ class Connections:
         self.subscription_memory = memory.Memory()  # for their requests, which last
         self.loop = asyncio.get_running_loop()
         self.clock = self.loop.time
+        self.turnstile = Turnstile()
         self.sessions = Sessions(lambda: self.clock())
         self.open: dict[Connection, None] = {}
         self.moves: api.Moves | None = None

@@ -14,6 +14,8 @@ from livesteer.front import layers
 from livesteer.front.connections import NO_ROOM, Connection
 from livesteer.front.outlet import Outlet
 from livesteer.front.sessions import AskTicket, NewTicket
+from livesteer.front.tokens import Permit
+from livesteer.gateway import Caller
 from livesteer.gateway.topics import Subscriber, Update
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized
 from livesteer.wire import api, codec, link, sizes
@@ -79,18 +81,12 @@ class Conversation:
     def pass_on(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
         """Pass a request of `size` bytes to the gateway, if this client may make another."""
         connection, connections = self.connection, self.all
-        if connection.permit is None:
+        if (permit := connection.permit) is None:
             return
-        if type(request) in _READS:
-            held = held_bytes(size)
-        elif connections.keyring.revoked(connection.permit):
-            return connections.revoke(connection)
-        elif type(request) is api.AskTiles:
-            return respond(layers.answer(connections.gateway, connection.permit.digest, request))
-        else:
-            held = _REQUEST_BYTES + 2 * size
+        caller, in_turn = connection.caller, connections.turnstile.call
+        held = held_bytes(size) if type(request) in _READS else _REQUEST_BYTES + 2 * size
         if type(request) in _OF_COMMANDS and size <= _REQUEST_BYTES and connection.reserve_for_command(held):
-            return connections.gateway.handle(connection.caller, request, partial(self._settled, held, respond))
+            return in_turn(caller.user, self._hand_over, permit, caller, request, partial(self._settled, held, respond))
         if self._unanswered >= connections.limits.unanswered_max:
             connections.counters["refused_unanswered"] += 1
             error = Overloaded(f"this connection already has {self._unanswered} requests unanswered; wait for some")
@@ -104,7 +100,16 @@ class Conversation:
             respond(response)
 
         self._unanswered += 1
-        connections.gateway.handle(connection.caller, request, answered)
+        in_turn(caller.user, self._hand_over, permit, caller, request, answered)
+
+    def _hand_over(self, permit: Permit, caller: Caller, request: Any, respond: Callable[[Any], None]) -> None:
+        if type(request) not in _READS and self.all.keyring.revoked(permit):
+            if not self.connection.caller.gone:
+                self.all.revoke(self.connection)
+        elif type(request) is api.AskTiles:
+            respond(layers.answer(self.all.gateway, permit.digest, request))
+        else:
+            self.all.gateway.handle(caller, request, respond)
 
     def _settled(self, held: int, respond: Callable[[Any], None], response: Any) -> None:
         self.connection.release_for_command(held)

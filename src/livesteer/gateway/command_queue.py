@@ -139,8 +139,9 @@ class CommandQueue:
         self._bills.earn(now := self._loop.time())
         if self._lines.size and not self._taken:  # or else an answer to one of those has led back here
             self._lines.serve(self._offer, now)
+            revoked = {it for it in {caller for caller, *_ in self._taken} if it.is_revoked()}  # which asks the disk
             while self._taken:
-                self._enter(*self._taken[0])
+                self._enter(*self._taken[0], revoked)
                 self._taken.popleft()
 
     def _offer(self, _: Hashable, waiting: _Waiting) -> Turn:
@@ -161,10 +162,10 @@ class CommandQueue:
         self._count(caller, request, 1)
         self._taken.append((caller, request, job))
         self._turned_away_at.pop((request.client, request.seq), None)
-        return Turn.GO if job else Turn.FREE
+        return Turn.GO
 
-    def _enter(self, caller: Caller, request: Request, job: Job | None) -> None:
-        if caller.gone or caller.is_revoked():
+    def _enter(self, caller: Caller, request: Request, job: Job | None, revoked: set[Caller]) -> None:
+        if caller.gone or caller in revoked:
             request.refuse(Overloaded(_TOO_FAST, _RETRY_AFTER_S))
         elif logged := request.enter():
             return logged.add_done_callback(partial(self._answered, caller, request, job))
