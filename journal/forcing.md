@@ -35,3 +35,10 @@ The extra reduction has not been measured on many machines, where it will be mos
 
 Of 46 ways of saving one small table, the first reader misread one: with its columns swapped, it took the values for times. Headings now decide.
 Reading the code again found another, that a row which began with `#REF!` was dropped as a comment.
+
+## In the simulator
+
+Generated programs now follow series and pause, and the reference interpolates with NumPy. With up to six skips in a resume, one seed in 150 found an older fault.
+A skip had brought a timed action's moment forward, and `close()` had cancelled that action. A replay from just before the `close()` then rejected the cancellation, and stopped.
+
+The test had taken 368 s. Afterwards, the one thing that it still waited long for was a seed that weighs schedules against the budget. Every eighth seed now does, and it takes 28 s.

@@ -84,7 +84,7 @@ async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[i
     if len(draft.control.skipped.union(skip)) > SKIPPED_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
     skipping = _skipping(draft, await _read_past(history, None, skip))
-    draft.control = replace(draft.control, branch=run_id, skipping=skipping)
+    draft.control = replace(draft.control, branch=run_id, skipping=skipping, sealed=False)
     draft.save_skips(draft.head)
 
 

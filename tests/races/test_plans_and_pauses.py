@@ -1,0 +1,38 @@
+"""What a resume makes of series and pauses."""
+
+from __future__ import annotations
+
+import livesteer
+from tests.races.test_resumes import resume_to
+from tests.races.test_schedules import Timed, done, run_to
+from tests.simulator.toy import Toy
+
+
+class Tidal(Timed):
+    def declare(self):
+        super().declare()
+        self.sea = self.steering.parameters("sea", tide=livesteer.Param(0.0))
+
+
+def test_a_skipped_series_leaves_its_cancellation_as_it_was(boot):
+    world = boot(toy=Tidal)
+    user = world.user("ann").ready()
+    plan = done(user, lambda run: run.follow("sea", "tide", [0, 1000], [1, 2]))
+    cancel = done(user, lambda run: run.cancel(plan.index))
+    run_to(world, cancel.step + 2)
+    assert all(it.sea["tide"] > 1 for it in world.job.ranks)
+    world.job.kill()
+    job = resume_to(world, None, cancel.step + 5, skip=(plan.index,))
+    assert not job.refusal and {it.sea["tide"] for it in job.ranks} == {0}
+
+
+def test_a_pause_that_its_attempt_never_reached_holds_up_no_resume(boot):
+    world = boot(toy=Toy)
+    user = world.user("ann").ready()
+    for rank in world.job.ranks:
+        world.freeze(rank.process.name)
+    ticket, step = user.call(lambda run: run.pause(3600)), world.job.step
+    world.job.kill()
+    job = resume_to(world, None, step + 30)
+    outcome = user.call(lambda run: run.outcome(ticket.index))
+    assert job.step == step + 30 and outcome.status == "rejected" and "earlier attempt" in outcome.error
