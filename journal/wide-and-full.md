@@ -49,3 +49,11 @@ so the lead never grew. On one machine the ballot comes a millisecond before the
 Using the rate of the present burst mended half of that, and made a tenth of an overload's replies stale.
 
 **Weighed and left.** Ranks could answer batches that come after the ballot, and let the proof by area decide. That would gain about 50 ms of 600, and send some answers twice.
+
+## The second question, written before borrowing 1,000 machines
+
+Wide serves the load, and the simulator counts the messages of 1,000 nodes. What only 1,000 machines can say:
+
+1. Each has one core for four ranks, the agent and its tunnel, so no work hides on another core. Is the standard load served within the 5%?
+2. With 31 stations each boundary's answers reach a gateway in many more messages, and one node in 1,000 is late eight times as often. What is the p99?
+3. Do the rebalance, the gather and the faults still keep the four promises?
