@@ -29,6 +29,16 @@ def main(comm):
     fixed = fields_of(MESHES[0], share) | {"strays": np.zeros(len(share.rows))}
     for name in fixed:
         bed[name] = lambda name=name: fixed[name]
+    slips = steering.unstructured("slips", domain=domain, fields={"depth": "m"})
+    slips.set_topology(**share.described)
+    slips["depth"] = lambda: fixed["depth"][:]
+
+    @slips.command()
+    def forget_ghosts(target, count: int):
+        ghost = share.described["ghost"].copy()
+        ghost[ghost.nonzero()[0][: count * comm.rank]] = False
+        target.set_topology(**share.described | {"ghost": ghost})
+
     for name in FIELDS:
         bay[name] = lambda name=name: now[name]
 

@@ -70,6 +70,42 @@ def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run):
     np.testing.assert_allclose(steps, max(began, round(steps[0])), rtol=1e-12)
 
 
+def test_a_track_has_the_same_samples_as_a_window_on_every_edge(run):
+    bed, on_edges = run["bed"], {"region": [-0.25, -0.25, 8.25, 8.25], "shape": (17, 17)}
+    for name in ("bed", "bay"):
+        run[name].track(f"{name} time", "number >= 0", "duration", **on_edges).wait()
+    for how in ("min", "max"):
+        began = bed.track(how, "number", how, **on_edges).wait().step
+    wait_until(lambda: (it := bed.tracked("max")).step - it.steps_missed > began + 6)
+    window = bed.window("number", **on_edges)
+    assert window.mask.sum() == 9
+    for how in ("min", "max"):
+        np.testing.assert_array_equal(bed.tracked(how).value, np.where(window.mask, np.nan, window.value))
+        run.forget(how).wait()
+    for name in ("bed", "bay"):
+        times = run[name].tracked(f"{name} time")
+        run.forget(f"{name} time").wait()
+        np.testing.assert_array_equal(times.mask, window.mask)
+        assert np.ptp(times.value[~window.mask]) == 0, "one rank alone has each sample at each step"
+
+
+def test_one_forgotten_ghost_stops_sums_until_it_is_flagged(run):
+    slips = run["slips"]
+
+    def area():
+        try:
+            return slips.area().value
+        except livesteer.BadRequest as error:
+            return str(error)
+
+    assert area() == 60
+    slips.forget_ghosts(1).wait()
+    wait_until(lambda: "mark every copy of a cell as a ghost" in str(area()))
+    wait_until(lambda: "is owned on rank 0 and on rank 1" in str(run.status().problems))
+    slips.forget_ghosts(0).wait()
+    wait_until(lambda: area() == 60 and "is owned" not in str(run.status().problems))
+
+
 def test_a_gather_opens_in_vtk_and_gdal_with_the_same_integrals(run, tmp_path):
     got = run["bay"].gather(["heat", "depth", "number"], out=tmp_path / "bay.zarr")
     mesh = MESHES[got.step % 2]

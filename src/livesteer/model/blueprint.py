@@ -35,7 +35,7 @@ def topology_of(
         raise ValueError("z varies in coordset, and only flat meshes are supported; give x and y, and make z a field")
     vertices = np.array(vertices[:, :2], np.float64, order="C")
     vertices[~used] = np.nan  # so that no region holds them
-    frame = np.array([*_bounds(domain, vertices, used, origin), max(map(abs, domain))], np.float64)
+    frame = np.array([*_bounds(domain, vertices, used, origin), max(map(abs, domain)), False], np.float64)
     tiles = np.zeros(SIDE, np.uint64)
     covering = own_cells.copy()
     covering[~own_cells] = own_vertices[corners[~own_cells]].any(1)

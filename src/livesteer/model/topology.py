@@ -11,6 +11,7 @@ from __future__ import annotations
 import struct
 import threading
 from collections.abc import Callable, Hashable
+from functools import reduce
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -66,13 +67,13 @@ class Topology:
         own_cells: np.ndarray,  # bool
         own_vertices: np.ndarray,  # bool
         tiles: np.ndarray,  # uint64 (64,): the cover of what it owns
-        frame: np.ndarray,  # float64 (5,): its cells' bounds, and the domain's largest coordinate
+        frame: np.ndarray,  # float64 (6,): its cells' bounds, the domain's largest coordinate, and `has_copies`
     ) -> None:
         self.columns = [connectivity, coordset, own_cells, own_vertices, tiles, frame]
         self.connectivity, self.coordset = connectivity, coordset
         self.owned = own_cells, own_vertices  # Index it by `on_vertices`.
         self.cover = int.from_bytes(tiles.tobytes(), "little")
-        *self.bounds, self._scale = frame.tolist()
+        *self.bounds, self._scale, self.has_copies = frame.tolist()  # Those may be on any rank.
         self.made: dict[Hashable, Any] = {}  # what serves every question
         self._kept: dict[Hashable, tuple[Any, int]] = {}  # with each one's bytes, and the latest used last
         self._kept_bytes = 0
@@ -92,6 +93,24 @@ class Topology:
             while self._kept_bytes > KEPT_BYTES + KEPT_BYTES_A_CELL * len(self.connectivity):
                 self._kept_bytes -= self._kept.pop(next(iter(self._kept)))[1]
         return made
+
+    def marked(self, has_copies: bool) -> Topology:
+        return Topology(*[*self.columns[:-1], np.append(self.columns[-1][:-1], has_copies)])
+
+    def rim(self) -> np.ndarray:
+        """The rows of its own cells that touch the outline of them all."""
+        sums = np.zeros(len(self.coordset), np.uint64)
+        _native.sum_edges(self.connectivity, self.coordset, self.owned[False], sums)
+        return np.flatnonzero(self._by_corners(np.bitwise_or, sums != 0) & self.owned[False])
+
+    def near(self, low: np.ndarray, high: np.ndarray) -> np.ndarray:
+        """The rows of the cells whose bounds overlap a box."""
+        (x, y), (x0, y0), (x1, y1) = self.coordset.T, low, high
+        sides = [it.view(np.uint8) << bit for bit, it in enumerate((x <= x0, x >= x1, y <= y0, y >= y1))]
+        return np.flatnonzero(self._by_corners(np.bitwise_and, reduce(np.bitwise_or, sides)) == 0)
+
+    def _by_corners(self, combine: np.ufunc, flags: np.ndarray) -> np.ndarray:
+        return reduce(combine, flags.take(self.connectivity).T)
 
     def centres(self, rows: np.ndarray | slice) -> np.ndarray:
         """The mean of each one's corners."""
@@ -192,6 +211,24 @@ class Topology:
         index = self.connectivity, self.coordset, square, self._scale, keys.astype(np.int32), nodes
         _native.index_cells(*index)
         return index
+
+
+def matches(positions: np.ndarray, wanted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The rows of `positions` that equal one of `wanted`, and which. Both have x and y side by side."""
+    own, others = [np.ascontiguousarray(it, np.float64).view(complex).ravel() + 0 for it in (positions, wanted)]
+    bits = min(len(own), len(others)).bit_length() + 4
+    slots, sieves = [_hashes(it, bits) for it in (own, others)], np.zeros((2, 1 << bits), bool)
+    sieves[1, slots[0]] = sieves[0, slots[1]] = True  # They spare most of the longer list from the search.
+    rows, numbers = [sieve[it].nonzero()[0] for sieve, it in zip(sieves, slots, strict=True)]
+    numbers = numbers[others[numbers].argsort(kind="stable")]
+    numbers = numbers[others[numbers[:-1]].searchsorted(own[rows])]
+    is_equal = others[numbers] == own[rows]
+    return rows[is_equal], numbers[is_equal]
+
+
+def _hashes(places: np.ndarray, bits: int) -> np.ndarray:
+    x, y = places.real.view(np.uint64), places.imag.view(np.uint64)
+    return ((x ^ (y << 32 | y >> 32)) * np.uint64(0x9E3779B97F4A7C15) >> (64 - bits)).view(np.int64)
 
 
 def _bytes_in(it: Any) -> int:

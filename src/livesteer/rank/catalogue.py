@@ -2,16 +2,19 @@
 
 from __future__ import annotations
 
+from livesteer._native import without_traps
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.errors import UsageError
-from livesteer.model.kinds import TRAITS
+from livesteer.model.kinds import TRAITS, code_at
 from livesteer.model.orders import Orders
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.stacks import quietly
 from livesteer.rank.comm import Communicator
 from livesteer.rank.declare import compare
 from livesteer.rank.live import LiveMesh
 from livesteer.rank.node import Node
 from livesteer.rank.objects import Mesh, Steerable
+from livesteer.rank.unstructured import Unstructured
 from livesteer.wire import codec
 
 _BYTES_MAX = 60 << 20  # the list travels in one message of a link, with that of the nodes
@@ -31,12 +34,15 @@ class Objects:
         self._deleted: dict[str, bytes] = {}  # of those, since they were compared
         self._shown: dict[str, ObjectSpec] = {}  # declarations that were listed before they had been compared
         self._orders = 0, b""
+        self._audits = True
 
     def add(self, made: Steerable) -> None:
         key = self._query_keys[made.spec.name] = query_key(made.spec)
         self.own[made.spec.name] = self.by_query_key[key] = made
         if isinstance(made, Mesh):
             self.live_meshes[key] = LiveMesh(made, self._rank)
+        elif isinstance(made, Unstructured):
+            made.table_watchers.append(self.check)
         self.changed = True
 
     def remove(self, name: str) -> Steerable | None:
@@ -66,6 +72,8 @@ class Objects:
         for name, it in self.own.items():
             if not it.compared and self._shown.get(name) is not it.spec:
                 self.changed = self.unshown = True
+            elif isinstance(it, Unstructured):
+                self.changed |= self._audits and it.is_audit_due
 
     def compare(self, comm: Communicator, steered: bool) -> None:
         """Collective. Raises UsageError on all ranks if two declare an object differently, or the list is too long."""
@@ -77,6 +85,10 @@ class Objects:
                 f"declarations may take {_BYTES_MAX >> 20} MiB in all, and these {len(self._compared)} objects take "
                 f"{size / (1 << 20):.1f}; declare fewer, and supply arrays in the code instead of as defaults"
             )
+        self._audits = steered
+        for name, (kind, _) in sorted(self._compared.items()) if steered else ():
+            if audit := TRAITS[kind].audit:
+                without_traps(quietly, (code_at(audit), comm, self.own.get(name)))
 
     def parameters_elsewhere(self) -> list[str]:
         kinds = {name: kind for name, (kind, _) in self._compared.items() if name not in self.own}

@@ -13,6 +13,7 @@ import numpy as np
 from livesteer import _native
 from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import resolve
+from livesteer.model.kinds import TRAITS
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import quietly
 from livesteer.model.units import COORDINATES, changed_unit
@@ -24,6 +25,7 @@ from livesteer.rank.track import Track
 from livesteer.tracks import windows
 from livesteer.tracks.tiles import USED
 from livesteer.views.basis import basis_of
+from livesteer.views.cell_samples import Claims
 from livesteer.wire import codec
 
 # Tracks share a sampler if these are alike. A function of the solver's that raises stops only those that call it.
@@ -35,6 +37,22 @@ def samplers_of(tracks: list[Track], objects: Objects, comm: Communicator) -> li
     for track in tracks:
         groups.setdefault(codec.encode([track.order.args[it] for it in _SHARED]), []).append(track)
     return [Sampler(it, objects, comm) for it in groups.values()]
+
+
+def _winners(comm: Communicator, claims: Claims | None) -> np.ndarray:
+    """Which of this rank's claims a window would show. Collective."""
+    disputed = np.unique(gather_numbers(comm, claims.near["sample"] if claims else np.empty(0)))
+    samples, _, firm = claims.located if claims else (disputed[:0], None, 0)
+    rivals = np.flatnonzero(np.isin(samples, disputed))
+    places, wins = disputed.searchsorted(samples[rivals]), np.ones(len(rivals), bool)
+    for axis in "yx" if len(disputed) else "":
+        votes, least = np.full(len(rivals), -np.inf), np.full(len(disputed), np.inf)
+        if claims:
+            votes[rivals >= firm] = -claims.near[axis]
+        least[places[wins]] = votes[wins]
+        comm.minimum(least)
+        wins &= least[places] == votes
+    return np.delete(np.arange(len(samples)), rivals[~wins])
 
 
 class Sampler:
@@ -49,6 +67,8 @@ class Sampler:
         self._shape: tuple[int, int] = args["shape"]
         self._min_level = args["min_level"]
         self._is_nested = args["form"] == windows.NESTED
+        # Only the ranks together can tell whose some samples are.
+        self._meets = self._is_nested or not TRAITS[args["form"]].boxes
 
         # For one declaration of the object.
         self._key = ""
@@ -62,22 +82,26 @@ class Sampler:
 
         # For one layout.
         self._blocks = b""
-        self._samples = np.empty(0, np.int64)  # In place of blocks, for other meshes.
+        self._claims: Claims | None = None  # On an unstructured mesh, whose blocks list these.
+        self._won = np.empty(0, np.int64)  # Their slots, less those to which another rank has a better claim.
         self._finest: Any = b""  # On a nested mesh, the finest level that any rank has at each of this one's samples.
         self._routes: Any = None  # None once they are out of date.
 
         self._columns: Any = bytearray()
 
     def serve(self, step: int, time: float, index: int, pieces_of: PiecesOf | None) -> None:
-        """Collective on a nested mesh."""
+        """Collective on a nested or unstructured mesh."""
         before = self._tracks[0].account.time
         is_timed = math.isfinite(time) and (before is None or time >= before)
         if not pieces_of:
             self._miss("the budget was short")
         else:
             slots = self._sample(pieces_of)
-            if self._is_nested and is_so_anywhere(self._comm, [self._routes is None])[0]:
-                self._find_finer()
+            if self._meets and is_so_anywhere(self._comm, [self._routes is None])[0]:
+                if self._is_nested:
+                    self._find_finer()
+                else:
+                    self._won, self._routes = _winners(self._comm, self._claims if slots else None), None
             if not is_timed:
                 self._fail(BadRequest(f"the model time went from {before} to {time}"))
             elif slots:
@@ -106,27 +130,25 @@ class Sampler:
                 if self._grid:
                     blocks, slots = _native.sample(pieces_of(key), self._question, self._sources, self._columns)
                 elif self._plans:
-                    return int(_native.without_traps(quietly, (self._sample_cells, pieces_of(key))))
+                    blocks, slots = _native.without_traps(quietly, (self._sample_cells, pieces_of(key)))
             except Exception as error:
                 self._fail(error)
         elif not self._objects.is_listed(self._object):
             self._miss(f"{self._object} had been deleted")
-        if blocks != self._blocks or len(self._samples):
-            self._blocks, self._samples, self._routes = blocks, self._samples[:0], None
+        if blocks != self._blocks:
+            self._blocks, self._routes = blocks, None
         return slots
 
-    def _sample_cells(self, pieces: Any) -> int:
-        samples, columns = zip(*[self._view.samples(pieces, it) for it in self._plans.values()], strict=True)
-        if not np.array_equal(samples[0], self._samples):
-            self._samples, self._routes = samples[0], None
-        self._columns = np.concatenate(columns)
-        return len(self._samples)
+    def _sample_cells(self, pieces: Any) -> tuple[bytes, int]:
+        claims, columns = zip(*[self._view.samples(pieces, it) for it in self._plans.values()], strict=True)
+        self._claims, self._columns = claims[0], np.concatenate(columns, dtype=np.float64)
+        return claims[0].listed if claims[0] else b"", len(columns[0])
 
     def _fold(self, slots: int, time: float, elapsed: float) -> None:
         if (are_new := self._routes is None) and self._grid:
             self._routes = _native.route(self._window(), *self._shape, self._min_level, self._finest)
-        elif are_new:
-            self._routes = self._tracks[0].tiles.routes(self._samples)
+        elif are_new and self._claims:
+            self._routes = self._tracks[0].tiles.routes(self._claims.located.samples, self._won)
         natives, columns = self._natives, self._columns
         if self._tracks[-1].account.time is None:  # At a track's first step no time has passed for it.
             older = sum([it.account.time is not None for it in self._plans])

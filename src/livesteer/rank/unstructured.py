@@ -8,12 +8,16 @@ from typing import Any
 import numpy as np
 
 from livesteer._native import without_traps
+from livesteer.budget import clock
 from livesteer.model.blueprint import topology_of
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import CellsPart
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.topology import Topology
 from livesteer.rank.fielded import Fielded
 from livesteer.rank.steerable import Frames
+
+_AUDIT_S, _AUDIT_SHARE = 2.0, 0.002  # A mesh that keeps changing is audited no more often, and for no more of the time.
 
 
 class Unstructured(Fielded):
@@ -21,7 +25,9 @@ class Unstructured(Fielded):
         super().__init__(spec, rank, publisher)
         self.is_shared = False  # True if the run has other ranks.
         self._on_vertices = {name: field.association == "vertex" for name, field in self.stored.items()}
-        self.set_topology([], [])
+        self._is_audited, self._audit_at_s = False, 0.0
+        self.topology = topology_of(spec.domain, [], [])
+        self._set_table(self.topology)
 
     def set_topology(
         self,
@@ -52,9 +58,27 @@ class Unstructured(Fielded):
             topology = without_traps(topology_of, (self.spec.domain, coordset, connectivity, sizes, *flags, origin))
         except (ValueError, TypeError) as error:
             raise UsageError(f"cannot describe the cells of {name} on rank {self._rank}: {error}") from error
-        self.topology = topology
-        self._set_table(topology)
+        self._is_audited = False
+        self._adopt(topology, self.topology.has_copies)
         self._publisher.binding_s += thread_time() - started
+
+    @property
+    def is_audit_due(self) -> bool:
+        return not self._is_audited and clock.now_s() >= self._audit_at_s
+
+    def note_audit(self, finder: int, copy: str, took_s: float | None) -> None:
+        """`copy` names a cell that has two owners, if any has. `took_s` is None if no rank has cells yet."""
+        self._is_audited = True
+        self._audit_at_s = 0 if took_s is None else clock.now_s() + max(_AUDIT_S, took_s / _AUDIT_SHARE)
+        if bool(copy) != self.topology.has_copies:
+            self._adopt(self.topology, bool(copy))
+        if self._rank == finder or not copy:
+            name = self.spec.name
+            self._publisher.report(f"{name}'s ghosts", copy and f"in {name}, {copy}; mark one as a ghost")
+
+    def _adopt(self, topology: Topology, has_copies: bool) -> None:
+        self.topology = topology.marked(has_copies)
+        self._set_table(self.topology)
 
     def part(self) -> CellsPart:
         return super().part()  # type: ignore[return-value]

@@ -38,9 +38,10 @@ _NEAR = np.dtype([("sample", np.int64), ("y", np.float64), ("x", np.float64)])  
 Places = tuple[Any, ...]
 
 
-class _Claims(NamedTuple):
+class Claims(NamedTuple):
     located: Located
     listed: bytes  # as they begin a part
+    near: np.ndarray  # of `_NEAR`
 
 
 class Picture(NamedTuple):
@@ -62,14 +63,14 @@ def positions(places: Places) -> tuple[np.ndarray, np.ndarray, bool]:
     return np.interp(along, reached, xs), np.interp(along, reached, ys), False
 
 
-def _claims(part: CellsPart, places: Places) -> _Claims:
+def _claims(part: CellsPart, places: Places) -> Claims:
     return part.topology.kept(places, partial(_claim, part.topology, part.rank, places))
 
 
-def _claim(topology: Topology, rank: int, places: Places) -> _Claims:
+def _claim(topology: Topology, rank: int, places: Places) -> Claims:
     samples, rows, firm = located = topology.locate(*positions(places))
     if not len(rows):
-        return _Claims(located, b"")
+        return Claims(located, b"", np.empty(0, _NEAR))
     own, runs = samples[:firm], np.empty((0, 2), np.uint32)
     if firm:
         breaks = (own[1:] - own[:-1] != 1).nonzero()[0] if own[-1] - own[0] >= firm else own[:0]
@@ -79,7 +80,7 @@ def _claim(topology: Topology, rank: int, places: Places) -> _Claims:
     if len(near):
         near["sample"], (near["x"], near["y"]) = samples[firm:], topology.centres(rows[firm:]).T
     head = _HEAD.pack(rank, len(runs), len(near), rows[0])
-    return _Claims(located, head + topology.centres(rows[:1]).tobytes() + runs.tobytes() + near.tobytes())
+    return Claims(located, head + topology.centres(rows[:1]).tobytes() + runs.tobytes() + near.tobytes(), near)
 
 
 def _values(spec: ObjectSpec, part: CellsPart, places: Places, located: Located, source: Any) -> np.ndarray:
@@ -156,7 +157,7 @@ class _Sampling(PartsView):
         places, firm = tuple(places), 0
         parts: list[Any] = []
         for part in pieces.within(int.from_bytes(tiles, "little"), "index"):
-            located, listed = _claims(part, places)
+            located, listed, _ = _claims(part, places)
             if not listed:
                 continue
             values = _values(pieces.spec, part, places, located, source).astype(formats.DTYPES[kind], copy=False)
@@ -276,15 +277,13 @@ class Window(_Sampling):
         size = (10 if args["dtype"] == "exact" or kind != formats.FLOAT32 else 6) * rows * columns
         return Plan(args, tiles, rows * columns, cost_s, SMALL_REPLY_BYTES + size)
 
-    def samples(self, pieces: CellsPieces, args: dict[str, Any]) -> tuple[np.ndarray, np.ndarray]:
-        """The numbers and values of the samples that no other rank can have."""
+    def samples(self, pieces: CellsPieces, args: dict[str, Any]) -> tuple[Claims | None, np.ndarray]:
+        """One rank's claims, and their values."""
         places, source, _, _, tiles = args["asked"]
-        numbers, values = [np.empty(0, np.int64)], [np.empty(0)]
         for part in pieces.within(int.from_bytes(tiles, "little"), "index"):
-            located, _ = _claims(part, tuple(places))
-            numbers.append(located.samples[: located.firm])
-            values.append(_values(pieces.spec, part, tuple(places), located, source)[: located.firm])
-        return np.concatenate(numbers), np.concatenate(values, dtype=np.float64)
+            claims = _claims(part, tuple(places))
+            return claims, _values(pieces.spec, part, tuple(places), claims.located, source)
+        return None, np.empty(0)
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         result = self.packed(spec, partials, args, silent) | {"extent": args["frame"]}

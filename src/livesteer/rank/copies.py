@@ -1,0 +1,45 @@
+"""Audits the flags by which a solver says which of its cells are ghosts. A sum can't see that they are wrong.
+
+If two ranks own some cells, one of those lies on the rim of either's share. So each rank sends only its rim, and only
+to the ranks whose bounds hold it. A centre is the same to the bit in every copy of its cell.
+"""
+
+from __future__ import annotations
+
+import numpy as np
+
+from livesteer.budget import clock
+from livesteer.model.topology import Topology, matches
+from livesteer.rank.comm import Communicator, from_first
+from livesteer.rank.exchange import exchange
+from livesteer.rank.unstructured import Unstructured
+
+
+def audit(comm: Communicator, mesh: Unstructured | None) -> None:
+    """Collective. `mesh` is None on a rank that lacks it."""
+    began_s, bounds, parcels = clock.now_s(), np.full((comm.size, 4), np.inf), {}
+    topology = mesh.topology if mesh and not mesh.is_empty else None
+    if topology:
+        bounds[comm.rank] = topology.bounds
+    comm.minimum(bounds.ravel())
+    if topology:
+        rim, (lows, highs) = topology.centres(topology.rim()), np.hsplit(bounds, 2)
+        for rank in np.flatnonzero(((lows <= highs[comm.rank]) & (highs >= lows[comm.rank])).all(1)).tolist():
+            if len(within := rim[((lows[rank] <= rim) & (rim <= highs[rank])).all(1)]):
+                parcels[rank] = np.append(comm.rank, within).tobytes()
+    received = [np.frombuffer(it) for it in exchange(comm, parcels)]
+    found = from_first(comm, _copy_among(topology, comm.rank, received) if topology and received else None)
+    if mesh:
+        finder, copy = found or (0, b"")
+        mesh.note_audit(finder, copy.decode(), clock.now_s() - began_s if bounds.min() < np.inf else None)
+
+
+def _copy_among(topology: Topology, rank: int, parcels: list[np.ndarray]) -> bytes | None:
+    """Names one of these cells that the rank owns too, or twice."""
+    senders = np.concatenate([np.full(len(it) // 2, int(it[0])) for it in parcels])
+    places, numbers = np.unique(np.concatenate([it[1:] for it in parcels]).view(complex), return_inverse=True)
+    rows, found = matches(topology.positions(False), centres := places.view(float).reshape(-1, 2))
+    counts = np.bincount(found[topology.owned[False][rows]], minlength=len(places))
+    for at in np.flatnonzero(counts[numbers] > (senders == rank)):
+        return f"the cell at {centres[numbers[at]].tolist()} is owned on rank {rank} and on rank {senders[at]}".encode()
+    return None
