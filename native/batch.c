@@ -85,7 +85,9 @@ static Mesh *find_object(Batch *batch, const char *key, size_t size) {
 INLINE bool misses(const Mesh *mesh, int view, const Span *body) {
     if (!mesh->table || view == IN_PYTHON || view > LAYOUT || body->size < sizeof(QuestionBody)) return false;
     Box reach = LOAD(Box, body->data);
-    return !meets(&reach, &mesh->table->bounds);
+    int halved = view > WINDOW ? 0 : LOAD(int32_t, body->data + offsetof(QuestionBody, flags)) >> HALVED_AT & 7;
+    Box bounds = halved ? in_halves(mesh->table->bounds, halved) : mesh->table->bounds;
+    return !meets(&reach, &bounds);
 }
 
 static int run_kernel(Mesh *mesh, int view, const Span *body, Output *out, uint64_t *area) {

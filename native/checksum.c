@@ -10,17 +10,17 @@ INLINE uint64_t mix_bits(uint64_t bits) {
 }
 
 /* All addresses are found first, so that the loads, which miss every cache, overlap. False if there is no such cell. */
-static bool choose(const char **cells, const Py_buffer *view, const char *rows, size_t count, int ghosts,
+static bool choose(const char **cells, const Py_buffer *view, const char *rows, size_t count, const int64_t *ghosts,
                    uint64_t seed) {
     for (size_t cell = 0, at = 0; cell < CELLS; cell++, at = at + 1 < count ? at + 1 : 0) {
         int64_t row = LOAD(int64_t, rows + 8 * at);
         if (row < 0 || row >= view->shape[0]) return false;
         cells[cell] = (const char *)view->buf + row * view->strides[0];
         for (int axis = 1; axis < view->ndim; axis++) {
-            int64_t inside = view->shape[axis] - 2 * ghosts;
+            int64_t border = ghosts[least(view->ndim - 1 - axis, 2)], inside = view->shape[axis] - 2 * border;
             if (inside < 1) return false;
             seed = mix_bits(seed + 1);
-            cells[cell] += (ghosts + (int64_t)((unsigned __int128)seed * inside >> 64)) * view->strides[axis];
+            cells[cell] += (border + (int64_t)((unsigned __int128)seed * inside >> 64)) * view->strides[axis];
         }
     }
     return true;
@@ -30,14 +30,14 @@ PyObject *py_checksum(PyObject *module, PyObject *const *args, Py_ssize_t given)
     bool keeps = given == 5 && PyByteArray_Check(args[4]) && PyByteArray_GET_SIZE(args[4]) == 8 * CELLS;
     if (given != 4 + keeps || !PyBytes_Check(args[1]))
         return PyErr_Format(PyExc_TypeError, "checksum(array, bytes, int, int[, bytearray])");
-    long ghosts = PyLong_AsLong(args[2]);
+    int64_t ghosts[3];
+    if (!by_axis(args[2], ghosts)) return NULL;
     uint64_t seed = PyLong_AsUnsignedLongLongMask(args[3]), sum = 0;
     size_t count = PyBytes_GET_SIZE(args[1]) / 8;
     Py_buffer view;
     if (PyErr_Occurred() || PyObject_GetBuffer(args[0], &view, PyBUF_STRIDES)) return NULL;
     const char *cells[CELLS];
-    if (count && view.ndim && view.strides && 0 <= ghosts && ghosts < INT32_MAX / 2 &&
-        choose(cells, &view, PyBytes_AS_STRING(args[1]), count, ghosts, seed)) {
+    if (count && view.ndim && view.strides && choose(cells, &view, PyBytes_AS_STRING(args[1]), count, ghosts, seed)) {
         for (int cell = 0; cell < CELLS; cell++) __builtin_prefetch(cells[cell]);
         for (int cell = 0; cell < CELLS; cell++) {
             uint64_t bits = 0;

@@ -22,6 +22,7 @@ struct Field {
     PyObject *name;   /* text, or the bytes of a client's program */
     PyObject *packed; /* the bytes of `program`, or NULL */
     Program program;
+    int stagger; /* of a stored field, as in Cells */
     PyObject *derive, *inputs; /* a function and a tuple of names, or NULL */
     PyObject *storages, *bounds[2], *memos[3];
     Storage parts[];
@@ -57,8 +58,10 @@ static Field *new_field(Mesh *mesh, PyObject *name) {
     if (!recipe) return NULL;
     memset(field, 0, size);
     PyObject *packed = PyBytes_Check(recipe) ? recipe : NULL;
+    bool stored = PyLong_Check(recipe);
+    field->stagger = stored ? PyLong_AsUnsignedLongMask(recipe) & ((1 << mesh->table->grid->dim) - 1) : 0;
     bool known = packed ? !open_program(mesh, &field->program, packed)
-                        : recipe == Py_None || PyArg_ParseTuple(recipe, "OO!", &derive, &PyTuple_Type, &inputs);
+                        : stored || PyArg_ParseTuple(recipe, "OO!", &derive, &PyTuple_Type, &inputs);
     if (known) {
         field->next = mesh->fields, field->mesh = mesh, field->name = Py_NewRef(name);
         field->packed = Py_XNewRef(packed), field->derive = Py_XNewRef(derive), field->inputs = Py_XNewRef(inputs);
@@ -167,17 +170,23 @@ static int open_storage(Field *field, int part) {
     return 0;
 }
 
+/* How many values a patch has along an axis, without ghosts. */
+INLINE int64_t stored_size(const Field *field, const Patch *patch, int axis) {
+    return patch_size(field->mesh->table->grid, patch, axis) + has_axis(field->stagger, axis);
+}
+
 static int flat_cells(const Field *field, const Storage *storage, const Patch *patch, Cells *cells) {
     const Table *table = field->mesh->table;
     const Py_buffer *flat = &storage->array.view, *starts = &storage->starts.view;
     int64_t at = patch - table->patches - table->owners[patch->part].first, size[3];
-    for (int axis = 0; axis < 3; axis++) size[axis] = patch_size(table->grid, patch, axis);
+    for (int axis = 0; axis < 3; axis++) size[axis] = stored_size(field, patch, axis);
     int64_t start = at < starts->shape[0] ? LOAD(int64_t, (const char *)starts->buf + at * starts->strides[0]) : -1;
     if (flat->ndim != 1 || start < 0 || start > flat->shape[0] - size[0] * size[1] * size[2])
         return MISFIT(field, "patch %lld lies outside its packed array", (long long)at);
     int64_t step = flat->strides[0];
     *cells = (Cells){
-        (char *)flat->buf + start * step, {step, step * size[0], step * size[0] * size[1]}, storage->array.kind};
+        (char *)flat->buf + start * step, {step, step * size[0], step * size[0] * size[1]}, storage->array.kind,
+        field->stagger};
     return 0;
 }
 
@@ -207,14 +216,15 @@ int field_cells(Field *field, const Patch *patch, Cells *cells) {
     if (stacked && patch->row >= view->shape[0])
         return MISFIT(field, "it has %zd rows, and a patch is in row %d", view->shape[0], patch->row);
     *cells = (Cells){(char *)view->buf + (stacked ? patch->row * view->strides[0] : 0), {0}, storage->array.kind};
+    cells->stagger = field->stagger;
     for (int axis = 0; axis < dim; axis++) {
         Py_ssize_t size = view->shape[view->ndim - 1 - axis];
-        Py_ssize_t needed = patch_size(table->grid, patch, axis) + 2 * table->ghosts;
+        Py_ssize_t needed = stored_size(field, patch, axis) + 2 * table->ghosts[axis];
         if (size != needed)
             return MISFIT(field, "row %d has %zd cells along %c, and its patch needs %zd with ghosts", patch->row, size,
                           "xyz"[axis], needed);
         cells->stride[axis] = view->strides[view->ndim - 1 - axis];
-        cells->base += table->ghosts * cells->stride[axis];
+        cells->base += table->ghosts[axis] * cells->stride[axis];
     }
     return 0;
 }
@@ -234,10 +244,10 @@ int field_places(Field *field, const Patch *patch, Cells *cells) {
     if (patch->row + 1 >= starts->shape[0]) return MISFIT(field, "it has no row %d", patch->row);
     const char *start = (const char *)starts->buf + patch->row * starts->strides[0];
     int64_t first = LOAD(int64_t, start), size = 1;
-    *cells = (Cells){.kind = KINDS};
+    *cells = (Cells){.kind = KINDS, .stagger = field->stagger};
     for (int axis = 0; axis < table->grid->dim; axis++) {
-        cells->stride[axis] = size, first += table->ghosts * size;
-        size *= patch_size(table->grid, patch, axis) + 2 * table->ghosts;
+        cells->stride[axis] = size, first += table->ghosts[axis] * size;
+        size *= stored_size(field, patch, axis) + 2 * table->ghosts[axis];
     }
     cells->base = (const char *)(intptr_t)first;
     if (LOAD(int64_t, start + starts->strides[0]) - LOAD(int64_t, start) == size) return 0;

@@ -47,7 +47,12 @@ typedef struct {
     int32_t exponent; /* with ROUNDING, values are rounded to multiples of this power of two */
 } QuestionBody;
 
-enum { NESTED = 1, WITH_OUTLINE = 2, ONLY_OUTLINE = 4, ON_GLOBE = 8, ROUNDING = 16 };
+enum { NESTED = 1, WITH_OUTLINE = 2, ONLY_OUTLINE = 4, ON_GLOBE = 8, ROUNDING = 16, MIXED = 32 };
+
+/* The flags also hold two sets of axes, as three bits each from here: see livesteer/model/staggering.py. Cells are
+ * halved along the first. Along the second, the question's field lies on their edges, and not at their centres.
+ * With MIXED, the fields that are read don't all lie alike. */
+enum { HALVED_AT = 8, PLACED_AT = 11 };
 
 /* The ellipsoid on which x and y are longitude and latitude. It follows the body of a question that is ON_GLOBE. */
 typedef struct {

@@ -145,12 +145,16 @@ typedef struct {
     int64_t scale[3]; /* finest cells to one of this level's */
     int shift[3];     /* the scale's logarithm, or -1 if that isn't whole */
     double spacing[3];
+    const double *marks[3]; /* of a stretched axis, or NULL: each cell's low edge and centre, and then the last edge */
 } Level;
 
 typedef struct {
     int dim, levels;
+    int halved; /* the axes along which `grid_halved` has made each cell two */
     double low[3], high[3], density[3];
+    double slack[3], last[3]; /* see `selected_at` */
     int64_t count[3];
+    PyObject *given; /* the levels, which own the marks */
     Level level[LEVELS_MAX];
 } Grid;
 
@@ -167,7 +171,7 @@ typedef struct {
 typedef struct {
     Box bounds;
     const Grid *grid;
-    int64_t count, tiles, parts, ghosts;
+    int64_t count, tiles, parts, ghosts[3];
     Patch *patches;
     Box *groups;
     Owner *owners;
@@ -176,12 +180,26 @@ typedef struct {
 
 const Grid *grid_of(PyObject *capsule);
 const Table *table_of(PyObject *capsule);
+const Grid *grid_halved(const Grid *grid, int axes, Scratch **scratch);
+const Table *table_halved(const Table *table, int axes, Scratch **scratch);
+int by_axis(PyObject *given, void *numbers);
+__attribute__((pure)) int64_t stretched_cell_at(const Grid *grid, int axis, double position);
 PyObject *py_grid(PyObject *module, PyObject *args);
 PyObject *py_table(PyObject *module, PyObject *args);
 PyObject *py_extent(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_patches_fit(PyObject *module, PyObject *const *args, Py_ssize_t given);
 PyObject *py_cover(PyObject *module, PyObject *table);
 void cover_mark(uint64_t *rows, const Grid *grid, const Box *box);
+
+INLINE int has_axis(int axes, int axis) { return axes >> axis & 1; }
+
+INLINE Box in_halves(Box box, int axes) {
+    for (int axis = 0; axis < 3; axis++) box.lo[axis] <<= has_axis(axes, axis), box.hi[axis] <<= has_axis(axes, axis);
+    return box;
+}
+
+/* Each subset of some axes, ending with the empty one. */
+#define FOR_CORNERS(corner, axes) for (int corner = (axes); corner >= 0; corner = corner ? (corner - 1) & (axes) : -1)
 
 INLINE int64_t coarsen(const Level *level, int axis, int64_t cells) {
     return level->shift[axis] >= 0 ? cells >> level->shift[axis] : cells / level->scale[axis];
@@ -194,6 +212,7 @@ INLINE int64_t patch_size(const Grid *grid, const Patch *patch, int axis) {
 /* The finest cell at a position, as Grid.index gives it: -1 below the domain, and the count above it. */
 INLINE int64_t cell_at(const Grid *grid, int axis, double position) {
     if (position > grid->high[axis]) return grid->count[axis];
+    if (__builtin_expect(!!grid->level->marks[axis], 0)) return stretched_cell_at(grid, axis, position);
     double low = grid->low[axis], density = grid->density[axis], cells = (position - low) * density;
     double slack = (cells + fabs(low) * density) * 0x1p-49; /* so that an edge, rounded down, is still that edge */
     cells += slack < 0.125 ? slack : 0.125;
@@ -292,6 +311,7 @@ typedef struct {
     const char *base;
     int64_t stride[3];
     Kind kind;
+    int stagger; /* the axes along which it has a value for each edge, and so one more than it has cells */
 } Cells;
 
 /* Writes the values of a stored field that `task` wants, as doubles. */
@@ -323,6 +343,9 @@ typedef struct {
     const char *names;
     Scratch *scratch;
 } Question;
+
+INLINE int halved_axes(const Question *question) { return question->body.flags >> HALVED_AT & 7; }
+INLINE int placed_axes(const Question *question) { return question->body.flags >> PLACED_AT & 7; }
 
 int question_open(Question *question, const char *data, size_t size);
 Py_ssize_t part_size(const char *data, size_t size, uint32_t *type);
@@ -392,12 +415,14 @@ typedef struct {
     const Patch *patch;
     int32_t first[3], size[3], tile;
     bool whole;
+    uint8_t corner; /* as its selection's */
 } Job;
 
 typedef struct {
     const Grid *grid;
     const Question *question;
     size_t boxes;
+    int corner;             /* the halved axes along which it is about each cell's high half */
     Box ranges[LEVELS_MAX]; /* each level's cells whose centres are within the region's bounds */
 } Selection;
 
@@ -405,7 +430,14 @@ typedef int Visit(void *task, const Job *job);
 
 INLINE int32_t job_cells(const Job *job) { return job->size[0] * job->size[1] * job->size[2]; }
 
+/* Whether a sum's cells differ in size within a level. */
+INLINE bool is_uneven(const Grid *grid, const Question *question) {
+    const double *const *marks = grid->level->marks;
+    return question->body.flags & ON_GLOBE || (!question->body.sign && (marks[0] || marks[1] || marks[2]));
+}
+
 void selection_start(Selection *selection, const Table *table, Question *question);
+void selection_turn(Selection *selection, int corner);
 int selection_visit(const Selection *selection, const Patch *patch, Visit *visit, void *task);
 int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep);
 bool selection_has(const Selection *selection, const Patch *patch);

@@ -6,6 +6,7 @@
  * Summaries of whole tiles are kept for the step's other questions, which therefore share one scan. If the
  * solver gave bounds, an extreme reads the likeliest patches first, and then only those that could still win.
  * If one that it reads exceeds its bound, it starts again and reads all.
+ * Staggered fields take a scan for each corner of the cells, in which each cell has the values nearest that corner.
  */
 #include "kernels.h"
 
@@ -39,6 +40,7 @@ typedef struct {
     Field *field;         /* NULL for an area */
     Column column, where; /* each may have no field */
     int sign;
+    double share; /* of each cell that one scan is about, or 0 if the cells are uneven */
     bool searching, disproved; /* among patches with bounds, and one of those is not true */
     Tally tally;
     uint8_t *known; /* whether each tile has a summary; NULL if none are kept */
@@ -65,7 +67,8 @@ static Place place_of(const Scan *scan, const Job *job, int32_t at) {
     Place place = {{[3] = job->patch->level}};
     for (int axis = 0; axis < 3; at /= job->size[axis], axis++) {
         int64_t cell = job->first[axis] + at % job->size[axis];
-        place.key[2 - axis] = 2 * job->patch->box.lo[axis] + (2 * cell + 1) * level->scale[axis];
+        int side = has_axis(placed_axes(scan->question), axis) ? 2 * has_axis(scan->selection.corner, axis) : 1;
+        place.key[2 - axis] = 2 * job->patch->box.lo[axis] + (2 * cell + side) * level->scale[axis];
     }
     return place;
 }
@@ -77,18 +80,32 @@ static double zone_area(const Globe *globe, double y) {
     return globe->radius * globe->radius * (1 - e * e) * shape / 2;
 }
 
-/* The area or volume of each of a job's cells. On a globe, a job is one row. */
-static double cell_area(const Scan *scan, const Job *job) {
+/* Along one axis: the size of a job's cell, or of the half of it that is being scanned, and where that begins. */
+INLINE double side_of(const Scan *scan, const Job *job, int axis, int32_t at, double *from) {
     const Grid *grid = scan->selection.grid;
     const Level *level = &grid->level[job->patch->level];
-    const double *spacing = level->spacing;
-    if (!(scan->question->body.flags & ON_GLOBE)) return spacing[0] * spacing[1] * spacing[2];
-    const Globe *globe = &scan->question->globe;
-    int64_t row = coarsen(level, 1, job->patch->box.lo[1]) + job->first[1];
-    double south = grid->low[1] + row * spacing[1], north = grid->low[1] + (row + 1) * spacing[1];
-    return spacing[0] * globe->radians * (zone_area(globe, north) - zone_area(globe, south)) * spacing[2];
+    int64_t cell = coarsen(level, axis, job->patch->box.lo[axis]) + job->first[axis] + at;
+    int halved = has_axis(halved_axes(scan->question), axis), high = has_axis(scan->selection.corner, axis);
+    const double *marks = level->marks[axis], spacing = level->spacing[axis];
+    if (from) *from = marks ? marks[2 * cell + high] : grid->low[axis] + (cell + 0.5 * high) * spacing;
+    return marks ? marks[2 * cell + high + 2 - halved] - marks[2 * cell + high] : halved ? spacing / 2 : spacing;
 }
 
+/* The area or volume of a job's cells that are so wide. If they are uneven, a job is one row. */
+static double cell_area(const Scan *scan, const Job *job, double width) {
+    double depth = side_of(scan, job, 2, 0, NULL);
+    if (!(scan->question->body.flags & ON_GLOBE)) return width * side_of(scan, job, 1, 0, NULL) * depth;
+    const Globe *globe = &scan->question->globe;
+    double south, height = side_of(scan, job, 1, 0, &south);
+    return width * globe->radians * (zone_area(globe, south + height) - zone_area(globe, south)) * depth;
+}
+
+INLINE void weigh(Tally *tally, Pair sum, double count, double area) {
+    pair_add(&tally->weighted, (Pair){sum.value * area, sum.rest * area});
+    pair_add(&tally->weight, (Pair){count * area, 0});
+}
+
+/* If x is stretched, a sum also needs `weigh_row`. */
 static void fold(void *task, const Job *job, const Summary *summary) {
     Scan *scan = task;
     Tally *tally = &scan->tally;
@@ -102,9 +119,11 @@ static void fold(void *task, const Job *job, const Summary *summary) {
     if (scan->searching && !field_bound(scan->field, job->patch, scan->sign, &bound))
         scan->disproved |= summary->value.value > bound + BOUND_ROUNDING * fabs(bound);
     if (!scan->sign) {
-        double area = cell_area(scan, job);
-        pair_add(&tally->weighted, (Pair){summary->value.value * area, summary->value.rest * area});
-        pair_add(&tally->weight, (Pair){summary->count * area, 0});
+        const double *spacing = scan->selection.grid->level[job->patch->level].spacing;
+        if (scan->share)
+            weigh(tally, summary->value, summary->count, spacing[0] * spacing[1] * spacing[2] * scan->share);
+        else if (!scan->selection.grid->level->marks[0])
+            weigh(tally, summary->value, summary->count, cell_area(scan, job, side_of(scan, job, 0, 0, NULL)));
         pair_add(&tally->plain, summary->value);
     } else if (summary->value.value >= tally->best.value) {
         Place place = place_of(scan, job, summary->at);
@@ -141,9 +160,14 @@ INLINE void read_run(Kind kind, const char *from, int64_t ahead, int64_t stride,
         }
 }
 
+INLINE void move_to_job(const Job *job, Cells *cells) {
+    for (int axis = 0; axis < 3; axis++)
+        cells->base += (job->first[axis] + has_axis(job->corner & cells->stagger, axis)) * cells->stride[axis];
+}
+
 INLINE int find_corner(Field *field, const Job *job, Cells *cells) {
     if (field_cells(field, job->patch, cells)) return -1;
-    for (int axis = 0; axis < 3; axis++) cells->base += job->first[axis] * cells->stride[axis];
+    move_to_job(job, cells);
     return 0;
 }
 
@@ -177,9 +201,10 @@ static int fetch_chunk(const Scan *scan, Field *field, Array *fetched) {
         const Job *job = &scan->queue[number].job;
         Cells cells;
         if ((status = field_places(field, job->patch, &cells))) break;
-        for (int64_t k = job->first[2]; k < job->first[2] + job->size[2]; k++)
-            for (int64_t j = job->first[1]; j < job->first[1] + job->size[1]; j++)
-                for (int64_t i = job->first[0]; i < job->first[0] + job->size[0]; i++)
+        move_to_job(job, &cells);
+        for (int64_t k = 0; k < job->size[2]; k++)
+            for (int64_t j = 0; j < job->size[1]; j++)
+                for (int64_t i = 0; i < job->size[0]; i++)
                     *to++ = (intptr_t)cells.base + k * cells.stride[2] + j * cells.stride[1] + i;
     }
     status = status ? status : field_fetch(field, places, fetched);
@@ -316,13 +341,27 @@ static Summary summarise_cells(const Scan *scan, const uint8_t *keep, int32_t fi
                      keep ? keep + first : NULL, count, scan->sign, column->ahead);
 }
 
-/* On a globe, each row of cells has an area of its own. */
-static void fold_rows(Scan *scan, const Job *job, const uint8_t *keep) {
+static void weigh_row(Scan *scan, const Job *row, const double *widths, const uint8_t *keep, int32_t first) {
+    const double *values = scan->column.values;
+    double sum = 0, width = 0;
+    for (int32_t at = 0; at < row->size[0]; at++) {
+        double value = values ? values[first + at] : 0;
+        if ((!keep || keep[first + at] == KEPT) && isfinite(value)) sum += value * widths[at], width += widths[at];
+    }
+    weigh(&scan->tally, (Pair){sum, 0}, width, cell_area(scan, row, 1));
+}
+
+/* On a globe or a stretched grid, each row of cells has an area of its own. */
+__attribute__((noinline)) static void fold_rows(Scan *scan, const Job *job, const uint8_t *keep) {
+    bool stretched = scan->selection.grid->level->marks[0];
+    double widths[stretched ? job->size[0] : 1];
+    for (int32_t at = 0; stretched && at < job->size[0]; at++) widths[at] = side_of(scan, job, 0, at, NULL);
     for (int32_t k = 0, at = 0; k < job->size[2]; k++)
         for (int32_t j = 0; j < job->size[1]; j++, at += job->size[0]) {
             Job row = {job->patch, {job->first[0], job->first[1] + j, job->first[2] + k}, {job->size[0], 1, 1}};
             Summary summary = summarise_cells(scan, keep, at, job->size[0]);
             fold(scan, &row, &summary);
+            if (stretched && summary.count) weigh_row(scan, &row, widths, keep, at);
         }
 }
 
@@ -364,7 +403,7 @@ static int take_job(Scan *scan, int32_t number, int32_t at) {
         masked |= share == SOME_CELLS;
     }
     if (scan->field && column_read(&scan->column, scan, number, at)) return -1;
-    if (scan->question->body.flags & ON_GLOBE) return fold_rows(scan, job, masked ? keep : NULL), 0;
+    if (!scan->share) return fold_rows(scan, job, masked ? keep : NULL), 0;
     Summary summary = summarise_cells(scan, masked ? keep : NULL, 0, job_cells(job));
     take_summary(scan, job, &summary, masked);
     return 0;
@@ -479,14 +518,15 @@ static int search(Scan *scan, Candidate *candidates, size_t count) {
 static int scan_start(Scan *scan, Mesh *mesh, Question *question) {
     const QuestionBody *body = &question->body;
     memset(scan, 0, offsetof(Scan, selection));
-    scan->mesh = mesh, scan->question = question, scan->sign = body->sign;
+    scan->mesh = mesh, scan->question = question, scan->sign = body->sign, scan->tally = tally_blank();
+    if (!is_uneven(mesh->table->grid, question)) scan->share = 1.0 / (1 << __builtin_popcount(halved_axes(question)));
     selection_start(&scan->selection, mesh->table, question);
     const char *where = question->names + body->name_size;
     if (body->where_size && column_open(&scan->where, scan, where, body->where_size)) return -1;
     if (!body->name_size) return body->sign ? malformed() : 0;
     if (column_open(&scan->column, scan, question->names, body->name_size)) return -1;
     scan->field = scan->column.field, scan->column.exact = true;
-    if (body->where_size || body->flags & ON_GLOBE) return 0;
+    if (body->where_size || scan->share < 1) return 0;
     size_t tiles = mesh->table->tiles, flags = (tiles + 7) / 8 * 8;
     if (!(scan->known = (uint8_t *)field_memo(scan->field, scan->sign, flags, flags + tiles * sizeof(Summary))))
         return -1;
@@ -499,7 +539,7 @@ static int scan_all(Scan *scan, Mesh *mesh, Question *question, Candidate *candi
     const Table *table = mesh->table;
     const Box *reach = &question->body.reach;
     size_t count = 0, unbounded = 0;
-    scan->tally = tally_blank(), scan->searching = scan->disproved = false;
+    scan->tally.area = scan->tally.print = 0, scan->searching = scan->disproved = false;
     Field *fields[] = {scan->field, scan->where.field};
     if (reduce_remotely(mesh, question, fields, &scan->selection, fold, scan, &scan->done)) return -1;
     /* A bound says nothing of the NaNs in a condition, and those are counted too. */
@@ -527,8 +567,16 @@ int answer_reduction(Mesh *mesh, Question *question, Output *out, uint64_t *area
     if (question->body.flags & ONLY_OUTLINE) return 0;
     Scan *scan = scratch_take(&question->scratch, 1, sizeof *scan);
     Candidate *candidates = scan ? scratch_take(&question->scratch, table->count, sizeof *candidates) : NULL;
-    if (!candidates || scan_start(scan, mesh, question) || scan_all(scan, mesh, question, candidates)) return -1;
-    if (scan->disproved && scan_all(scan, mesh, question, NULL)) return -1;
+    if (!candidates || scan_start(scan, mesh, question)) return -1;
+    int halved = halved_axes(question);
+    FOR_CORNERS(corner, halved) {
+        if (halved) selection_turn(&scan->selection, corner);
+        if (scan_all(scan, mesh, question, halved ? NULL : candidates)) return -1;
+    }
+    if (scan->disproved) {
+        scan->tally = tally_blank();
+        if (scan_all(scan, mesh, question, NULL)) return -1;
+    }
     *area = scan->tally.area;
     return output_add(out, &scan->tally, sizeof scan->tally);
 }

@@ -8,7 +8,7 @@ typedef struct {
 
 typedef struct {
     const Selection *selection;
-    int64_t ghosts;
+    const int64_t *ghosts;
     Output jobs, described;
 } Listing;
 
@@ -17,19 +17,25 @@ static int list_job(void *task, const Job *job) {
     const Grid *grid = listing->selection->grid;
     uint8_t keep[TILE_CELLS];
     if (selection_mask(listing->selection, job, keep) < job_cells(job)) return 0;
-    int64_t size[3], ghosts = listing->ghosts;
-    for (int axis = 0; axis < 3; axis++) size[axis] = patch_size(grid, job->patch, axis);
-    RemoteJob it = {job->patch->row, .pitch = {size[0] + 2 * ghosts, (size[0] + 2 * ghosts) * (size[1] + 2 * ghosts)}};
+    const Question *question = listing->selection->question;
+    int64_t size[3], stored[3], before[3];
+    for (int axis = 0; axis < 3; axis++) {
+        size[axis] = patch_size(grid, job->patch, axis);
+        stored[axis] = size[axis] + 2 * listing->ghosts[axis] + has_axis(halved_axes(question), axis);
+        before[axis] = listing->ghosts[axis] + has_axis(job->corner, axis);
+    }
+    RemoteJob it = {job->patch->row, .pitch = {stored[0], stored[0] * stored[1]}};
     tile_sides(size, it.sides);
     Job some = *job;
-    if (listing->selection->question->body.flags & ON_GLOBE) /* each row of cells has an area of its own */
+    if (is_uneven(grid, question)) /* each row of cells has an area of its own */
         some.size[1] = some.size[2] = it.sides[1] = it.sides[2] = 1;
     for (int axis = 0; axis < 3; axis++) it.size[axis] = some.size[axis];
     for (some.first[2] = job->first[2]; some.first[2] < job->first[2] + job->size[2]; some.first[2] += some.size[2])
         for (some.first[1] = job->first[1]; some.first[1] < job->first[1] + job->size[1];
              some.first[1] += some.size[1]) {
-            it.first = some.first[0] + ghosts;
-            for (int axis = 1; axis < grid->dim; axis++) it.first += (some.first[axis] + ghosts) * it.pitch[axis - 1];
+            it.first = some.first[0] + before[0];
+            for (int axis = 1; axis < grid->dim; axis++)
+                it.first += (some.first[axis] + before[axis]) * it.pitch[axis - 1];
             if (output_add(&listing->jobs, &some, sizeof some) || output_add(&listing->described, &it, sizeof it))
                 return -1;
         }
@@ -57,6 +63,9 @@ static int fold_all(const Listing *listing, PyObject *found, Fold *fold, void *t
  * they have been folded, and `done` has a flag for each tile of the table. */
 int reduce_remotely(Mesh *mesh, Question *question, Field *const fields[2], const Selection *selection, Fold *fold,
                     void *task, uint8_t **done) {
+    *done = NULL;
+    /* A device's job has one shape for all arrays, and one weight for all cells. */
+    if (question->body.flags & MIXED || (!question->body.sign && selection->grid->level->marks[0])) return 0;
     PyObject *summarise = attribute(mesh->pieces, NAME("summarise")), *found = NULL;
     Listing listing = {selection, mesh->table->ghosts};
     int status = summarise ? 0 : -1;

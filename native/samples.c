@@ -4,6 +4,8 @@
  * on which the level has fewer cells than the window has samples, the layer's slots are those cells. Along any other
  * they are the samples. A patch holds a rectangle of its level's layer, and rectangles that follow each other in the
  * table are joined into one block if they share a whole side. A line is a window of one row.
+ *
+ * For staggered fields all of this is done with halves of cells, in each of which every field has one value.
  */
 #include "kernels.h"
 
@@ -20,6 +22,7 @@ typedef struct {
     int32_t count, first, end; /* all the samples, and those in the domain */
     int64_t *cells;            /* the finest cell of each, or NULL for a line */
     double start, pace;        /* where sample 0 is, in finest cells, and samples to a cell; both roughly */
+    bool stretched;            /* so that those two mean nothing */
 } Axis;
 
 /* What one patch holds. */
@@ -57,6 +60,7 @@ struct Sampling {
     Mesh *mesh;
     Question *question;
     Reader *read;
+    const Table *table; /* the mesh's, halved as the question says */
     Axis axes[2];
     int64_t (*origins)[2]; /* each level's `first_cell` along both axes */
     int64_t *offsets;      /* room for two rows */
@@ -121,10 +125,21 @@ INLINE void announce(const char *first, int64_t size) {
     __builtin_prefetch(first + size - 1);
 }
 
+INLINE const Table *table_for(const Mesh *mesh, Question *question) {
+    return halved_axes(question) ? table_halved(mesh->table, halved_axes(question), &question->scratch) : mesh->table;
+}
+
+/* As the mesh's own table has it. */
+INLINE const Patch *whole_patch(const Sampling *sampling, const Item *item) {
+    return sampling->mesh->table->patches + (item->patch - sampling->table->patches);
+}
+
 /* From a patch's first cell to the one that holds a finest cell, in bytes along one axis. */
 INLINE int64_t offset_of(const Grid *grid, const Patch *patch, const Cells *cells, int axis, int64_t cell) {
     cell = least(most(cell, patch->box.lo[axis]), patch->box.hi[axis] - 1);
-    return coarsen(&grid->level[patch->level], axis, cell - patch->box.lo[axis]) * cells->stride[axis];
+    cell = coarsen(&grid->level[patch->level], axis, cell - patch->box.lo[axis]);
+    if (has_axis(grid->halved, axis)) cell = (cell + has_axis(cells->stagger, axis)) >> 1;
+    return cell * cells->stride[axis];
 }
 
 static int fetch_items(const Sampling *sampling, Field *field, const Item *items, const Item *end, Kind kind,
@@ -136,8 +151,9 @@ static int fetch_items(const Sampling *sampling, Field *field, const Item *items
     PyObject *places = PyBytes_FromStringAndSize(NULL, 8 * count);
     int status = places ? 0 : -1;
     Cells cells;
-    for (const Item *it = items; !status && it < end && !(status = field_places(field, it->patch, &cells)); it++)
-        sampling->read(sampling, it, &cells, &conveyor, PyBytes_AS_STRING(places) + 8 * it->offset);
+    for (const Item *it = items; !status && it < end; it++)
+        if (!(status = field_places(field, whole_patch(sampling, it), &cells)))
+            sampling->read(sampling, it, &cells, &conveyor, PyBytes_AS_STRING(places) + 8 * it->offset);
     take_all(&conveyor);
     Array values;
     status = status ? status : field_fetch(field, places, &values);
@@ -159,7 +175,7 @@ static int read_items(const Sampling *sampling, Field *field, Kind kind, char *t
     Conveyor conveyor = {kind, .offsets = sampling->offsets, .offsets_room = 2 * sampling->axes[0].count};
     for (const Item *item = items; item < end; item++) {
         Cells cells;
-        if (field_cells(field, item->patch, &cells)) return -1;
+        if (field_cells(field, whole_patch(sampling, item), &cells)) return -1;
         if (is_wide(kind) && cells.kind != kind) return usage_error("an array is not of its field's declared type");
         sampling->read(sampling, item, &cells, &conveyor, to + item->offset * width_of(kind));
     }
@@ -284,7 +300,7 @@ static int add_part(Sampling *sampling, Output *out) {
     if (size > 1 << 27) return usage_error("the answer would take %zu bytes; ask for fewer samples", size);
     char *to = output_extend(out, size);
     if (!to) return -1;
-    int32_t rank = sampling->mesh->table->owners[items->patch->part].rank;
+    int32_t rank = sampling->table->owners[items->patch->part].rank;
     to = mempcpy(to, &(SamplesHead){{size, SAMPLES}, blocks, rank}, sizeof(SamplesHead));
     for (const Rectangle *it = joined; it < joined + blocks; it++) {
         Block block = {it->level, {it->box.lo[0], it->box.lo[1]}, {it->box.hi[0] - 1, it->box.hi[1] - 1}};
@@ -306,16 +322,17 @@ static int conclude(Sampling *sampling, int status, Output *out, uint64_t *area)
 static void read_probe(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
     const char *at = cells->base;
     for (int axis = 0; axis < 3; axis++)
-        at += offset_of(sampling->mesh->table->grid, item->patch, cells, axis, sampling->question->body.reach.lo[axis]);
+        at += offset_of(sampling->table->grid, item->patch, cells, axis, sampling->question->body.reach.lo[axis]);
     put_cell(conveyor, at, cells->kind, to);
 }
 
 int answer_probe(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     if (question->body.segments) return answer_line(mesh, question, out, area); /* a list of points */
     Item item = {.end = {1, 1}};
-    Sampling sampling = {mesh, question, read_probe, .items = {(char *)&item}};
+    Sampling sampling = {mesh, question, read_probe, table_for(mesh, question), .items = {(char *)&item}};
+    if (!sampling.table) return -1;
     bool twice = false;
-    FOR_PATCHES(patch, mesh->table, &question->body.reach) {
+    FOR_PATCHES(patch, sampling.table, &question->body.reach) {
         sampling.samples++, sampling.items.size = sizeof item;
         if (item.patch && patch->level == item.level) twice = true;
         if (!item.patch || patch->level > item.level) item.patch = patch, item.level = patch->level, twice = false;
@@ -354,7 +371,7 @@ static bool narrow(const Grid *grid, const Segment *segment, int64_t samples, co
 }
 
 static void read_line(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
-    const Grid *grid = sampling->mesh->table->grid;
+    const Grid *grid = sampling->table->grid;
     for (int32_t sample = item->first[0]; sample < item->end[0]; sample++, to += width_of(conveyor->kind)) {
         const char *at = cells->base;
         for (int axis = 0; axis < grid->dim; axis++) {
@@ -381,6 +398,10 @@ static Course course_of(const Grid *grid, const Segment *segment) {
         double from = segment->from[axis], to = segment->to[axis], low = grid->low[axis], density = grid->density[axis];
         course.middle[axis] = ((from + to) / 2 - low) * density, course.half[axis] = (to - from) / 2 * density;
         course.slack[axis] = 1 + 1e-12 * (grid->count[axis] + (fabs(from) + fabs(to) + fabs(low)) * density);
+        if (!grid->level->marks[axis]) continue;
+        double first = cell_at(grid, axis, from), last = cell_at(grid, axis, to); /* It may bend anywhere between. */
+        course.middle[axis] = (first + last) / 2, course.half[axis] = 0;
+        course.slack[axis] = 1 + fabs(last - first) / 2;
     }
     return course;
 }
@@ -398,7 +419,7 @@ INLINE bool misses(const Course *course, const Box *box) {
 }
 
 static int follow(Sampling *sampling, const Segment *segment) {
-    const Table *table = sampling->mesh->table;
+    const Table *table = sampling->table;
     int64_t samples = sampling->question->body.samples[0], all[2] = {segment->first, segment->end};
     if (!narrow(table->grid, segment, samples, &table->bounds, all)) return 0;
     Course course = course_of(table->grid, segment);
@@ -420,7 +441,7 @@ static int follow(Sampling *sampling, const Segment *segment) {
 int answer_line(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
     Item usual[ITEMS_USUAL];
     Sampling sampling = {mesh, question, read_line, .items = {(char *)usual, 0, sizeof usual}};
-    int status = 0;
+    int status = (sampling.table = table_for(mesh, question)) ? 0 : -1;
     for (uint32_t at = 0; !status && at < question->body.segments; at++)
         status = at && breathe(mesh->breath) ? -1 : follow(&sampling, &question->segments[at]);
     return conclude(&sampling, status, out, area);
@@ -435,7 +456,8 @@ PyObject *py_trace(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "Oy#", &capsule, &data, &size) || !grid_of(capsule) ||
         question_open(&question, data, size))
         return NULL;
-    const Grid *grid = grid_of(capsule);
+    const Grid *grid = grid_halved(grid_of(capsule), halved_axes(&question), &question.scratch);
+    if (!grid) return scratch_free(&question.scratch), NULL;
     int64_t samples = question.body.samples[0], inside = 0;
     Box domain = {{0, 0, 0}, {grid->count[0], grid->count[1], grid->count[2]}};
     uint64_t rows[COVER_SIDE] = {0};
@@ -459,8 +481,21 @@ PyObject *py_trace(PyObject *module, PyObject *args) {
 
 /* ---- Windows ---- */
 
+__attribute__((noinline)) static int32_t bisect_samples(const Axis *axis, int64_t cell) {
+    int32_t low = axis->first, high = axis->end;
+    while (low < high) {
+        int32_t middle = (low + high) / 2;
+        if (axis->cells[middle] < cell)
+            low = middle + 1;
+        else
+            high = middle;
+    }
+    return low;
+}
+
 /* The first sample in the domain whose finest cell is this one or a later one. */
 INLINE int32_t sample_from(const Axis *axis, int64_t cell) {
+    if (axis->stretched) return bisect_samples(axis, cell);
     double guess = (cell - axis->start) * axis->pace + 1;
     int32_t at = guess >= axis->end ? axis->end : guess > axis->first ? (int32_t)guess : axis->first;
     while (at > axis->first && axis->cells[at - 1] >= cell) at--;
@@ -485,6 +520,7 @@ static int lay_axes(const Grid *grid, Question *question, Axis axes[2]) {
         if (axis->first >= axis->end) return 0;
         axis->start = (low + step / 2 - grid->low[along]) * grid->density[along];
         axis->pace = 1 / (step * grid->density[along]);
+        axis->stretched = grid->level->marks[along];
     }
     return 1;
 }
@@ -505,11 +541,11 @@ INLINE int64_t slot_cell(const Axis *axis, const Level *level, int64_t first, in
 typedef struct {
     const int64_t *cells; /* NULL if the slots are the level's cells */
     int64_t lo, scale, last, stride;
-    int shift;
+    int shift, halved, staggered;
 } Ruler;
 
-INLINE Ruler ruler_of(const Sampling *sampling, const Patch *patch, const Cells *cells, int side) {
-    const Grid *grid = sampling->mesh->table->grid;
+INLINE Ruler ruler_of(const Sampling *sampling, const Patch *patch, const Cells *cells, int side, int halved) {
+    const Grid *grid = sampling->table->grid;
     const Level *level = &grid->level[patch->level];
     int axis = sampling->axes[side].axis;
     int64_t origin = sampling->origins[patch->level][side], lo = patch->box.lo[axis];
@@ -518,25 +554,29 @@ INLINE Ruler ruler_of(const Sampling *sampling, const Patch *patch, const Cells 
                    level->scale[axis],
                    patch_size(grid, patch, axis) - 1,
                    cells->stride[axis],
-                   level->shift[axis]};
+                   level->shift[axis],
+                   has_axis(halved, axis),
+                   has_axis(cells->stagger, axis)};
 }
 
 /* In bytes from the patch's first cell. */
 INLINE int64_t slot_offset(Ruler ruler, int32_t slot) {
     int64_t cell = (ruler.cells ? ruler.cells[slot] : slot) - ruler.lo;
     if (ruler.cells) cell = ruler.shift >= 0 ? cell >> ruler.shift : cell / ruler.scale;
-    return least(most(cell, 0), ruler.last) * ruler.stride;
+    cell = least(most(cell, 0), ruler.last);
+    return (ruler.halved ? (cell + ruler.staggered) >> 1 : cell) * ruler.stride;
 }
 
-static void read_window(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
+INLINE void read_slots(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to,
+                       int halved) {
     const Patch *patch = item->patch;
-    const Ruler across = ruler_of(sampling, patch, cells, 0), up = ruler_of(sampling, patch, cells, 1);
+    const Ruler across = ruler_of(sampling, patch, cells, 0, halved), up = ruler_of(sampling, patch, cells, 1, halved);
     int through = 3 - sampling->axes[0].axis - sampling->axes[1].axis;
     int64_t depth = sampling->question->body.reach.lo[through], width = width_of(conveyor->kind);
     int32_t first = item->first[0], count = item->end[0] - first;
-    const char *plane = cells->base + offset_of(sampling->mesh->table->grid, patch, cells, through, depth);
+    const char *plane = cells->base + offset_of(sampling->table->grid, patch, cells, through, depth);
     int64_t *offsets = NULL, low = 0, span = count * width;
-    if (!across.cells && cells->kind == conveyor->kind && across.stride == width) {
+    if (!across.cells && !across.halved && cells->kind == conveyor->kind && across.stride == width) {
         plane += slot_offset(across, first);
     } else {
         if (conveyor->offsets_used + count > conveyor->offsets_room) take_all(conveyor);
@@ -558,8 +598,16 @@ static void read_window(const Sampling *sampling, const Item *item, const Cells 
     }
 }
 
+static void read_window(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
+    read_slots(sampling, item, cells, conveyor, to, 0);
+}
+
+static void read_halves(const Sampling *sampling, const Item *item, const Cells *cells, Conveyor *conveyor, char *to) {
+    read_slots(sampling, item, cells, conveyor, to, sampling->table->grid->halved);
+}
+
 static int add_rectangle(Sampling *sampling, const Patch *patch) {
-    const Grid *grid = sampling->mesh->table->grid;
+    const Grid *grid = sampling->table->grid;
     const Level *level = &grid->level[patch->level];
     Item item = {patch, NULL, shared_level(grid, sampling->question, patch)};
     uint64_t samples = 1;
@@ -589,7 +637,7 @@ INLINE void slot_samples(const Axis *axis, const Level *level, int64_t origin, i
 
 /* Marks the item's samples with its level, or if `kept` is given, adds to that its runs of slots that still show. */
 static int sift(const Sampling *sampling, const Item *item, uint8_t *finest, Output *kept) {
-    const Level *level = &sampling->mesh->table->grid->level[item->level];
+    const Level *level = &sampling->table->grid->level[item->level];
     const Axis *across = &sampling->axes[0], *up = &sampling->axes[1];
     int64_t column0 = first_cell(across, level), row0 = first_cell(up, level);
     for (int32_t row = item->first[1], rows[2], columns[2]; row < item->end[1]; row++) {
@@ -637,15 +685,17 @@ static int sample_window(Mesh *mesh, Question *question, PyObject *sources, PyOb
     Item usual[ITEMS_USUAL];
     int64_t origins[LEVELS_MAX][2];
     Sampling sampling = {mesh, question, read_window, .origins = origins, .items = {(char *)usual, 0, sizeof usual}};
+    if (halved_axes(question)) sampling.read = read_halves;
     sampling.sources = sources, sampling.columns = columns;
-    if (!next_patch(mesh->table, NULL, &question->body.reach)) return 0;
-    int status = lay_axes(mesh->table->grid, question, sampling.axes);
+    if (!(sampling.table = table_for(mesh, question))) return -1;
+    if (!next_patch(sampling.table, NULL, &question->body.reach)) return 0;
+    int status = lay_axes(sampling.table->grid, question, sampling.axes);
     if (status <= 0) return status;
-    for (int level = 0; level < mesh->table->grid->levels; level++)
+    for (int level = 0; level < sampling.table->grid->levels; level++)
         for (int side = 0; side < 2; side++)
-            origins[level][side] = first_cell(&sampling.axes[side], &mesh->table->grid->level[level]);
+            origins[level][side] = first_cell(&sampling.axes[side], &sampling.table->grid->level[level]);
     if (!(sampling.offsets = scratch_take(&question->scratch, 2 * sampling.axes[0].count, sizeof(int64_t)))) return -1;
-    FOR_PATCHES(patch, mesh->table, &question->body.reach)
+    FOR_PATCHES(patch, sampling.table, &question->body.reach)
         if ((status = add_rectangle(&sampling, patch))) break;
     if (status >= 0 && question->body.flags & NESTED) status = drop_covered(&sampling);
     size_t start = out->size;
@@ -809,6 +859,7 @@ static void withdraw(const Canvas *canvas, const Question *question) {
 
 static int spread_question(Canvas *canvas, Question *question, PyObject *parts, bool by_level) {
     const QuestionBody *body = &question->body;
+    if (!(canvas->grid = grid_halved(canvas->grid, halved_axes(question), &question->scratch))) return -1;
     canvas->axes[0].count = body->samples[0], canvas->axes[1].count = body->samples[1];
     int status = body->segments ? 1 : lay_axes(canvas->grid, question, canvas->axes);
     if (status <= 0) return status;

@@ -1,29 +1,56 @@
 /* The cells that a region selects: those whose centres it holds, less those under a finer level. */
 #include "kernels.h"
 
-INLINE double centre(const Grid *grid, const Level *level, int axis, int64_t cell) {
-    return grid->low[axis] + (cell + 0.5) * level->spacing[axis];
+enum { LOW_EDGE, CENTRE, HIGH_EDGE };
+
+/* One place in each of a level's cells, along one axis. */
+typedef struct {
+    const Grid *grid;
+    const Level *level;
+    int axis, side;
+} Marks;
+
+INLINE Marks marks_of(const Selection *selection, const Level *level, int axis) {
+    int side = has_axis(selection->corner, axis) ? HIGH_EDGE : LOW_EDGE;
+    return (Marks){selection->grid, level, axis, has_axis(placed_axes(selection->question), axis) ? side : CENTRE};
 }
 
-/* Of the level's cells `first` to `end`, the first whose centre is not below a bound. */
-static int64_t first_from(const Grid *grid, const Level *level, int axis, double bound, int64_t first, int64_t end) {
-    double guess = (bound - grid->low[axis]) / level->spacing[axis];
+/* As Grid.centres. An edge is in a region that starts there to within rounding, and the last is within the domain. */
+INLINE double selected_at(Marks it, int64_t cell) {
+    const Grid *grid = it.grid;
+    const double *marks = it.level->marks[it.axis], low = grid->low[it.axis];
+    if (it.side == CENTRE) return marks ? marks[2 * cell + 1] : low + (cell + 0.5) * it.level->spacing[it.axis];
+    int64_t finest = (cell + it.side / 2) * it.level->scale[it.axis];
+    double edge = marks ? marks[2 * cell + it.side] : low + finest * grid->level[grid->levels - 1].spacing[it.axis];
+    return fmin(edge + grid->slack[it.axis], grid->last[it.axis]);
+}
+
+/* Of the level's cells `first` to `end`, the first that is not below a bound. */
+INLINE int64_t first_from(Marks it, double bound, int64_t first, int64_t end) {
+    double guess = it.level->marks[it.axis] ? coarsen(it.level, it.axis, stretched_cell_at(it.grid, it.axis, bound))
+                                            : (bound - it.grid->low[it.axis]) / it.level->spacing[it.axis];
     int64_t cell = guess >= end ? end : guess > first ? (int64_t)guess : first;
-    while (cell > first && centre(grid, level, axis, cell - 1) >= bound) cell--;
-    while (cell < end && centre(grid, level, axis, cell) < bound) cell++;
+    while (cell > first && selected_at(it, cell - 1) >= bound) cell--;
+    while (cell < end && selected_at(it, cell) < bound) cell++;
     return cell;
 }
 
-void selection_start(Selection *selection, const Table *table, Question *question) {
-    const Grid *grid = selection->grid = table->grid;
-    selection->question = question, selection->boxes = 0;
+void selection_turn(Selection *selection, int corner) {
+    const Grid *grid = selection->grid;
+    const double *box = selection->question->body.box;
+    selection->corner = corner;
     for (int number = 0; number < grid->levels; number++)
         for (int axis = 0; axis < 3; axis++) {
-            const Level *level = &grid->level[number];
-            int64_t count = coarsen(level, axis, grid->count[axis]);
-            selection->ranges[number].lo[axis] = first_from(grid, level, axis, question->body.box[axis], 0, count);
-            selection->ranges[number].hi[axis] = first_from(grid, level, axis, question->body.box[axis + 3], 0, count);
+            Marks marks = marks_of(selection, &grid->level[number], axis);
+            int64_t count = coarsen(marks.level, axis, grid->count[axis]);
+            selection->ranges[number].lo[axis] = first_from(marks, box[axis], 0, count);
+            selection->ranges[number].hi[axis] = first_from(marks, box[axis + 3], 0, count);
         }
+}
+
+void selection_start(Selection *selection, const Table *table, Question *question) {
+    selection->grid = table->grid, selection->question = question, selection->boxes = 0;
+    selection_turn(selection, 0);
     for (const LevelBox *it = question->boxes; it < question->boxes + question->body.boxes; it++)
         if (meets(&it->box, &table->bounds)) question->boxes[selection->boxes++] = *it;
 }
@@ -49,6 +76,7 @@ int selection_visit(const Selection *selection, const Patch *patch, Visit *visit
         for (at[1] = from[1]; at[1] * sides[1] < end[1]; at[1]++)
             for (at[0] = from[0]; at[0] * sides[0] < end[0]; at[0]++) {
                 Job job = {patch, .tile = patch->tile + (at[2] * tiles[1] + at[1]) * tiles[0] + at[0], .whole = true};
+                job.corner = selection->corner;
                 for (int axis = 0; axis < 3; axis++) {
                     int64_t lo = at[axis] * sides[axis], hi = least(lo + sides[axis], size[axis]);
                     job.first[axis] = most(lo, first[axis]), job.size[axis] = least(hi, end[axis]) - job.first[axis];
@@ -62,22 +90,22 @@ int selection_visit(const Selection *selection, const Patch *patch, Visit *visit
 
 /* Keeps the cells whose winding number isn't 0, as Region.contains does. */
 static void wind(const Selection *selection, const Job *job, uint8_t *keep) {
-    const Grid *grid = selection->grid;
-    const Level *level = &grid->level[job->patch->level];
+    const Level *level = &selection->grid->level[job->patch->level];
+    const Marks across = marks_of(selection, level, 0), up = marks_of(selection, level, 1);
     const Question *question = selection->question;
     int64_t i = coarsen(level, 0, job->patch->box.lo[0]) + job->first[0], width = job->size[0];
     int64_t j = coarsen(level, 1, job->patch->box.lo[1]) + job->first[1], rows = job->size[1];
-    double left = centre(grid, level, 0, i), right = centre(grid, level, 0, i + width - 1);
-    double bottom = centre(grid, level, 1, j), top = centre(grid, level, 1, j + rows - 1);
+    double left = selected_at(across, i), right = selected_at(across, i + width - 1);
+    double bottom = selected_at(up, j), top = selected_at(up, j + rows - 1);
     int16_t turns[TILE_CELLS];
     memset(turns, 0, width * rows * sizeof *turns);
     for (const Edge *edge = question->edges; edge < question->edges + question->body.edges; edge++) {
         if (!(edge->y0 <= top && edge->y1 > bottom)) continue;
-        for (int64_t row = first_from(grid, level, 1, edge->y0, j, j + rows); row < j + rows; row++) {
-            double y = centre(grid, level, 1, row), x = edge->x0 + (y - edge->y0) * edge->slope;
+        for (int64_t row = first_from(up, edge->y0, j, j + rows); row < j + rows; row++) {
+            double y = selected_at(up, row), x = edge->x0 + (y - edge->y0) * edge->slope;
             if (y >= edge->y1) break;
             if (!(x > left)) continue;
-            int64_t before = x > right ? width : first_from(grid, level, 0, x, i + 1, i + width) - i;
+            int64_t before = x > right ? width : first_from(across, x, i + 1, i + width) - i;
             turns[(row - j) * width + before - 1] += edge->sign > 0 ? 1 : -1;
         }
     }
@@ -144,6 +172,15 @@ bool selection_has(const Selection *selection, const Patch *patch) {
     return true;
 }
 
+static bool has_value(Selection *selection, const Patch *patch) {
+    int placed = placed_axes(selection->question);
+    FOR_CORNERS(corner, placed) {
+        if (placed) selection_turn(selection, corner);
+        if (selection_has(selection, patch)) return true;
+    }
+    return false;
+}
+
 /* The part, and the place in its layout, of each patch that has a cell in a question's region. */
 PyObject *py_select(PyObject *module, PyObject *args) {
     PyObject *capsule;
@@ -163,7 +200,7 @@ PyObject *py_select(PyObject *module, PyObject *args) {
         PyThreadState *thread = PyEval_SaveThread(); /* a polygon takes long, and an agent's loop must go on */
         FOR_PATCHES(patch, table, &question.body.reach) {
             found[count][0] = patch->part, found[count][1] = patch - table->patches - table->owners[patch->part].first;
-            count += selection_has(&selection, patch);
+            count += has_value(&selection, patch);
         }
         PyEval_RestoreThread(thread);
         if (count) output_add(&out, found, count * sizeof *found);
@@ -206,14 +243,16 @@ PyObject *py_uncover(PyObject *module, PyObject *args) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
-static PyObject *cut_patches(const Grid *grid, const Array *levels, const Array *corners, const double *box) {
+static PyObject *cut_patches(const Grid *grid, const Array *levels, const Array *corners, const double *box,
+                             int stagger) {
     int64_t range[LEVELS_MAX][3][2];
     for (int number = 0; number < grid->levels; number++)
         for (int axis = 0; axis < grid->dim; axis++)
             for (int side = 0; side < 2; side++) {
                 const Level *level = &grid->level[number];
-                int64_t count = coarsen(level, axis, grid->count[axis]);
-                range[number][axis][side] = first_from(grid, level, axis, box[axis + 3 * side], 0, count);
+                int64_t count = coarsen(level, axis, grid->count[axis]) + has_axis(stagger, axis);
+                Marks marks = {grid, level, axis, has_axis(stagger, axis) ? LOW_EDGE : CENTRE};
+                range[number][axis][side] = first_from(marks, box[axis + 3 * side], 0, count);
             }
     PyObject *found = PyList_New(0);
     for (Py_ssize_t patch = 0; found && patch < levels->view.shape[0]; patch++) {
@@ -228,6 +267,7 @@ static PyObject *cut_patches(const Grid *grid, const Array *levels, const Array 
             const Py_buffer *lo = &corners[0].view, *hi = &corners[1].view;
             int64_t first = LOAD(int64_t, (char *)lo->buf + patch * lo->strides[0] + axis * lo->strides[1]);
             int64_t end = LOAD(int64_t, (char *)hi->buf + patch * hi->strides[0] + axis * hi->strides[1]);
+            end += has_axis(stagger, axis);
             int64_t from = most(range[level][axis][0], first), to = least(range[level][axis][1], end);
             if (from >= to) break;
             cut[2 * axis] = from - first, cut[2 * axis + 1] = to - first;
@@ -245,16 +285,17 @@ static PyObject *cut_patches(const Grid *grid, const Array *levels, const Array 
 PyObject *py_cut(PyObject *module, PyObject *args) {
     PyObject *capsule, *level, *lo, *hi, *found = NULL;
     double box[6];
+    int stagger = 0;
     Array levels = {0}, corners[2] = {0};
-    if (!PyArg_ParseTuple(args, "OOOO(dddddd)", &capsule, &level, &lo, &hi, box, box + 1, box + 2, box + 3, box + 4,
-                          box + 5))
+    if (!PyArg_ParseTuple(args, "OOOO(dddddd)|i", &capsule, &level, &lo, &hi, box, box + 1, box + 2, box + 3, box + 4,
+                          box + 5, &stagger))
         return NULL;
     const Grid *grid = grid_of(capsule);
     if (grid && !array_open_as(&levels, level, I8, 1, -1) &&
         !array_open_as(&corners[0], lo, I8, 2, levels.view.shape[0]) &&
         !array_open_as(&corners[1], hi, I8, 2, levels.view.shape[0])) {
         if (corners[0].view.shape[1] == grid->dim && corners[1].view.shape[1] == grid->dim)
-            found = cut_patches(grid, &levels, corners, box);
+            found = cut_patches(grid, &levels, corners, box, stagger);
         else
             malformed();
     }

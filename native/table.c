@@ -6,7 +6,10 @@
 const Grid *grid_of(PyObject *capsule) { return PyCapsule_GetPointer(capsule, "grid"); }
 const Table *table_of(PyObject *capsule) { return PyCapsule_GetPointer(capsule, "table"); }
 
-static void free_grid(PyObject *capsule) { PyMem_Free((void *)grid_of(capsule)); }
+static void free_grid(PyObject *capsule) {
+    Py_DECREF(grid_of(capsule)->given);
+    PyMem_Free((void *)grid_of(capsule));
+}
 
 static void free_table(PyObject *capsule) {
     Table *table = (Table *)table_of(capsule);
@@ -15,15 +18,34 @@ static void free_table(PyObject *capsule) {
     PyMem_Free(table);
 }
 
-static int read_level(Grid *grid, Level *level, PyObject *given) {
-    long long scale;
-    double *spacing = level->spacing;
-    if (!PyArg_ParseTuple(given, "L(ddd)", &scale, spacing, spacing + 1, spacing + 2)) return -1;
+/* For O&: three int64 that aren't negative, from one number for all axes, or a tuple with x first. */
+int by_axis(PyObject *given, void *numbers) {
+    int64_t *each = numbers;
+    bool listed = PyTuple_Check(given);
     for (int axis = 0; axis < 3; axis++) {
-        int64_t own = level->scale[axis] = axis < grid->dim ? scale : 1;
+        if (listed)
+            each[axis] = axis < PyTuple_GET_SIZE(given) ? PyLong_AsLong(PyTuple_GET_ITEM(given, axis)) : 0;
+        else
+            each[axis] = axis ? each[0] : PyLong_AsLong(given);
+        if (each[axis] < 0 || each[axis] > INT32_MAX) return PyErr_Occurred() ? 0 : (malformed(), 0);
+    }
+    return 1;
+}
+
+static int read_level(Grid *grid, Level *level, PyObject *given) {
+    long long scale[3];
+    double *spacing = level->spacing;
+    PyObject *marks[3];
+    if (!PyArg_ParseTuple(given, "(LLL)(ddd)SSS", scale, scale + 1, scale + 2, spacing, spacing + 1, spacing + 2, marks,
+                          marks + 1, marks + 2))
+        return -1;
+    for (int axis = 0; axis < 3; axis++) {
+        int64_t own = level->scale[axis] = scale[axis], size = PyBytes_GET_SIZE(marks[axis]);
         if (own < 1 || grid->count[axis] < own || grid->count[axis] > CELLS_MAX)
             return usage_error("a mesh must have 1 to 2^56 cells along each axis, at every level");
         level->shift[axis] = own & (own - 1) ? -1 : __builtin_ctzll(own);
+        level->marks[axis] = size ? (const double *)PyBytes_AS_STRING(marks[axis]) : NULL;
+        if (size != (grid->level->marks[axis] ? 8 * (2 * (grid->count[axis] / own) + 1) : 0)) return malformed();
     }
     return 0;
 }
@@ -31,23 +53,68 @@ static int read_level(Grid *grid, Level *level, PyObject *given) {
 PyObject *py_grid(PyObject *module, PyObject *args) {
     Grid grid = {0};
     PyObject *levels;
-    double *low = grid.low, *high = grid.high, *density = grid.density;
+    double *low = grid.low, *high = grid.high, *density = grid.density, *slack = grid.slack;
     long long count[3];
-    if (!PyArg_ParseTuple(args, "i(ddd)(ddd)(ddd)(LLL)O!", &grid.dim, low, low + 1, low + 2, high, high + 1, high + 2,
-                          density, density + 1, density + 2, count, count + 1, count + 2, &PyTuple_Type, &levels))
+    if (!PyArg_ParseTuple(args, "i(ddd)(ddd)(ddd)(ddd)(LLL)O!", &grid.dim, low, low + 1, low + 2, high, high + 1,
+                          high + 2, density, density + 1, density + 2, slack, slack + 1, slack + 2, count, count + 1,
+                          count + 2, &PyTuple_Type, &levels))
         return NULL;
     if (grid.dim < 2 || grid.dim > 3 || PyTuple_GET_SIZE(levels) < 1 || PyTuple_GET_SIZE(levels) > LEVELS_MAX)
         return usage_error("a mesh must be 2-D or 3-D, with 1 to %d levels", LEVELS_MAX), NULL;
     grid.levels = PyTuple_GET_SIZE(levels);
-    for (int axis = 0; axis < 3; axis++) grid.count[axis] = count[axis];
+    grid.given = levels;
+    for (int axis = 0; axis < 3; axis++)
+        grid.count[axis] = count[axis], grid.last[axis] = nextafter(high[axis], low[axis]);
     for (int level = 0; level < grid.levels; level++)
         if (read_level(&grid, &grid.level[level], PyTuple_GET_ITEM(levels, level))) return NULL;
     Grid *kept = PyMem_Malloc(sizeof grid);
     if (!kept) return PyErr_NoMemory();
     *kept = grid;
     PyObject *capsule = PyCapsule_New(kept, "grid", free_grid);
-    if (!capsule) PyMem_Free(kept);
+    if (!capsule) return PyMem_Free(kept), NULL;
+    Py_INCREF(levels);
     return capsule;
+}
+
+int64_t stretched_cell_at(const Grid *grid, int axis, double position) {
+    const double *marks = grid->level[grid->levels - 1].marks[axis];
+    int64_t low = -1, high = grid->count[axis] - 1, step = 2 - has_axis(grid->halved, axis);
+    position += grid->slack[axis];
+    while (low < high) {
+        int64_t middle = (low + high + 1) / 2;
+        if (marks[middle * step] <= position)
+            low = middle;
+        else
+            high = middle - 1;
+    }
+    return low;
+}
+
+/* For samples, which need only to find their cells. */
+const Grid *grid_halved(const Grid *grid, int axes, Scratch **scratch) {
+    if (!axes) return grid;
+    Grid *halved = scratch_take(scratch, 1, sizeof *grid);
+    if (!halved) return NULL;
+    memcpy(halved, grid, offsetof(Grid, level) + grid->levels * sizeof(Level));
+    halved->halved = axes;
+    for (int axis = 0; axis < 3; axis++)
+        if (has_axis(axes, axis)) halved->count[axis] *= 2, halved->density[axis] *= 2;
+    return halved;
+}
+
+/* It has the same patches in the same order. */
+const Table *table_halved(const Table *table, int axes, Scratch **scratch) {
+    if (!axes) return table;
+    int64_t groups = (table->count + GROUP - 1) / GROUP;
+    Table *halved = scratch_take(scratch, 1, sizeof *table + groups * sizeof(Box) + table->count * sizeof(Patch));
+    if (!halved) return NULL;
+    *halved = *table;
+    halved->bounds = in_halves(table->bounds, axes);
+    halved->groups = (Box *)(halved + 1), halved->patches = (Patch *)(halved->groups + groups);
+    for (int64_t at = 0; at < groups; at++) halved->groups[at] = in_halves(table->groups[at], axes);
+    for (int64_t at = 0; at < table->count; at++)
+        halved->patches[at] = table->patches[at], halved->patches[at].box = in_halves(table->patches[at].box, axes);
+    return (halved->grid = grid_halved(table->grid, axes, scratch)) ? halved : NULL;
 }
 
 enum { LEVEL, LO, HI, ROW, COLUMNS };
@@ -123,16 +190,18 @@ static int add_layout(Table *table, PyObject *layout, int64_t room) {
 
 PyObject *py_table(PyObject *module, PyObject *args) {
     PyObject *name, *grid, *layouts, *ranks;
-    int ghosts, count;
-    if (!PyArg_ParseTuple(args, "UOiiO!O!", &name, &grid, &ghosts, &count, &PyList_Type, &layouts, &PyList_Type,
-                          &ranks) ||
+    int count;
+    int64_t ghosts[3];
+    if (!PyArg_ParseTuple(args, "UOO&iO!O!", &name, &grid, by_axis, ghosts, &count, &PyList_Type, &layouts,
+                          &PyList_Type, &ranks) ||
         !grid_of(grid))
         return NULL;
     Py_ssize_t parts = PyList_GET_SIZE(layouts), groups = count / GROUP + 1;
-    if (ghosts < 0 || count < 0 || parts != PyList_GET_SIZE(ranks)) return malformed(), NULL;
+    if (count < 0 || parts != PyList_GET_SIZE(ranks)) return malformed(), NULL;
     Table *table = PyMem_Malloc(sizeof *table + parts * sizeof(Owner) + groups * sizeof(Box) + count * sizeof(Patch));
     if (!table) return PyErr_NoMemory();
-    *table = (Table){.grid = grid_of(grid), .ghosts = ghosts, .name = name, .grid_owner = grid};
+    *table = (Table){.grid = grid_of(grid), .name = name, .grid_owner = grid};
+    memcpy(table->ghosts, ghosts, sizeof ghosts);
     table->owners = (Owner *)(table + 1);
     table->groups = (Box *)(table->owners + parts);
     table->patches = (Patch *)(table->groups + groups);
@@ -167,12 +236,13 @@ INLINE int axes_of(const Array *columns) { return least(least(columns[0].view.sh
 PyObject *py_extent(PyObject *module, PyObject *const *args, Py_ssize_t given) {
     if (given != 4) return PyErr_Format(PyExc_TypeError, "extent(lo, hi, row, int)");
     Array columns[3];
-    int64_t margin = PyLong_AsLong(args[3]), rows = 0, sizes[3] = {0}, differences = 0;
+    int64_t margin[3], rows = 0, sizes[3] = {0}, differences = 0;
+    if (!by_axis(args[3], margin)) return NULL;
     int opened = open_boxes(columns, args), dim = opened == 3 ? axes_of(columns) : 0;
     for (int64_t at = 0; dim && at < columns[0].view.shape[0]; at++) {
         rows = most(rows, entry(&columns[2], at, 0) + 1);
         for (int axis = 0; axis < dim; axis++) {
-            int64_t size = entry(&columns[1], at, axis) - entry(&columns[0], at, axis) + margin;
+            int64_t size = entry(&columns[1], at, axis) - entry(&columns[0], at, axis) + margin[axis];
             differences |= at ? size ^ sizes[axis] : 0, sizes[axis] = size;
         }
     }
@@ -206,7 +276,8 @@ PyObject *py_patches_fit(PyObject *module, PyObject *const *args, Py_ssize_t giv
         strcmp(((PyTypeObject *)args[1])->tp_name, "numpy.ndarray"))
         return PyErr_Format(PyExc_TypeError, "patches_fit(list, numpy.ndarray, dtype, lo, hi, row, int)");
     Array columns[3];
-    int64_t margin = PyLong_AsLong(args[6]);
+    int64_t margin[3];
+    if (!by_axis(args[6], margin)) return NULL;
     int opened = open_boxes(columns, args + 3), dim = opened == 3 ? axes_of(columns) : 0;
     bool fit = dim && is_plain_list(args[0], args[1], args[2]);
     for (int64_t at = 0; fit && at < columns[0].view.shape[0]; at++) {
@@ -215,7 +286,8 @@ PyObject *py_patches_fit(PyObject *module, PyObject *const *args, Py_ssize_t giv
         const NumpyArray *patch = (NumpyArray *)item;
         fit = item != Py_None && patch->ndim == dim;
         for (int axis = 0; fit && axis < dim; axis++)
-            fit = patch->shape[dim - 1 - axis] == entry(&columns[1], at, axis) - entry(&columns[0], at, axis) + margin;
+            fit = patch->shape[dim - 1 - axis] ==
+                  entry(&columns[1], at, axis) - entry(&columns[0], at, axis) + margin[axis];
     }
     while (opened) PyBuffer_Release(&columns[--opened].view);
     return PyErr_Occurred() ? NULL : PyBool_FromLong(fit);

@@ -36,14 +36,15 @@ static int misfit(void) {
 }
 
 /* `row` is negative if the array is a single patch. `cut` has the first cell and the end along each axis, x first. */
-static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const long long *cut, int dim, int ghosts) {
+static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const long long *cut, int dim,
+                       const int64_t *ghosts) {
     const Py_buffer *view = &array->view;
     if (array->kind > F4 || view->ndim != dim + (row >= 0) || row >= view->shape[0]) return misfit();
     if (view->readonly && sweep->action != READ) return usage_error("a field's array is read-only");
     char *corner = (char *)view->buf + most(row, 0) * view->strides[0];
     Py_ssize_t count[3] = {1, 1, 1}, stride[3] = {0};
     for (int axis = 0; axis < dim; axis++) {
-        long long first = cut[2 * axis] + ghosts, end = cut[2 * axis + 1] + ghosts;
+        long long first = cut[2 * axis] + ghosts[axis], end = cut[2 * axis + 1] + ghosts[axis];
         if (first < 0 || end > view->shape[view->ndim - 1 - axis]) return misfit();
         count[axis] = end - first, stride[axis] = view->strides[view->ndim - 1 - axis];
         corner += first * stride[axis];
@@ -59,7 +60,8 @@ static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const long
     return 0;
 }
 
-static int sweep_patches(Sweep *sweep, PyObject *storage, Array *array, const Array *rows, PyObject *cuts, int ghosts) {
+static int sweep_patches(Sweep *sweep, PyObject *storage, Array *array, const Array *rows, PyObject *cuts,
+                         const int64_t *ghosts) {
     bool stacked = PyObject_CheckBuffer(storage);
     if (stacked && array_open(array, storage)) return -1;
     for (Py_ssize_t at = 0; at < rows->view.shape[0]; at++) {
@@ -87,8 +89,9 @@ PyObject *py_sweep(PyObject *module, PyObject *args) {
     PyObject *storage, *given, *cuts;
     Sweep sweep = {.least = INFINITY, .most = -INFINITY};
     Array rows = {0}, array = {0};
-    int ghosts;
-    if (!PyArg_ParseTuple(args, "OOO!iid", &storage, &given, &PyList_Type, &cuts, &ghosts, &sweep.action, &sweep.value) ||
+    int64_t ghosts[3];
+    if (!PyArg_ParseTuple(args, "OOO!O&id", &storage, &given, &PyList_Type, &cuts, by_axis, ghosts, &sweep.action,
+                          &sweep.value) ||
         array_open_as(&rows, given, I8, 1, PyList_Size(cuts)))
         return NULL;
     int failed = sweep_patches(&sweep, storage, &array, &rows, cuts, ghosts);

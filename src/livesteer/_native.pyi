@@ -7,23 +7,31 @@ import numpy as np
 
 _Buffer = bytes | bytearray | memoryview | np.ndarray
 _Floats = tuple[float, ...]
+_ByAxis = int | tuple[int, ...]
 
 def grid(
-    dim: int, low: _Floats, high: _Floats, density: _Floats, counts: tuple[int, ...], levels: tuple[Any, ...], /
+    dim: int,
+    low: _Floats,
+    high: _Floats,
+    density: _Floats,
+    slack: _Floats,
+    counts: tuple[int, ...],
+    levels: tuple[Any, ...],
+    /,
 ) -> object:
-    """Each level is its scale and its spacing. All have three axes."""
+    """Each level is its scales, its spacings, and then each axis's marks. All have three axes."""
 
-def table(name: str, grid: object, ghosts: int, patches: int, layouts: list[Any], ranks: list[int], /) -> object:
+def table(name: str, grid: object, ghosts: _ByAxis, patches: int, layouts: list[Any], ranks: list[int], /) -> object:
     """Raises UsageError if a patch doesn't fit the grid."""
 
 def check(pieces: Any, field: str, /) -> None:
     """Raises UsageError unless every patch fits its array of a stored field."""
 
-def extent(lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: int, /) -> tuple[int, tuple[int, ...] | None]:
+def extent(lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: _ByAxis, /) -> tuple[int, tuple[int, ...] | None]:
     """The rows that a layout needs, and its patches' shape plus the margin, with x last, or None if they differ."""
 
 def patches_fit(
-    patches: list[Any], kind: type, dtype: np.dtype, lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: int, /
+    patches: list[Any], kind: type, dtype: np.dtype, lo: np.ndarray, hi: np.ndarray, row: np.ndarray, margin: _ByAxis, /
 ) -> bool:
     """Whether all are None or plain arrays of that dtype, and each that the layout names has its box's shape."""
 
@@ -129,7 +137,7 @@ def guard_forks(ranges: _Buffer, /) -> object:
     """While the result lives, a forked child gets copies of the memory in this table of addresses and sizes."""
 
 def cut(
-    grid: object, level: np.ndarray, lo: np.ndarray, hi: np.ndarray, box: Sequence[float], /
+    grid: object, level: np.ndarray, lo: np.ndarray, hi: np.ndarray, box: Sequence[float], stagger: int = 0, /
 ) -> list[tuple[int, tuple[int, ...]]]:
     """Each patch that has a centre in a box, with its level and then its first and end cells along each axis."""
 
@@ -137,14 +145,20 @@ def means(data: np.ndarray, out: np.ndarray, elements: np.ndarray, weights: np.n
     """Weighted means along the first of three axes. `data` begins at `elements[0]`: see commands/resampling.py."""
 
 def sweep(
-    storage: Any, rows: np.ndarray, cuts: list[tuple[int, tuple[int, ...]]], ghosts: int, action: int, value: float, /
+    storage: Any,
+    rows: np.ndarray,
+    cuts: list[tuple[int, tuple[int, ...]]],
+    ghosts: _ByAxis,
+    action: int,
+    value: float,
+    /,
 ) -> tuple[float, float]:
     """Reads (0), sets (1) or adds to (2) the floats that `cut` has found. A read gives their range, or NaNs."""
 
 def without_traps(function: Callable[..., Any], args: tuple[Any, ...], /) -> Any:
     """Calls a function while floating-point errors raise no signal. The solver's flags are left as they were."""
 
-def checksum(array: np.ndarray, rows: bytes, ghosts: int, seed: int, cells: bytearray = ..., /) -> int:
+def checksum(array: np.ndarray, rows: bytes, ghosts: _ByAxis, seed: int, cells: bytearray = ..., /) -> int:
     """Of 64 cells, which the seed chooses from the interiors of these int64 rows. It is 0 if there are none.
 
     `cells`, of 512 bytes, is given their bits.

@@ -18,6 +18,7 @@ VARIABLES = {  # grid, location and values
     "cover": (1, "face", np.arange(6, dtype=np.int32)),
     "ignored": (1, "node", np.zeros(12)),
     "stretched": (2, "face", np.arange(6.0)),
+    "graded": (2, "node", np.arange(12.0)),
     "head": (3, "node", NODES[:, 0]),
     "stage": (3, "face", np.array([1.0, 10])),
     "flux": (3, "edge", np.array([5.0, 6])),

@@ -79,6 +79,9 @@ def test_each_kind_of_variable_is_shown_where_it_is_or_explained(tmp_path):
         assert run["grid4_faces"].max("pentagon").position == [1, 1.4]
         assert run["grid5"].max("salt").position == [130, 54, 5]
         assert run["grid6"].max("reach").position == [130, 0]
+        assert run["grid6"].probe("reach", 128).position == [130, 0] and run["grid2_faces"].spec.coordset
+        assert run["grid2"].max("graded").position == list(run["grid2_faces"].spec.domain[2:])
+        assert run["grid2"].gather("graded").value.tolist() == np.arange(12).reshape(1, 3, 4).tolist()
         total = run["outputs"].values()
         assert total.value == {"total": 6 * total.step}
 

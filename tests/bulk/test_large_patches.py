@@ -105,7 +105,7 @@ def test_a_region_takes_the_patches_that_hold_or_cover_one_of_its_centres(seed):
     wanted = []
     for level, lo, hi in zip(patches.level, patches.lo, patches.hi, strict=True):
         for coarse in range(level + 1):
-            ratio = grid.scales[coarse] // grid.scales[level]
+            ratio = grid.scales[coarse, 0] // grid.scales[level, 0]
             under = [np.arange(b // ratio + 1) for b in hi]
             under = [
                 at[(a <= (at + 0.5) * ratio) & ((at + 0.5) * ratio < b)] for at, a, b in zip(under, lo, hi, strict=True)

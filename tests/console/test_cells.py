@@ -1,4 +1,4 @@
-"""The map of an unstructured mesh."""
+"""The map of an unstructured mesh, and of a stretched and staggered one."""
 
 import re
 import sys
@@ -9,6 +9,18 @@ import pytest
 from tests.console.support import Console
 
 ROOT = Path(__file__).parents[2]
+
+
+def test_faces_of_a_stretched_mesh_are_drawn_where_they_are(start_cluster, page):
+    cluster = start_cluster(nodes=2, ranks=2, mpi=True, command=[sys.executable, str(ROOT / "tests/grids/sound.py")])
+    with cluster.connect(timeout=60) as run:
+        run["sound"].set("drag", 42, region=(3, 0, 3.5, 6)).wait()
+    console = Console(page, (10, 6)).open(cluster)
+    page.select_option("#object", "sound")
+    page.select_option("#field", "drag")
+    for x, shown in ((1.8, "drag = 0"), (2.2, "drag = 42"), (4.7, "drag = 0"), (4.3, "drag = 42"), (9, "no value")):
+        console.hover((x, 2))
+        console.shows("#readout", shown)
 
 
 def test_triangles_are_drawn_probed_and_written_and_an_island_is_not_missing(start_cluster, page, monkeypatch):

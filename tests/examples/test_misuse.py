@@ -119,8 +119,8 @@ def test_a_boundary_inside_a_rollback_is_refused():
     ("options", "cause"),
     [
         ({"domain": (0, 2, 0, 1)}, "a low corner then a high one"),
-        ({"levels": 0}, "levels of grid must be a whole number, 1 or more"),
-        ({"ghosts": 0.5}, "ghosts of grid must be a whole number"),
+        ({"levels": 0}, "'grid': levels must be a whole number, 1 or more"),
+        ({"ghosts": 0.5}, "'grid': ghosts must be a whole number"),
         ({"fields": {"u": np.zeros(3)}}, "a unit or a livesteer.Field"),
         ({"fields": {"u": Field(dtype="complex128")}}, "real numbers"),
         ({"fields": {"u": "m", "w": Field(derive="__main__:twice", inputs=("u",))}}, "agents can import"),

@@ -36,7 +36,7 @@ def _area(pieces: Any) -> int:
     if not pieces.spec.traits.boxes or is_nested(pieces.spec) or not pieces.grid.areas_fit:
         return 0
     scales = pieces.grid.scales
-    area = sum([int(((it.hi - it.lo) * scales[it.level][:, None]).prod(1).sum()) for it in pieces.layouts])
+    area = sum([int(((it.hi - it.lo) * scales.take(it.level, 0)).prod(1).sum()) for it in pieces.layouts])
     return min(area, pieces.grid.area + 1)
 
 

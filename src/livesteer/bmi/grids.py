@@ -35,11 +35,9 @@ class Grid:
     def declare(self, steering: Steering, name: str, location: str, **options: Any) -> tuple[Fielded, tuple[int, ...]]:
         """The object, and the shape of its arrays."""
         on_nodes = location == "node"
-        if self.type == "uniform_rectilinear" and (self.rank, location) in ((2, "node"), (3, "node"), (2, "face")):
-            cells = self._shape - (not on_nodes)
-            low = self._ask_axes("origin") - on_nodes * self._ask_axes("spacing") / 2
-            high = low + cells * self._ask_axes("spacing")
-            mesh = steering.mesh(name, domain=(*low, *high), cells=cells.tolist(), **options)
+        if (on_nodes or (self.rank, location) == (2, "face")) and (shape := self._as_boxes(on_nodes)):
+            options |= {"crs": None} if self.rank == 1 else {}
+            cells, mesh = self._shape - (not on_nodes), steering.mesh(name, **shape, **options)
             mesh.set_layout(0, 0 * cells, cells)
             return mesh, tuple(cells[::-1].tolist())
         positions = self.positions(location)
@@ -68,6 +66,24 @@ class Grid:
         nodes, sizes = self._faces
         return np.add.reduceat(self._nodes[nodes], sizes.cumsum() - sizes) / sizes[:, None]
 
+    def _as_boxes(self, on_nodes: bool) -> dict[str, Any]:
+        """Nothing, unless the grid is rectilinear and its axes rise. A node is the centre of a cell, as in a raster."""
+        if self.type == "uniform_rectilinear":
+            cells = self._shape - (not on_nodes)
+            low = self._ask_axes("origin") - on_nodes * self._ask_axes("spacing") / 2
+            return {"domain": (*low, *low + cells * self._ask_axes("spacing")), "cells": cells.tolist()}
+        if self.type != "rectilinear" or not all(len(it) > 1 and (np.diff(it) > 0).all() for it in self._lines):
+            return {}
+        if not on_nodes:
+            return {"coordset": self._lines}
+        mirrored = [np.pad(it, 1, "reflect", reflect_type="odd") for it in self._lines]
+        return {"coordset": [(it[:-1] + it[1:]) / 2 for it in mirrored], "centres": self._lines}
+
+    @cached_property
+    def _lines(self) -> list[np.ndarray]:
+        """Of a rectilinear grid: its nodes along each axis."""
+        return [self._ask(axis, count, float) for axis, count in zip("xyz", self._shape, strict=False)]
+
     def _has_cells(self) -> bool:
         with suppress(NotImplementedError, AttributeError):
             if self.rank == 2 and self.type != "points":
@@ -90,7 +106,7 @@ class Grid:
             parts = zip(self._ask_axes("origin"), self._ask_axes("spacing"), self._shape, strict=True)
             axes = [first + step * np.arange(count) for first, step, count in parts]
         elif self.type == "rectilinear":
-            axes = [self._ask(axis, count, float) for axis, count in zip("xyz", self._shape, strict=False)]
+            axes = list(self._lines)
         else:
             counter = self._model.get_grid_node_count if self.type == "unstructured" else self._model.get_grid_size
             axes = [self._ask(axis, counter(self._number), float) for axis in "xyz"[: self.rank]]

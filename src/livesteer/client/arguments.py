@@ -80,7 +80,10 @@ def for_command(
     scatters.check_unplaced(args.get("values"))
     if meanings.has_coords(args.get("values")):
         args = scatters.on_mesh(spec, args | {"region": region(spec, args.get("region"))})
-    return _sendable(spec, params, args)
+    args = _sendable(spec, params, args)
+    if spec.is_row and getattr(args.get("values"), "ndim", 0) == 1:  # A gateway can't reshape an upload.
+        args["values"] = args["values"][None]
+    return args
 
 
 def _by_name(

@@ -13,10 +13,12 @@ from livesteer.export.fields import Fields, array_labels, check_whole, enlarged,
 from livesteer.export.raster import check_size
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest
-from livesteer.model.grid import grid_of
+from livesteer.model.expressions import is_blank
+from livesteer.model.grid import geometry_of, grid_of
 from livesteer.model.params import offer
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.staggering import stagger_of
 
 
 def unwrapped(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
@@ -71,7 +73,23 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
         if not crs.same(source.crs, spec.crs):
             raise BadRequest(f"values is in {source.crs[:100]}, and {spec.name} in {spec.crs[:100]}; reproject it")
         crs.check_same_heights(source.crs, spec)
+    if not gather.grid.is_regular:
+        return _one_each(spec, field, in_memory(gather[name]), name)  # type: ignore[index]
     return _raster(in_memory(gather[name]), name)  # type: ignore[index]
+
+
+def _one_each(spec: ObjectSpec, field: str, gather: Fields, name: str) -> dict[str, Any]:
+    """Stretched or staggered values can only go back to the very same places."""
+    stagger = stagger_of(spec, field) if field in spec.fields else gather.stagger
+    if spec.levels > 1 or geometry_of(spec) != geometry_of(gather.spec) or stagger != gather.stagger:
+        raise BadRequest(
+            "a gather of stretched or staggered values goes back only to the same places of a mesh with one level; "
+            "scatter a window of it"
+        )
+    region = gather.region or list(spec.domain)
+    lo, hi = gather.grid.span(Region.from_wire(region).bounds)
+    values = _paint(gather, name, np.ones((1, spec.dim), np.int64), lo, hi)
+    return {"values": values, "region": region, "resample": "cells"}
 
 
 def _raster(gather: Fields, name: str) -> dict[str, Any]:
@@ -84,19 +102,27 @@ def _raster(gather: Fields, name: str) -> dict[str, Any]:
     factors = grid.scales // grid.scales[finest]
     lo, hi = np.array([np.floor(at[0]), np.minimum(np.ceil(at[1]), counts)], np.int64) * factors[coarsest]
     check_size(gather, (hi - lo)[::-1].tolist(), finest)
-    values = np.zeros((hi - lo)[::-1], gather.values[name].dtype)
+    values = _paint(gather, name, factors, lo, hi)
+    edges = grid.low + np.array([lo, hi]) * grid.spacing[finest]
+    extent = [*np.minimum(edges[0], box[0]).tolist(), *np.maximum(edges[1], box[1]).tolist()]  # whatever the rounding
+    return {"values": values, "extent": extent, "region": gather.region or list(gather.spec.domain)}
+
+
+def _paint(gather: Fields, name: str, factors: np.ndarray, lo: np.ndarray, hi: np.ndarray) -> np.ndarray:
+    """A box of one level, which is so many times finer than each."""
+    patches, values = gather.patches, np.zeros((hi - lo)[::-1], gather.values[name].dtype)
     known = np.zeros(values.shape, bool)
     for number in np.argsort(patches["level"], kind="stable").tolist():
         factor, corner = factors[patches["level"][number]], patches["lo"][number]
-        first, end = np.maximum(corner * factor, lo), np.minimum(patches["hi"][number] * factor, hi)
+        first, end = np.maximum(corner * factor, lo), np.minimum(gather.ends[number] * factor, hi)
         if (first < end).all():
             where = tuple(map(slice, (first - lo)[::-1], (end - lo)[::-1]))
             values[where] = enlarged(gather.cells(name, number), corner, factor, first, end)
             known[where] = True
+    if values.dtype.kind == "f":
+        known &= ~is_blank(values)
     _fill(values, known)
-    edges = grid.low + np.array([lo, hi]) * grid.spacing[finest]
-    extent = [*np.minimum(edges[0], box[0]).tolist(), *np.maximum(edges[1], box[1]).tolist()]  # whatever the rounding
-    return {"values": values, "extent": extent, "region": gather.region or list(gather.spec.domain)}
+    return values
 
 
 def _fill(values: np.ndarray, known: np.ndarray) -> None:

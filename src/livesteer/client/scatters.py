@@ -139,6 +139,8 @@ def in_order(args: dict[str, Any]) -> dict[str, Any]:
 def on_mesh(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
     """`values` is a DataArray, and `region` is in wire form."""
     array, given = args["values"], args.get("region")
+    if spec.is_row and array.ndim == 1 and array.dims[0] in array.coords and "y" not in array.coords:
+        array = array.expand_dims(y=[0.0])
     field = spec.fields.get(str(args.get("field")))
     found = axes.find(spec, array, field.unit if field else "")
     if found is None:

@@ -77,7 +77,7 @@ def _rounding_shown(axis: Axis, centres: _Centres) -> float:
 
 def _check_rounding(spec: ObjectSpec, axis: int, name: Any, size: float, rounding: float, is_cut: bool) -> None:
     """Rounding must not choose a cell's element, nor decide whether a cell is written if the array ends among them."""
-    cell = min(size, float(grid_of(spec).spacing[-1, axis])) if is_cut and spec.cells else size
+    cell = min(size, grid_of(spec).thinnest(axis)) if is_cut and spec.cells else size
     if rounding > _SLACK * cell:
         raise BadRequest(
             f"the {name} of values is rounded to {rounding:.2g}, which is {rounding / cell:.0%} of a cell, so its "
@@ -91,7 +91,7 @@ def _on_grid(spec: ObjectSpec, axis: int, edge: float, size: float, rounding: fl
     It moves to a centre or an edge of the mesh's cells, if it all but lies there, so that adjacent parts meet. Failing
     that, it moves to a fraction of a cell from which the inner edges can fall on centres.
     """
-    if not spec.cells:
+    if not spec.cells or axis in grid_of(spec).marks:
         return edge
     grid = grid_of(spec)
     spacings = grid.spacing[:, axis].tolist()

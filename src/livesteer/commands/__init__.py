@@ -12,15 +12,17 @@ from msgspec.structs import replace
 
 from livesteer.commands import handlers, unstructured
 from livesteer.commands.handlers import Staged
-from livesteer.commands.resampling import MEAN, MEANS, METHODS, SAMPLE
+from livesteer.commands.resampling import CELLS, MEAN, MEANS, METHODS, SAMPLE
 from livesteer.commands.values import limits
 from livesteer.model import crs, params
 from livesteer.model.coordinates import box, brief, coordinates
 from livesteer.model.entries import Blob
 from livesteer.model.errors import BadRequest
+from livesteer.model.grid import grid_of
 from livesteer.model.kinds import code_at
 from livesteer.model.region import Region
 from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param
+from livesteer.model.staggering import stagger_of
 
 __all__ = ["Staged", "check_blob", "prepare", "stage", "stock_commands"]
 
@@ -34,7 +36,7 @@ _REGION = Param(type="region", doc="The whole domain by default.")
 _IDS = Param(type="array", nullable=True, doc="Only the points with these ids.")
 _RESAMPLE = Param(
     type="str",
-    choices=METHODS,
+    choices=(*METHODS, CELLS),
     nullable=True,
     doc="What a cell takes of the elements over it. By default their mean, but a sample if the field is of integers.",
 )
@@ -124,6 +126,8 @@ def prepare(
             if blob.dtype != "<i8" or len(blob.shape) != 1:
                 raise BadRequest("ids must be a list of whole numbers that fit in 64 bits")
     if name == "scatter":
+        if spec.is_row and "values" in checked and checked["values"].ndim == 1:
+            checked["values"] = checked["values"][None]
         _check_scatter(spec, checked, shapes)
         if "resample" in declared:
             checked |= _resampling(spec, checked["field"], checked["resample"])
@@ -136,6 +140,8 @@ def prepare(
             checked["extent"] = _checked_extent(spec, extent, region)
         elif isinstance(checked.get("region"), dict):
             _check_stretch(spec, declared["region"], args["region"])
+        if "resample" in declared:
+            _check_one_each(spec, checked, args.get("resample"), shapes.get("values") or checked["values"].shape)
     elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
         raise BadRequest(f"value would be rounded, since it is beyond 2^53; scatter writes {field.dtype} exactly")
     if "values" not in shapes:
@@ -213,6 +219,25 @@ def _resampling(spec: ObjectSpec, name: str, asked: str | None) -> dict[str, Any
     method = asked or (MEAN if is_float else SAMPLE)
     globe = crs.globe_of(spec) if method in MEANS else None
     return {"resample": method} | ({"radians": globe.radians} if globe else {})
+
+
+def _check_one_each(spec: ObjectSpec, args: dict[str, Any], asked: str | None, given: Sequence[int]) -> None:
+    """Where values are unevenly spaced, an array with an element for each of them could mean either of two things."""
+    stagger = stagger_of(spec, args["field"])
+    if asked != CELLS and (asked or not (stagger or spec.coordset)):
+        return
+    grid = grid_of(spec).staggered(stagger)
+    first, end = grid.span(args.get("extent") or Region.from_wire(args["region"]).bounds)
+    shape = tuple((end - first).tolist()[::-1])
+    if not asked and tuple(given) == shape and math.prod(shape) > 1:
+        raise BadRequest(
+            f"values has an element for each value of {args['field']} there, but those fill boxes of different sizes. "
+            "Say resample='cells' to write them one for one, or resample='mean' if the elements are of one size"
+        )
+    if asked and spec.levels > 1:
+        raise BadRequest(f"{spec.name} has several levels, so no one array has an element for each of its cells")
+    if asked and tuple(given) != shape:
+        raise BadRequest(f"with resample='cells', values must have shape {shape}, with x last, not {tuple(given)}")
 
 
 def _checked_extent(spec: ObjectSpec, extent: np.ndarray, region: Any) -> list[float]:

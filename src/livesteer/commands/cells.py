@@ -1,18 +1,22 @@
 """Finds a rank's cells in a region, as blocks that can each be read and written with one index.
 
 A cell is in a region if its centre is, by the arithmetic of `Grid.centres` and `Region.contains`. The work grows with
-the cells within the region's bounds, and not with the patches that hold them.
+the cells within the region's bounds, and not with the patches that hold them. With a stagger, a "cell" is a face or a
+vertex. Each patch that has one selects it alike, so all its copies are written, with no messages.
 """
 
 from __future__ import annotations
 
+import math
+from bisect import bisect_left
 from collections.abc import Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from livesteer import _native
-from livesteer.model.grid import grid_of
+from livesteer.model.grid import Grid, grid_of
 from livesteer.model.parts import Layout
 from livesteer.model.region import Region
 from livesteer.model.remote import Remote
@@ -26,17 +30,17 @@ Cut = tuple[int, ...]  # a level, then the first cell and the end along each axi
 class PatchCells:
     """The same cells of some patches of one level. `mask` says which the region holds, unless it holds them all."""
 
-    __slots__ = ("_cut", "_layout", "_slices", "_spec", "mask", "patches", "rows", "rows_max")
+    __slots__ = ("_cut", "_grid", "_layout", "_slices", "mask", "patches", "rows", "rows_max")
 
-    def __init__(self, spec: ObjectSpec, layout: Layout, cut: Cut, stacked: bool) -> None:
-        self._spec, self._layout, self._cut = spec, layout, cut
+    def __init__(self, spec: ObjectSpec, grid: Grid, layout: Layout, cut: Cut, stacked: bool) -> None:
+        self._grid, self._layout, self._cut = grid, layout, cut
         self.patches: list[int] = []
         self.rows: list[int] = []
         self.mask: Any = True
         self._slices: tuple[slice, ...] = ()
-        cells = 1
+        cells, ghosts = 1, spec.ghosts_by_axis
         for at in range(len(cut) - 2, 0, -2):
-            self._slices += (slice(cut[at] + spec.ghosts, cut[at + 1] + spec.ghosts),)
+            self._slices += (slice(cut[at] + ghosts[at // 2], cut[at + 1] + ghosts[at // 2]),)
             cells *= cut[at + 1] - cut[at]
         self.rows_max = BLOCK_CELLS_MAX // cells if stacked else 1
 
@@ -50,7 +54,7 @@ class PatchCells:
 
     def centres(self) -> list[np.ndarray]:
         """The cells' x, y and perhaps z, each of which broadcasts to (patches, [z,] y, x)."""
-        grid, cut, corners, centres = grid_of(self._spec), self._cut, self._layout.lo[self.patches], []
+        grid, cut, corners, centres = self._grid, self._cut, self._layout.lo[self.patches], []
         for axis in range(grid.dim):
             cells = corners[:, axis, None] + np.arange(cut[1 + 2 * axis], cut[2 + 2 * axis])
             shape = [len(corners)] + [1] * grid.dim
@@ -58,8 +62,8 @@ class PatchCells:
             centres.append(grid.centres(cut[0], axis, cells).reshape(shape))
         return centres
 
-    def keep_within(self, region: Region) -> None:
-        mask = region.contains(*self.centres())
+    def keep(self, mask: np.ndarray) -> None:
+        mask = mask if self.mask is True else mask & self.mask
         hit = mask.reshape(len(mask), -1).any(1)
         self.patches, self.rows = (np.compress(hit, it).tolist() for it in (self.patches, self.rows))
         self.mask = mask[hit]
@@ -78,37 +82,46 @@ class PatchCells:
             storage[(self.rows, *self._slices)] = cells
 
 
-def cuts(spec: ObjectSpec, layout: Layout, bounds: Sequence[float]) -> list[tuple[int, Cut]]:
+def cuts(spec: ObjectSpec, layout: Layout, bounds: Sequence[float], stagger: int) -> list[tuple[int, Cut]]:
     """Each patch that has a centre in a box, with its cells there."""
     grid = grid_of(spec)
-    return _native.cut(grid.native, layout.level, layout.lo, layout.hi, grid.box(bounds))
+    return _native.cut(grid.native, layout.level, layout.lo, layout.hi, grid.box(bounds), stagger)
 
 
-def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool) -> list[PatchCells]:
+def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stagger: int) -> list[PatchCells]:
     """Patches share a block only if the field is `stacked` in one array."""
-    found = []
+    grid, found = grid_of(spec).staggered(stagger), []
     filling: dict[Cut, PatchCells] = {}
-    for patch, cut in cuts(spec, layout, region.bounds):
+    for patch, cut in cuts(spec, layout, region.bounds, stagger):
         block = filling.get(cut)
         if block is None or len(block.rows) >= block.rows_max:
-            found.append(block := PatchCells(spec, layout, cut, stacked))
+            found.append(block := PatchCells(spec, grid, layout, cut, stacked))
             filling[cut] = block
         block.patches.append(patch)
         block.rows.append(layout.row.item(patch))
     if region.is_box:
         return found
     for block in found:
-        block.keep_within(region)
+        block.keep(region.contains(*block.centres()))
     return [block for block in found if block.rows]
 
 
-def overlapping(spec: ObjectSpec, layout: Layout, box: Region, stacked: bool) -> list[PatchCells]:
+def overlapping(spec: ObjectSpec, layout: Layout, box: Region, stacked: bool, stagger: int) -> list[PatchCells]:
     """The cells that share more than an edge with a box, whether or not it holds their centres."""
-    grid, found = grid_of(spec), []
+    grid, found = grid_of(spec).staggered(stagger), []
     for level in np.unique(layout.level).tolist():
         own = layout.level == level
         patches = Layout(layout.level[own], layout.lo[own], layout.hi[own], layout.row[own])
         bounds = np.reshape(grid.box(box.bounds), (2, 3))[:, : grid.dim]
         wider = bounds + np.outer([-1, 1], grid.spacing[level] * _NEARLY_HALF)
-        found += blocks(spec, patches, Region(tuple(wider.ravel().tolist())), stacked)
+        if not grid.is_regular:
+            wider = np.transpose([_touching(grid, level, axis, *ends) for axis, ends in enumerate(bounds.T)])
+        found += blocks(spec, patches, Region(tuple(wider.ravel().tolist())), stacked, stagger)
     return found
+
+
+def _touching(grid: Grid, level: int, axis: int, low: float, high: float) -> tuple[float, float]:
+    """The bounds that select the values whose boxes reach between these two."""
+    edges, slack = range(1, grid.values(level, axis)), grid.slack[axis]
+    first, last = (bisect_left(edges, it, key=partial(grid.edges, level, axis)) for it in (low + slack, high - slack))
+    return grid.centres(level, axis, first), math.nextafter(grid.centres(level, axis, last), math.inf)

@@ -15,12 +15,13 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.cells import PatchCells, blocks, cuts, overlapping
-from livesteer.commands.resampling import EXTREMES, MEAN, SAMPLE, Stretched
+from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, SAMPLE, Stretched
 from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.remote import Remote
 from livesteer.model.shortfall import Shortfall
+from livesteer.model.staggering import stagger_of
 
 _READ, _SET, _ADD = range(3)  # what `_native.sweep` does
 _SWEPT = {name: np.dtype(name) for name in ("float32", "float64")}
@@ -70,22 +71,27 @@ def _stage_cells(
     return Staged(len(rows), shortfall, commit)
 
 
-def _locate(target: Target, field: str) -> tuple[Any, Any, bool]:
-    """The layout, the field's storage, and whether that is one array."""
-    storage = target.array(field) if len(target.layout.level) else None
-    return (
-        target.layout,
-        storage,
-        not storage.is_listed if isinstance(storage, Remote) else isinstance(storage, np.ndarray),
-    )
+def _find(target: Target, field: str, region: Region, finder: Callable[..., Any] = blocks) -> list[PatchCells]:
+    """The field's values in a region, less those that are not valid."""
+    if not len(target.layout.level):
+        return []
+    spec, valid = target.spec, target.spec.fields[field].valid
+    storages = [target.array(name) for name in (field, valid) if name]
+    stacked = all([not it.is_listed if isinstance(it, Remote) else isinstance(it, np.ndarray) for it in storages])
+    found = finder(spec, target.layout, region, stacked, stagger_of(spec, field))
+    for block in found if valid else ():
+        block.keep(block.read(storages[1]) != 0)
+    return [block for block in found if block.rows]
 
 
 def _stage_number(target: Target, field: str, change: Change, value: float, region: Region) -> Staged:
-    spec = target.spec
-    layout, storage, stacked = _locate(target, field)
-    dtype = _SWEPT.get(spec.fields[field].dtype) if region.is_box and not isinstance(storage, Remote) else None
+    spec, layout = target.spec, target.layout
+    if not len(layout.level):
+        return UNTOUCHED
+    is_plain = not isinstance(target.array(field), Remote) and region.is_box and not spec.fields[field].valid
+    dtype = _SWEPT.get(spec.fields[field].dtype) if is_plain else None
     if dtype is not None:
-        if not (inside := cuts(spec, layout, region.bounds)):
+        if not (inside := cuts(spec, layout, region.bounds, stagger_of(spec, field))):
             return UNTOUCHED
         rows = layout.row.take([patch for patch, _ in inside])
         target.announce(field, rows)
@@ -96,7 +102,7 @@ def _stage_number(target: Target, field: str, change: Change, value: float, regi
             return Staged(
                 len(rows), None, lambda: _native.sweep(target.edit(field, rows, announced=True), *cells, action, value)
             )
-    found, shortfall = blocks(spec, layout, region, stacked), None
+    found, shortfall = _find(target, field, region), None
     staged = _stage_cells(target, field, found, change, lambda block: value, announced=dtype is not None)
     if change is add and found:
         storage = target.array(field)  # Announcing the edit may have changed it.
@@ -127,18 +133,20 @@ def scatter_cells(
 ) -> Staged:
     """Stretch an array over a region's bounds, lowest y first. By default each cell takes its mean over that cell."""
     # Log formats 1 to 3 state no `resample`, and sampled. `radians` is the unit of y, if that is a latitude.
-    spec, grid = target.spec, grid_of(target.spec)
-    layout, _, stacked = _locate(target, field)
+    grid = grid_of(target.spec).staggered(stagger_of(target.spec, field))
     array = Stretched(grid, values, grid.box(region.bounds if extent is None else extent.tolist()), radians)
     fills_a_box = region.is_box and extent is None
     if resample in EXTREMES and fills_a_box:
-        touched = overlapping(spec, layout, region, stacked)
+        touched = _find(target, field, region, overlapping)
         return _stage_cells(target, field, touched, partial(_put_extremes, array, resample), lambda block: block)
-    found, shortfall = blocks(spec, layout, region, stacked), None
+    found, shortfall = _find(target, field, region), None
+    if resample == CELLS:
+        array.check_one_each()
+        return _stage_cells(target, field, found, put, array.one_each)
     if resample == SAMPLE:
         return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=not target.old_rules))
     if resample == MEAN and region.is_box and (extent is None or array.lies_in(region)):
-        for block in overlapping(spec, layout, region, stacked):
+        for block in _find(target, field, region, overlapping):
             if short := array.straddled(block, region):
                 shortfall += short
     return _stage_cells(target, field, found, put, partial(array.reduce, method=resample), shortfall)
@@ -147,7 +155,7 @@ def scatter_cells(
 def _put_extremes(array: Stretched, method: str, field: Any, cells: np.ndarray, block: PatchCells, where: Any) -> None:
     """A dike must reach every cell that it touches. Where the array covers part of a cell, the old value competes."""
     new, coverage = array.reduce(block, method).astype(cells.dtype), array.coverage(block)
-    np.copyto(cells, np.where(coverage < 1, EXTREMES[method](cells, new), new), where=coverage > 0)
+    np.copyto(cells, np.where(coverage < 1, EXTREMES[method](cells, new), new), where=(coverage > 0) & where)
 
 
 def _rows(target: Target, region: Region | None, ids: np.ndarray | None, ghosts: Ghosts | None = None) -> np.ndarray:

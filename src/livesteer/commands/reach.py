@@ -18,6 +18,7 @@ from livesteer.model.params import lacks_ids
 from livesteer.model.parts import Layout
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, name_in
+from livesteer.model.staggering import stagger_of
 
 
 def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Sequence[Blob] = ()) -> bool:
@@ -32,7 +33,7 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
         return True
     # A box that is as wide as a coarse cell holds some of the finer cells over each centre that it holds.
     sides = zip(region, region[len(region) // 2 :], grid_of(spec).by_level[0][1], strict=False)
-    return any(high - low < spacing for low, high, spacing in sides)
+    return not all(high - low >= spacing for low, high, spacing in sides)
 
 
 def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.ndarray:
@@ -43,7 +44,8 @@ def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.nd
         return np.isin(ids, target.rows.ids[~target.rows.ghost], invert=True).astype(np.float64)
     if target is None:
         return np.ones(2)
-    return -np.array(_finest_levels(target.spec, target.layout, Region.from_wire(command.args["region"])), np.float64)
+    region, stagger = Region.from_wire(command.args["region"]), stagger_of(target.spec, command.args["field"])
+    return -np.array(_finest_levels(target.spec, target.layout, region, stagger), np.float64)
 
 
 def objection(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray) -> str:
@@ -68,19 +70,19 @@ def _ids(command: Command, arrays: Sequence[np.ndarray]) -> np.ndarray | None:
     return None if ids is None else np.asarray(ids, np.int64)
 
 
-def _finest_levels(spec: ObjectSpec, layout: Layout, region: Region) -> tuple[int, int]:
+def _finest_levels(spec: ObjectSpec, layout: Layout, region: Region, stagger: int) -> tuple[int, int]:
     """The finest level with a selected cell here, and the finest whose selected centres a finer patch here covers.
 
     Each is -1 if there is none. Levels that are coarser than the first can't be the finest written, and are passed by.
     """
     grid = grid_of(spec)
-    written = max([block.level for block in blocks(spec, layout, region, stacked=True)], default=-1)
+    written = max([block.level for block in blocks(spec, layout, region, True, stagger)], default=-1)
     for level in range(int(layout.level.max(initial=0)) - 1, max(written, 0) - 1, -1):
         finer = np.flatnonzero(layout.level > level)
-        ratio = (grid.refinement[layout.level[finer]] // grid.refinement[level])[:, None]
+        ratio = grid.refinement[layout.level[finer]] // grid.refinement[level]
         lo, hi = [(corner[finer] + (ratio - 1) // 2) // ratio for corner in (layout.lo, layout.hi)]
         some = (lo < hi).all(1)
         shadows = Layout(np.full(some.sum(), level), lo[some], hi[some], finer[some])
-        if blocks(spec, shadows, region, stacked=True):
+        if blocks(spec, shadows, region, True, stagger):
             return written, level
     return written, -1

@@ -13,11 +13,13 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.cells import PatchCells
+from livesteer.model.errors import BadRequest
 from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 
 MEAN, SURFACE, MAX, MIN, SAMPLE = METHODS = ("mean", "surface", "max", "min", "sample")
+CELLS = "cells"  # No resampling: the array has one element for each value of the mesh in the box.
 MEANS = (MEAN, SURFACE)  # They write the same values, and only the first promises to keep the integral.
 EXTREMES = {MAX: np.fmax, MIN: np.fmin}
 _WITHIN = "within"  # This method is the mean, with zeros beyond the array's ends.
@@ -80,6 +82,19 @@ class Stretched:
             index.append(elements_at(centres, box[axis], box[axis + 3], size, forgives_rounding))
         return self._values[tuple(index[::-1])]
 
+    def one_each(self, block: PatchCells) -> np.ndarray:
+        """The elements that are numbered as the cells are, from the first in the box."""
+        spans = np.array(block.spans()) - self._span[0][:, None]
+        return np.stack([self._values[tuple([slice(*it) for it in own[::-1]])] for own in spans.tolist()])
+
+    def check_one_each(self) -> None:
+        if self._values.shape != (shape := tuple((self._span[1] - self._span[0]).tolist()[::-1])):
+            raise BadRequest(f"values has shape {self._values.shape}, and the mesh now has {shape} values there")
+
+    @cached_property
+    def _span(self) -> np.ndarray:
+        return self._grid.span(self._box)
+
     @np.errstate(all="ignore")
     def reduce(self, block: PatchCells, method: str) -> np.ndarray:
         """The mean, maximum or minimum of the elements that each cell overlaps."""
@@ -100,7 +115,7 @@ class Stretched:
         No rank sees the whole edge, so they are reported if cells of their size would misplace a notable share along
         all of it. That depends on no placement, and finer cells elsewhere only follow the edge more closely.
         """
-        found, area = None, math.prod(self._grid.by_level[block.level][1])
+        found, grid = None, self._grid
         for at, axes in enumerate(self._overlaps(block)):
             if all([it.covered for it in axes]) or not self._misplaces(block.level):
                 continue
@@ -108,7 +123,10 @@ class Stretched:
             asked, got = self._reduce_patch(axes, _WITHIN), self._reduce_patch(axes, MEAN) * selected
             off = (asked != got) & (math.prod(np.ix_(*[it.coverage for it in axes])) < 1)
             if count := int(np.count_nonzero(off)):
-                totals = float(asked[off].sum()) * area, float(got[off].sum()) * area
+                spans = [np.arange(first, end + 1) for first, end in block.spans()[at]]
+                sides = [np.diff(grid.edges(block.level, axis, it)) for axis, it in enumerate(spans)]
+                areas = math.prod(np.ix_(*sides[::-1]))
+                totals = float((asked * areas)[off].sum()), float((got * areas)[off].sum())
                 found += Shortfall(straddling=count, asked=totals[0], changed=totals[1])
         return found
 
@@ -126,7 +144,9 @@ class Stretched:
         if level not in self._misplacing:
             grid = self._grid
             own = self._clipped(self._box)
-            moved = grid.low + np.ceil((own - grid.low) / grid.spacing[level] - 0.5) * grid.spacing[level]
+            moved = np.empty_like(own)
+            for (side, axis), at in np.ndenumerate(own):
+                moved[side, axis] = grid.edges(level, axis, grid.first_from(level, axis, at))
             common = np.array([np.maximum(own[0], moved[0]), np.minimum(own[1], moved[1])])
             asked, written, kept = map(self._magnitude, (own, moved, common))
             self._misplacing[level] = asked + written - 2 * kept > _NOTABLE * asked
@@ -160,8 +180,9 @@ class Stretched:
 
     def _along(self, level: int, axis: int, first: int, end: int) -> _Overlaps:
         size, element, low = self._values.shape[-1 - axis], self._element[axis], self._box[axis]
-        origin, spacing = self._grid.low[axis], self._grid.by_level[level][1][axis]
-        edges = (origin + np.arange(first, end + 1) * spacing - low) / element  # in elements, as all that follows
+        grid, origin = self._grid, self._grid.low[axis]
+        spacing = grid.thinnest(axis) if axis in grid.marks else grid.by_level[level][1][axis]
+        edges = (grid.edges(level, axis, np.arange(first, end + 1)) - low) / element  # in elements, as all that follows
         rounding = 8 * np.spacing(max(abs(low), abs(self._box[axis + 3]), abs(origin)))
         slack = min(_SLIVER * min(element, spacing) + rounding, spacing / 8) / element
         edges = np.where(np.abs(edges - edges.round()) <= slack, edges.round(), edges)

@@ -11,6 +11,7 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -55,7 +56,7 @@ class _Asked(Asked):
         for seen, values in self._views:  # Comparing many patches' rows is ten times as quick as hashing them.
             if seen == rows:
                 return values
-        values = self._arrays.values_of(np.frombuffer(rows, ROW))
+        values = self._arrays.values_of(self._field, np.frombuffer(rows, ROW))
         self._views.appendleft((rows, values))
         return values
 
@@ -92,8 +93,8 @@ class Arrays:
         """For a new layout or number of points, after which the old arrays may be freed."""
         owner = self._owner
         self.count = len(owner.columns()[0])
-        self._shapes: list[tuple[int, ...]] | None = None
-        self._stack_shape: Any = None
+        self._shapes: dict[Any, list[tuple[int, ...]]] = {}  # of patches, by margin
+        self._stack_shapes: dict[str, Any] = {}
         self._given.clear()
         for field in owner.stored:
             self._leave_to_binder(field)
@@ -114,7 +115,7 @@ class Arrays:
             raise owner.misfit(field, _BARE)
         try:
             if row["patch"][0] == WHOLE:
-                self._bind_whole(field, self.values_of(row))
+                self._bind_whole(field, self.values_of(field, row))
             else:
                 self._bind_patch(field, row[0])
         except Unusable as problem:
@@ -125,7 +126,7 @@ class Arrays:
         self._check_stored(field)
         if owner.stored[field].writable and not write:
             raise owner.misfit(field, "has no write callback; give it one, or declare it with writable = false")
-        self._on_device[field] = Callbacks(owner.dtypes[field], self._shape, read, write, survey)
+        self._on_device[field] = Callbacks(owner.dtypes[field], partial(self._shape, field), read, write, survey)
         self._given.pop(field, None)
         self._leave_to_binder(field)
 
@@ -142,18 +143,18 @@ class Arrays:
             if isinstance(binding, _Asked):
                 binding.forget()
 
-    def values_of(self, rows: np.ndarray) -> Any:
+    def values_of(self, field: str, rows: np.ndarray) -> Any:
         """The array, or the list of patches, that these calls describe. A later call overrides an earlier."""
         if not len(rows):
             raise Unusable("is not bound by its object's binder")
         try:
             if (last := rows[-1])["patch"] == WHOLE:
-                return self._whole(last)
+                return self._whole(field, last)
             if (rows["form"] == POINTER).all():
-                return self._pointed_to(rows["address"][-self.count :], last)
-            patches: list[Any] = [None] * len(self._patch_shapes())
+                return self._pointed_to(field, rows["address"][-self.count :], last)
+            patches: list[Any] = [None] * len(self._patch_shapes(field))
             for row in rows[rows["patch"] != WHOLE]:
-                array = self._patch(row)
+                array = self._patch(field, row)
                 patches[row["patch"]] = array
             return _complete(patches)
         except UsageError as error:
@@ -163,12 +164,12 @@ class Arrays:
         if field not in (owner := self._owner).stored:
             raise UsageError(f"{owner.spec.name} stores no field {field!r}; it has {', '.join(owner.stored)}")
 
-    def _shape(self) -> Any:
+    def _shape(self, field: str) -> Any:
         """Of a field on a device: a stack's, or a list of each patch's."""
-        if self._stack_shape is None:
-            shapes = self._patch_shapes() if isinstance(self._owner, Mesh) else [()]
-            self._stack_shape = (self.count, *shapes[0]) if len(set(shapes)) == 1 else shapes
-        return self._stack_shape
+        if field not in self._stack_shapes:
+            shapes = self._patch_shapes(field) if isinstance(self._owner, Mesh) else [()]
+            self._stack_shapes[field] = (self.count, *shapes[0]) if len(set(shapes)) == 1 else shapes
+        return self._stack_shapes[field]
 
     def _leave_to_binder(self, field: str) -> None:
         owner = self._owner
@@ -189,23 +190,23 @@ class Arrays:
         self._owner.array(field)
 
     def _bind_patch(self, field: str, row: np.void) -> None:
-        array = self._patch(row)
+        array = self._patch(field, row)
         binding = self._owner.bound.get(field)
         binding = binding if isinstance(binding, _Patchwise) else _Patchwise(self.count)
         binding.patches[row["patch"]] = array
         self._given[field] = binding.patches
         self._owner.bind(field, binding)
 
-    def _whole(self, row: np.void) -> Any:
+    def _whole(self, field: str, row: np.void) -> Any:
         if row["form"] == POINTERS:
-            return self._pointed_to(array_at(int(row["address"]), np.uintp, (self.count,), "patches"), row)
+            return self._pointed_to(field, array_at(int(row["address"]), np.uintp, (self.count,), "patches"), row)
         if row["form"] == STRIDED:
             return self._strided(row)
         shape = (int(row["size"]),)
-        return self._split(self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, None, "it"))
+        return self._split(field, self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, None, "it"))
 
-    def _pointed_to(self, starts: np.ndarray, row: np.void) -> list[np.ndarray]:
-        return self._allocations.views(starts.tolist(), dtype_of(row["type"]), self._patch_shapes(), "it")
+    def _pointed_to(self, field: str, starts: np.ndarray, row: np.void) -> list[np.ndarray]:
+        return self._allocations.views(starts.tolist(), dtype_of(row["type"]), self._patch_shapes(field), "it")
 
     def _strided(self, row: np.void) -> np.ndarray:
         if not 1 <= (axes := row["size"]) <= AXES_MAX:
@@ -213,28 +214,32 @@ class Arrays:
         shape, strides = (row[name][:axes].tolist() for name in ("shape", "strides"))
         return self._allocations.view(int(row["address"]), dtype_of(row["type"]), shape, strides, "it")
 
-    def _patch(self, row: np.void) -> np.ndarray:
-        shapes = self._patch_shapes()
+    def _patch(self, field: str, row: np.void) -> np.ndarray:
+        shapes = self._patch_shapes(field)
         if not 0 <= (patch := row["patch"]) < self.count:
             raise Unusable(f"has no patch {patch}, counting from 0; this rank's layout has {self.count}")
         if row["form"] == POINTER:
             return self._allocations.view(int(row["address"]), dtype_of(row["type"]), shapes[patch], None, "it")
-        if (array := self._strided(row)).shape != shapes[patch]:
-            wanted = f"{shapes[patch]}, with ghosts and the fastest axis last"
+        if (array := self._strided(row)).shape != (shape := shapes[patch][-self._owner.spec.axes :]):
+            wanted = f"{shape}, with ghosts and the fastest axis last"
             raise Unusable(f"has the shape {array.shape} in patch {patch}, and its box needs {wanted}")
         return array
 
-    def _patch_shapes(self) -> list[tuple[int, ...]]:
-        if self._shapes is None:
-            self._shapes = list(zip(*self._sizes().T.tolist(), strict=True))
-        return self._shapes
+    def _patch_shapes(self, field: str) -> list[tuple[int, ...]]:
+        if (margin := self._mesh().margins[field]) not in self._shapes:
+            self._shapes[margin] = list(zip(*self._sizes(field).T.tolist(), strict=True))
+        return self._shapes[margin]
 
-    def _sizes(self) -> np.ndarray:
+    def _sizes(self, field: str) -> np.ndarray:
+        mesh = self._mesh()
+        return (mesh.layout.hi - mesh.layout.lo + mesh.margins[field])[:, ::-1]
+
+    def _mesh(self) -> Mesh:
         if not isinstance(mesh := self._owner, Mesh):
             raise Unusable(f"belongs to a {mesh.spec.traits.noun}, which has no patches")
-        return (mesh.layout.hi - mesh.layout.lo)[:, ::-1] + 2 * mesh.spec.ghosts
+        return mesh
 
-    def _split(self, block: np.ndarray) -> Any:
+    def _split(self, field: str, block: np.ndarray) -> Any:
         if isinstance(self._owner, Unstructured):
             return block
         if isinstance(self._owner, Points):
@@ -243,13 +248,13 @@ class Arrays:
             if not self.count or not len(block) or len(block) % self.count:
                 raise Unusable(f"has {len(block)} elements, which is not the same for each of {self.count} points")
             return block.reshape(self.count, -1)
-        sizes = self._sizes()
+        sizes = self._sizes(field)
         if (needed := int(sizes.prod(1).sum())) != len(block):
             raise Unusable(f"has {len(block)} elements, and the layout needs {needed}, with ghosts")
         if self.count and (sizes == sizes[0]).all():
             return block.reshape(self.count, *sizes[0])
         parts = np.split(block, sizes.prod(1).cumsum())[:-1]
-        return [part.reshape(shape) for part, shape in zip(parts, self._patch_shapes(), strict=True)]
+        return [part.reshape(shape) for part, shape in zip(parts, self._patch_shapes(field), strict=True)]
 
 
 def _is_in(array: np.ndarray | None, allocation: np.ndarray) -> bool:

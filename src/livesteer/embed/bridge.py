@@ -20,6 +20,7 @@ from livesteer.model.params import offer
 from livesteer.model.region import Region, brief
 from livesteer.model.spec import Param
 from livesteer.rank.commands import NOTHING
+from livesteer.rank.geometry import STRETCHED_CELLS_MAX
 from livesteer.rank.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.parameters import Parameters
 from livesteer.rank.steering import Steering, attach
@@ -121,10 +122,33 @@ class Bridge:
         options: str | None,
     ) -> None:
         given = _spatial(dim, domain, fields, options)
-        given.update(levels=levels, ghosts=ghosts)
+        stated = {"levels" if levels > 1 else "", "ghosts" if ghosts else "", "ratio" if ratios and levels > 1 else ""}
+        if twice := given.keys() & stated:
+            raise UsageError(f"{min(twice)} is an argument of its own, not one of the options")
+        given = {"levels": levels, "ghosts": ghosts} | given
         if ratios and levels > 1:
             given["ratio"] = array_at(ratios, np.intc, (levels - 1,), "ratios").tolist()
         mesh = self._run.mesh(_named(name), cells=array_at(cells, np.intc, (dim,), "cells").tolist(), **given)
+        self._objects[name], self._arrays[name] = mesh, Arrays(mesh, self._allocations)
+
+    def rectilinear(
+        self, name: str, dim: int, cells: int, coordset: int, centres: int, fields: str | None, options: str | None
+    ) -> None:
+        counts = array_at(cells, np.intc, (_checked_dim(dim),), "cells").astype(np.int64)
+        if counts.min() < 1 or counts.max() > STRETCHED_CELLS_MAX:
+            raise UsageError(
+                f"{name} must have 1 to {STRETCHED_CELLS_MAX} cells along each axis, not {counts.tolist()}"
+            )
+
+        def by_axis(address: int, sizes: np.ndarray, what: str) -> list[np.ndarray]:
+            return np.split(array_at(address, float, (int(sizes.sum()),), what), sizes.cumsum()[:-1])
+
+        given = _options(
+            options, fields=declarations.fields(fields), coordset=by_axis(coordset, counts + 1, "coordset")
+        )
+        if centres:
+            given["centres"] = by_axis(centres, counts, "centres")
+        mesh = self._run.mesh(_named(name), **given)
         self._objects[name], self._arrays[name] = mesh, Arrays(mesh, self._allocations)
 
     def set_layout(self, name: str, count: int, dim: int, level: int, lo: int, hi: int) -> None:
@@ -350,14 +374,18 @@ def _named(name: str | None) -> str:
 
 
 def _checked_dim(dim: int) -> int:
-    if dim not in (2, 3):
-        raise UsageError(f"dim must be 2 or 3, not {dim}")
+    if dim not in (1, 2, 3):
+        raise UsageError(f"dim must be 1, 2 or 3, not {dim}")
     return dim
 
 
 def _spatial(dim: int, domain: int, fields: str | None, options: str | None) -> dict[str, Any]:
     corners = array_at(domain, float, (2 * _checked_dim(dim),), "domain").tolist()
+    return _options(options, domain=corners, fields=declarations.fields(fields))
+
+
+def _options(options: str | None, **arguments: Any) -> dict[str, Any]:
     given = declarations.keywords(options)
-    if twice := given.keys() & {"domain", "fields", "levels", "ghosts"}:
+    if twice := given.keys() & arguments:
         raise UsageError(f"{min(twice)} is an argument of its own, not one of the options")
-    return given | {"domain": corners, "fields": declarations.fields(fields)}
+    return given | arguments

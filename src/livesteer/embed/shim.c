@@ -285,6 +285,11 @@ int livesteer_mesh(const char *name, int dim, const double *domain, const int *c
     return call("mesh", "(siKKiKiss)", name, dim, AT(domain), AT(cells), levels, AT(ratios), ghosts, fields, options);
 }
 
+int livesteer_rectilinear(const char *name, int dim, const int *cells, const double *coordset, const double *centres,
+                          const char *fields, const char *options) {
+    return call("rectilinear", "(siKKKss)", name, dim, AT(cells), AT(coordset), AT(centres), fields, options);
+}
+
 int livesteer_set_layout(const char *mesh, size_t count, int dim, const int *level, const int *lo, const int *hi) {
     return call("set_layout", "(sKiKKK)", mesh, SIZE(count), dim, AT(level), AT(lo), AT(hi));
 }

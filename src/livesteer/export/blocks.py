@@ -41,7 +41,7 @@ def blocks(fields: Fields, parent_ratio: int | None = None) -> list[ExportedBox]
     )
     if not fields.spec.nested:
         return patches
-    scales = grid_of(fields.spec).scales.tolist()
+    scales = grid_of(fields.spec).scales[:, 0].tolist()
     return _hierarchy(patches, scales, parent_ratio) or sorted(_leaves(patches, scales))
 
 

@@ -11,8 +11,9 @@ from typing import Any, TypeVar
 import numpy as np
 
 from livesteer.model.errors import BadRequest
-from livesteer.model.grid import grid_of
+from livesteer.model.grid import Grid, grid_of
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.staggering import extras
 from livesteer.wire.api import Gap
 
 Item = TypeVar("Item")
@@ -53,25 +54,40 @@ class Fields:
     step: int
     time: float
     missing: list[Gap]
+    stagger: int = 0  # of all these fields
+
+    @cached_property
+    def grid(self) -> Grid:
+        """Of a mesh of boxes: where these fields' values lie."""
+        return grid_of(self.spec).staggered(self.stagger)
+
+    @cached_property
+    def ends(self) -> np.ndarray:
+        """Each patch's `hi`, but counting values, of which a staggered field has one more than cells."""
+        return self.patches["hi"] + extras(self.stagger, self.spec.dim)
 
     @cached_property
     def starts(self) -> np.ndarray:
         """The cells before each patch, and last their total."""
-        return np.append(0, (self.patches["hi"] - self.patches["lo"]).prod(1).cumsum())
+        return np.append(0, (self.ends - self.patches["lo"]).prod(1).cumsum())
 
     def cells(self, field: str, number: int) -> np.ndarray:
         """Of one patch, as ([z,] y, x)."""
         value = self.values[field]
         if not self.spec.traits.boxes or value.ndim > 1:
             return value[number]
-        shape = (self.patches["hi"][number] - self.patches["lo"][number])[::-1]
+        shape = (self.ends[number] - self.patches["lo"][number])[::-1]
         return value[self.starts[number] : self.starts[number + 1]].reshape(shape)
 
     def edges(self) -> tuple[np.ndarray, np.ndarray]:
         """Each patch's low and high corner in model coordinates, x first."""
         grid = grid_of(self.spec)
         spacing = grid.spacing[self.patches["level"]]
-        return grid.low + self.patches["lo"] * spacing, grid.low + self.patches["hi"] * spacing
+        low, high = (grid.low + self.patches[corner] * spacing for corner in ("lo", "hi"))
+        for axis, edges in grid.finest_edges.items():
+            scale = grid.scales[self.patches["level"], axis]
+            low[:, axis], high[:, axis] = (edges[self.patches[corner][:, axis] * scale] for corner in ("lo", "hi"))
+        return low, high
 
 
 def in_memory(fields: Fields) -> Fields:
@@ -79,17 +95,32 @@ def in_memory(fields: Fields) -> Fields:
     if not len(fields.patches):
         raise BadRequest(f"the region holds nothing of {fields.spec.name}, so there is nothing to export")
     values = {name: np.asarray(value[...]) for name, value in fields.values.items()}
+    when = fields.step, fields.time
     return Fields(
-        fields.spec, fields.patches, values, fields.units, fields.region, fields.step, fields.time, fields.missing
+        fields.spec, fields.patches, values, fields.units, fields.region, *when, fields.missing, fields.stagger
     )
 
 
-def enlarged(cells: np.ndarray, origin: Iterable[int], factor: int, lo: Iterable[int], hi: Iterable[int]) -> np.ndarray:
+def enlarged(cells: np.ndarray, origin: Iterable[int], factor: Any, lo: Iterable[int], hi: Iterable[int]) -> np.ndarray:
     """The box from `lo` to `hi` of a level that is `factor` times finer than `cells`, whose low corner is `origin`."""
-    ranges = list(zip(origin, lo, hi, strict=True))[::-1]
-    if factor == 1:
-        return cells[tuple(slice(first - at, end - at) for at, first, end in ranges)]
-    return cells[np.ix_(*[np.arange(first, end) // factor - at for at, first, end in ranges])]
+    ranges = list(zip(origin, factor, lo, hi, strict=True))[::-1]
+    if max(factor) == 1:
+        return cells[tuple(slice(first - at, end - at) for at, _, first, end in ranges)]
+    return cells[np.ix_(*[np.arange(first, end) // finer - at for at, finer, first, end in ranges])]
+
+
+def check_even(spec: ObjectSpec, what: str) -> None:
+    if spec.coordset:
+        raise BadRequest(f"{what} takes evenly spaced cells, and {spec.name} is stretched; use .nc, or save a window")
+
+
+def check_amr(fields: Fields, what: str) -> None:
+    """For readers that take only values in cells, which have one shape at every level."""
+    check_even(fields.spec, what)
+    if fields.stagger:
+        raise BadRequest(f"{what} takes values in cells, and these are staggered; use .nc, or save a window")
+    if np.ptp(fields.grid.scales, 1).any():
+        raise BadRequest(f"{what} takes one ratio for all axes, and those of {fields.spec.name} differ; use .nc")
 
 
 def check_whole(fields: Fields, what: str) -> None:

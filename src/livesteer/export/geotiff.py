@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.export.fields import check_mesh
+from livesteer.export.fields import check_even, check_mesh
 from livesteer.export.files import GIS_SIDECARS, PathLike, same_numbers, write_whole
 from livesteer.export.raster import Raster, common_dtype, converted
 from livesteer.model import crs
@@ -25,6 +25,7 @@ def check(spec: ObjectSpec) -> None:
     check_mesh(spec, "GeoTIFF")
     if spec.dim == 3:
         raise BadRequest(f"a GeoTIFF is flat, and {spec.name} is 3-D; save a window of it, or use .nc")
+    check_even(spec, "GeoTIFF")
     library("rasterio", "geotiff")
     if spec.crs:
         crs.system(spec.crs)

@@ -49,6 +49,7 @@ def to_dataset(fields: Fields) -> Any:
         counts, spacing = next(iter(values.values())).shape[::-1], raster.spacing
         for axis, low, size, count in zip(axes, raster.low, spacing, counts, strict=True):
             coords[axis] = low + (np.arange(count) + 0.5) * size
+        coords |= dict(zip(axes, raster.centres, strict=False))
     arrays = {}
     for name, value in values.items():
         attrs = {"long_name": name} | ({"units": fields.units[name]} if fields.units[name] else {})

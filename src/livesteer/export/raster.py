@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,10 +12,10 @@ import numpy as np
 from livesteer.export import cells
 from livesteer.export.fields import Fields, enlarged, in_memory
 from livesteer.model.errors import BadRequest
-from livesteer.model.grid import grid_of
 from livesteer.model.memory import available_bytes
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.staggering import extras
 
 _COPIES = 4  # of a raster, that making and writing it may hold at once
 
@@ -28,6 +28,7 @@ class Raster:
     spacing: list[float]
     crs: str
     facts: dict[str, Any]  # such as the step
+    centres: Sequence[np.ndarray] = ()  # by axis, if stretched or staggered; where stretched, the spacing is NaN
 
 
 def flatten(fields: Fields) -> Raster:
@@ -38,10 +39,12 @@ def flatten(fields: Fields) -> Raster:
         values, gaps, corner, spacing = cells.sampled(fields)
         values = {name: with_gaps(name, raster, gaps) for name, raster in values.items()}
         return Raster(values, fields.units, corner, spacing, fields.spec.crs, facts)
-    grid, levels = grid_of(fields.spec), fields.patches["level"]
+    grid, levels = fields.grid, fields.patches["level"]
     region, finest = None if fields.region is None else Region.from_wire(fields.region), int(levels.max())
+    if grid.stagger and levels.min() < finest:
+        raise BadRequest("staggered values of several levels lie on no one grid; save a window, or use .zarr")
     factors = grid.scales[levels] // grid.scales[finest]
-    lows, highs = fields.patches["lo"] * factors[:, None], fields.patches["hi"] * factors[:, None]
+    lows, highs = fields.patches["lo"] * factors, fields.ends * factors
     lo, hi = lows.min(0), highs.max(0)
     if region is not None:
         lo, hi = _around(fields, region, factors, lo, hi)
@@ -61,8 +64,11 @@ def flatten(fields: Fields) -> Raster:
                 raster[where] = enlarged(fields.cells(name, number), *box)
     crop = _bounding(selected)
     values = {name: with_gaps(name, raster[crop], ~selected[crop]) for name, raster in values.items()}
-    low = grid.low + (lo + [it.start for it in crop[::-1]]) * grid.spacing[finest]
-    return Raster(values, fields.units, low.tolist(), grid.spacing[finest].tolist(), fields.spec.crs, facts)
+    lo, hi = lo + np.array([(it.start, it.stop) for it in crop[::-1]]).T
+    low = grid.low + (lo - np.divide(extras(grid.stagger, grid.dim), 2)) * grid.spacing[finest]
+    axes = () if grid.is_regular else range(grid.dim)
+    centres = [grid.centres(finest, axis, np.arange(lo[axis], hi[axis]), true=True) for axis in axes]
+    return Raster(values, fields.units, low.tolist(), grid.spacing[finest].tolist(), fields.spec.crs, facts, centres)
 
 
 def time_unit_of(spec: ObjectSpec, key: str = "time_unit") -> dict[str, str]:
@@ -98,28 +104,36 @@ def _around(
     fields: Fields, region: Region, factors: np.ndarray, lo: np.ndarray, hi: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """Narrow a box of the raster's cells to the patches' cells whose centres may be within the region's bounds."""
-    grid, patches = grid_of(fields.spec), fields.patches
+    grid, patches = fields.grid, fields.patches
     bounds = np.reshape(grid.box(region.bounds), (2, 1, 3))[..., : grid.dim]
     at = (np.clip(bounds, grid.low, grid.high) - grid.low) / grid.spacing[patches["level"]]
-    first = np.maximum(np.floor(at[0]).astype(np.int64), patches["lo"]) * factors[:, None]
-    end = np.minimum(np.ceil(at[1]).astype(np.int64), patches["hi"]) * factors[:, None]
+    for level in () if grid.is_regular else np.unique(patches["level"]).tolist():
+        at[:, patches["level"] == level] = grid.span(region.bounds, level)[:, None]
+    first = np.maximum(np.floor(at[0]).astype(np.int64), patches["lo"]) * factors
+    end = np.minimum(np.ceil(at[1]).astype(np.int64), fields.ends) * factors
     return np.maximum(first.min(0), lo), np.minimum(end.max(0), hi)
 
 
 def _mask(fields: Fields, number: int, region: Region) -> np.ndarray:
-    grid, (level, lo, hi) = grid_of(fields.spec), (fields.patches[it][number] for it in ("level", "lo", "hi"))
+    grid, level, lo, hi = (
+        fields.grid,
+        fields.patches["level"][number],
+        fields.patches["lo"][number],
+        fields.ends[number],
+    )
     centres = [grid.centres(level, axis, np.arange(lo[axis], hi[axis])) for axis in range(grid.dim)]
     return region.contains(*np.meshgrid(*centres[::-1], indexing="ij", sparse=True)[::-1])
 
 
 def _maybe_covered(fields: Fields, level: int, lo: np.ndarray, hi: np.ndarray) -> np.ndarray:
     """Which cells of a box may lie under a finer patch of a node that is missing."""
-    grid = grid_of(fields.spec)
+    grid = fields.grid
     centres = [grid.centres(level, axis, np.arange(lo[axis], hi[axis])) for axis in range(grid.dim)]
     places, found = np.meshgrid(*centres[::-1], indexing="ij", sparse=True)[::-1], np.zeros((hi - lo)[::-1], bool)
+    widest = [np.diff(grid.edges(level, axis, np.arange(lo[axis], hi[axis] + 1))).max() for axis in range(grid.dim)]
     for gap in fields.missing:
         bounds = np.reshape(gap.region or fields.spec.domain, (2, -1))
-        bounds = bounds + np.outer([-0.499, 0.499], grid.spacing[level, : bounds.shape[1]])
+        bounds = bounds + np.outer([-0.499, 0.499], widest[: bounds.shape[1]])
         found |= Region(tuple(bounds.ravel())).contains(*places)
     return found
 

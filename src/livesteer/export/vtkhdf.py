@@ -17,7 +17,7 @@ import numpy as np
 
 from livesteer.export.blocks import ExportedBox, blocks, cells_of
 from livesteer.export.cells import joined
-from livesteer.export.fields import Fields, array_labels, check_mesh, in_memory
+from livesteer.export.fields import Fields, array_labels, check_amr, check_even, check_mesh, in_memory
 from livesteer.export.files import PathLike, write_whole
 from livesteer.export.raster import common_dtype
 from livesteer.model.errors import BadRequest
@@ -32,10 +32,13 @@ _GHOSTS, _HIDDEN = "vtkGhostType", 32  # VTK clears its flag for refined cells o
 
 def check(spec: ObjectSpec) -> None:
     check_mesh(spec, "VTKHDF")
+    check_even(spec, "VTKHDF")
     library("h5py", "vtk")
 
 
 def save(fields: Fields, path: PathLike, overwrite: bool) -> None:
+    if fields.spec.traits.boxes:
+        check_amr(fields, "VTKHDF")
     sums: dict[str, int] = {}
     write_whole(path, overwrite, partial(_write, in_memory(fields), sums), partial(_reads_back, sums))
 
@@ -78,7 +81,7 @@ def _write_cells(put: Callable[[Any, str, np.ndarray], None], root: Any, fields:
 
 def _write_boxes(put: Callable[[Any, str, np.ndarray], None], root: Any, fields: Fields) -> None:
     grid, found = grid_of(fields.spec), blocks(fields)
-    hidden = _hidden(found, grid.scales.tolist())
+    hidden = _hidden(found, grid.scales[:, 0].tolist())
     root.attrs["Version"], root.attrs["Origin"] = [2, 2], [*grid.low, 0.0][:3]
     root.attrs["Type"] = np.bytes_("OverlappingAMR")
     root.attrs["GridDescription"] = np.bytes_("XYZ")

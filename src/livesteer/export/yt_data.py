@@ -10,7 +10,7 @@ import numpy as np
 
 from livesteer.export import yt_units
 from livesteer.export.blocks import blocks, cells_of
-from livesteer.export.fields import Fields, check_mesh, check_whole, in_memory
+from livesteer.export.fields import Fields, check_amr, check_mesh, check_whole, in_memory
 from livesteer.export.raster import converted
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
@@ -22,6 +22,7 @@ _SPACING_MIN = 2.0**-40  # of the largest coordinate, since yt finds cells by th
 
 def load_in_yt(fields: Fields, length_unit: str | None, time_unit: str | None) -> Any:
     check_mesh(fields.spec, "yt", of_boxes=True)
+    check_amr(fields, "yt")
     check_whole(fields, "a yt data set")
     yt, fields, spec = library("yt", "yt"), in_memory(fields), fields.spec
     grid, flat = grid_of(spec), 3 - spec.dim
@@ -60,7 +61,7 @@ def _levels(grid: Grid, finest: int) -> tuple[int, list[int]]:
     """yt has one refinement ratio. Returns the largest that will do, and yt's number for each level."""
     if (grid.spacing[finest] < _SPACING_MIN * np.abs([grid.low, grid.high]).max(0)).any():
         raise BadRequest(f"level {finest} is too fine for yt, which places cells by 64-bit coordinates")
-    refinements = (grid.scales[0] // grid.scales[: finest + 1]).tolist()
+    refinements = (grid.scales[0, 0] // grid.scales[: finest + 1, 0]).tolist()
     ratios = [fine // coarse for coarse, fine in pairwise(refinements)]
     first = ratios[0] if ratios else 2
     for root in range(1, first.bit_length()):

@@ -30,7 +30,7 @@ class Ref(Struct, frozen=True, array_like=True, gc=False):
     form: bytes
     data: bytes = b""  # of an inline array
     starts: bytes | None = None  # int64, if the array is patches end to end
-    sample: tuple[bytes, int, int] | None = None  # if it is read in place: rows, ghosts, and their checksum
+    sample: tuple[bytes, int | tuple[int, ...], int] | None = None  # if read in place: rows, ghosts, and checksum
     lent: bool = False  # the solver computed in it, and will want it again in a step or two
     edition: int = 0  # of a lent one; see `edits`
 

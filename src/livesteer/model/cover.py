@@ -77,4 +77,6 @@ def bounds(spec: ObjectSpec, bits: int) -> tuple[float, ...] | None:
         low, high = spec.domain[axis], spec.domain[axis + spec.dim]
         box[axis] = low + (high - low) * int(tiles.min()) / SIDE
         box[axis + spec.dim] = low + (high - low) * (int(tiles.max()) + 1) / SIDE
+        if edges := spec.coordset and spec.coordset[axis]:  # Tiles hold equally many cells.
+            box[axis :: spec.dim] = np.interp(box[axis :: spec.dim], np.linspace(low, high, len(edges)), edges).tolist()
     return tuple(box)

@@ -6,6 +6,7 @@ Whatever order a system gives its axes, x is east or longitude here, as in GeoJS
 from __future__ import annotations
 
 import math
+import operator
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import lru_cache
@@ -179,6 +180,12 @@ def outline_of(spec: ObjectSpec) -> tuple[float, ...]:
 def grain_of(spec: ObjectSpec) -> float:
     """The least distance that matters in an object: its finest cell, unless that is too fine for any map."""
     x0, y0, x1, y1 = outline_of(spec)
-    ratios = spec.ratio if isinstance(spec.ratio, tuple) else (spec.ratio,) * (spec.levels - 1)
-    cell = min((x1 - x0) / spec.cells[0], (y1 - y0) / spec.cells[1]) / math.prod(ratios) if spec.cells else 0.0
+    cell = min(_thinnest(spec, 0, x1 - x0), _thinnest(spec, 1, y1 - y0)) if spec.cells else 0.0
     return max(cell, 1e-5 * max(x1 - x0, y1 - y0))
+
+
+def _thinnest(spec: ObjectSpec, axis: int, side: float) -> float:
+    ratios = spec.ratio if isinstance(spec.ratio, tuple) else (spec.ratio,) * (spec.levels - 1)
+    edges = spec.coordset and spec.coordset[axis]
+    coarse = min(map(operator.sub, edges[1:], edges)) if edges else side / spec.cells[axis]
+    return coarse / math.prod([it[axis] if isinstance(it, tuple) else it for it in ratios])

@@ -2,15 +2,22 @@
 
 A gateway resolves each text once. What it sends on is a source: a declared field's name, or a packed program in which
 definitions, and the solver's own expressions, have been written out.
+
+A program has no value where any field that it reads is not `valid`. There it gives a blank, a NaN that no arithmetic
+makes. So a field with a mask is read by a program too.
 """
 
 from __future__ import annotations
 
+import operator
 import struct
 from collections.abc import Iterable
+from functools import reduce
 from typing import Any
 
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.model import syntax
 from livesteer.model.coordinates import brief
@@ -18,9 +25,11 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.params import TEXT_CHARS_MAX, offer
 from livesteer.model.programs import FLOAT64, INT64, UINT64, Op, Program
 from livesteer.model.spec import Field, ObjectSpec
+from livesteer.model.staggering import stagger_of, staggers
 
 Source = str | bytes
 
+_BLANK = struct.pack("Q", 0x7FFD5A << 40)
 _KEPT_MAX = 4096
 _FLOAT32_END = 2.0**128 - 2.0**103  # From here on, numbers round to infinity.
 _WEIGHTS = {Op.POWER: 20.0, Op.HYPOT: 2.0, Op.NORM: 1.0, Op.SQRT: 1.0, Op.DIVIDE: 1.0}  # of others, a quarter
@@ -35,6 +44,9 @@ class Formula(Struct, frozen=True):
     stored: tuple[str, ...]  # the stored fields that it reads
     calls: tuple[str, ...]  # the fields that it reads which the solver's own functions derive
     weight: float  # what it costs at most, roughly, if a stored field costs 1
+    halved: int = 0  # the axes along which any field that it reads is staggered
+    placed: int = 0  # those along which all are
+    masks: tuple[str, ...] = ()  # the fields that say where it has a value
 
 
 _kept: dict[tuple[int, Source], tuple[ObjectSpec, Formula]] = {}  # by the identity of a declaration, kept alive
@@ -45,7 +57,7 @@ def resolve(spec: ObjectSpec, text: Source) -> Formula:
     if not (found := _kept.get((id(spec), text))):
         if len(_kept) >= _KEPT_MAX:
             _kept.clear()
-        found = _kept[id(spec), text] = spec, _resolve(spec, text)
+        found = _kept[id(spec), text] = spec, _placed(spec, _resolve(spec, text))
     return found[1]
 
 
@@ -60,6 +72,38 @@ def program_of(spec: ObjectSpec, text: str) -> bytes:
     return builder.program(builder.parse(text)).pack()
 
 
+def is_blank(values: np.ndarray) -> np.ndarray:
+    """Of floats of any size."""
+    bits = f"u{values.itemsize}"
+    return values.view(bits) == np.frombuffer(_BLANK).astype(values.dtype).view(bits)[0]
+
+
+def within_masks(spec: ObjectSpec, where: Formula | None, masks: Iterable[str]) -> Formula:
+    """A condition that also leaves out the places where it, or a field with these masks, has no value."""
+    builder = _Builder(spec)
+    root = builder.number(1) if not where else builder.formula(where)
+    return resolve(spec, builder.program(root, masks, builder.number(0)).pack())
+
+
+def _placed(spec: ObjectSpec, formula: Formula) -> Formula:
+    each = [stagger_of(spec, name) for name in formula.stored]
+    masks = tuple([it for it in _masks_of(spec, formula.stored) if it in formula.stored])
+    if not (halved := reduce(operator.or_, each)) and not masks:
+        return formula
+    placed, field, known = reduce(operator.and_, each), formula.field, staggers(spec.axes)
+    if known[field.association] != placed:
+        field = replace(field, association=next(name for name, it in known.items() if it == placed))
+    return replace(formula, field=field, halved=halved, placed=placed, masks=masks)
+
+
+def _stored_in(spec: ObjectSpec, inputs: Iterable[str]) -> list[str]:
+    return sorted({it for name in inputs for it in spec.fields[name].inputs or (name,)})
+
+
+def _masks_of(spec: ObjectSpec, inputs: Iterable[str]) -> list[str]:
+    return sorted({spec.fields[name].valid for name in _stored_in(spec, inputs)} - {""})
+
+
 def _resolve(spec: ObjectSpec, text: Source) -> Formula:
     if isinstance(text, bytes):
         return _formula(spec, text, text, Field(writable=False, derive="a program"))
@@ -70,6 +114,9 @@ def _resolve(spec: ObjectSpec, text: Source) -> Formula:
         return _formula(spec, spec.defined[text], spec.defined[text], field)
     if field.expression:
         return _formula(spec, text, program_of(spec, field.expression), field)
+    if _masks_of(spec, [text]):
+        program = program_of(spec, text)
+        return _formula(spec, program, program, replace(field, dtype="float64", derive=text, inputs=()))
     if field.derive:
         return Formula(text, text.encode(), b"", field, field.inputs, (text,), 1.0)
     return Formula(text, text.encode(), b"", field, (text,), (), 1.0)
@@ -83,7 +130,7 @@ def _formula(spec: ObjectSpec, source: Source, packed: bytes, field: Field) -> F
     calls = tuple([name for name in program.inputs if spec.fields[name].derive])
     weight = len(program.inputs) + sum([_WEIGHTS.get(Op(it[0]), 0.25) for it in program.operations])
     encoded = source.encode() if isinstance(source, str) else source
-    return Formula(source, encoded, packed, field, tuple(stored_inputs(spec, program.inputs)), calls, weight)
+    return Formula(source, encoded, packed, field, tuple(_stored_in(spec, program.inputs)), calls, weight)
 
 
 class _Builder:
@@ -114,9 +161,14 @@ class _Builder:
         spec = self._spec
         if name not in spec.fields:
             raise BadRequest(f"{spec.name} has no field {brief(name)}; {offer('fields', spec.fields)}")
-        if not (packed := resolve(spec, name).program):
-            return self._place("field", name, FLOAT64)
-        program = Program.unpack(packed)
+        if name in spec.defined or spec.fields[name].expression:
+            return self.formula(resolve(spec, name))
+        return self._place("field", name, FLOAT64)
+
+    def formula(self, formula: Formula) -> int:
+        if not formula.program:
+            return self._place("field", formula.source, FLOAT64)
+        program = Program.unpack(formula.program)
         slots = [self._place("field", *it) for it in zip(program.inputs, program.kinds, strict=True)]
         slots += [self._place("number", it, struct.unpack("d", it)[0]) for it in program.numbers]
         for op, *operands in program.operations:
@@ -164,14 +216,22 @@ class _Builder:
             self._terms.append(term)
         return self._places[term]
 
-    def program(self, root: int) -> Program:
-        terms = self._terms
-        if not isinstance(terms[root][0], Op):
-            root = self._place(Op.COPY, root)
+    def _needed(self, root: int) -> set[int]:
         needed = {root}
         for place in range(root, -1, -1):
-            if place in needed and isinstance(terms[place][0], Op):
-                needed.update(terms[place][1:])
+            if place in needed and isinstance(self._terms[place][0], Op):
+                needed.update(self._terms[place][1:])
+        return needed
+
+    def program(self, root: int, masks: Iterable[str] = (), blank: int | None = None) -> Program:
+        terms = self._terms
+        read = [terms[it][1] for it in self._needed(root) if terms[it][0] == "field"]
+        for mask in sorted({*masks, *_masks_of(self._spec, read)}):
+            blank = self._place("number", _BLANK, None) if blank is None else blank
+            root = self._place(Op.WHERE, self.field(mask), root, blank)
+        if not isinstance(terms[root][0], Op):
+            root = self._place(Op.COPY, root)
+        needed = self._needed(root)
         fields = [it for it in sorted(needed) if terms[it][0] == "field"] or [self._any_field()]
         numbers = [it for it in sorted(needed) if terms[it][0] == "number"]
         steps = [it for it in sorted(needed) if isinstance(terms[it][0], Op)]
@@ -184,7 +244,7 @@ class _Builder:
 
     def _any_field(self) -> int:
         """A program takes its shape from its inputs, so even one of numbers alone has an input."""
-        for name, field in self._spec.fields.items():
+        for name, field in sorted(self._spec.fields.items(), key=lambda it: it[1].association != "element"):
             if not field.derive:
                 return self.field(name)
         raise BadRequest(f"{self._spec.name} has no stored fields, so it takes no expressions")

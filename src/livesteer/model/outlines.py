@@ -39,7 +39,7 @@ def of_layouts(grid: Grid, layouts: list[Layout]) -> bytes:
     boxes = np.zeros((sum([len(layout.level) for layout in layouts]), _COLUMNS), np.int64)
     if layouts:
         level, lo, hi = (np.concatenate([getattr(it, name) for it in layouts]) for name in ("level", "lo", "hi"))
-        scale = grid.scales[level][:, None]
+        scale = grid.scales[level]
         boxes[:, 5], boxes[:, _LEVEL] = 1, level
         boxes[:, : grid.dim], boxes[:, 3 : 3 + grid.dim] = lo * scale, hi * scale
     return _coalesce(boxes).tobytes()

@@ -260,6 +260,8 @@ def _named_region(spec: ObjectSpec, value: Any) -> Any:
 
 def drawn_region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
     """In wire form and the object's coordinates, but not yet moved off the walls."""
+    if spec.is_row and isinstance(value, (list, tuple)):
+        value = across_row(value)
     wire = box(value) if isinstance(value, (list, tuple)) else placed_region(spec, param, value).to_wire()
     if isinstance(wire, list) and len(wire) > len(spec.domain) > 0:
         raise BadRequest(f"{spec.name} is 2-D, so {name} must be [x0, y0, x1, y1], not 6 numbers")
@@ -272,8 +274,20 @@ def _region(spec: ObjectSpec, name: str, param: Param, value: Any) -> Any:
     return holding_walls(spec, wire) if spec.traits.on_walls else wire
 
 
+def across_row(box: Any) -> Any:
+    """A 1-D mesh's region may be given by its two ends."""
+    return [box[0], -0.5, box[1], 0.5] if isinstance(box, (list, tuple)) and len(box) == 2 else box
+
+
+def point_in(spec: ObjectSpec, value: Any, name: str) -> list[float]:
+    """A 1-D mesh's may be given by x alone."""
+    if spec.is_row:
+        return [*coordinates([value] if isinstance(value, NUMBERS) else value, name, (1, 2)), 0.0][:2]
+    return coordinates(value, name, (spec.dim,) if spec.domain else (2, 3))
+
+
 def _point(spec: ObjectSpec, name: str, param: Param, value: Any) -> list[float]:
-    point = coordinates(value, name, (spec.dim,) if spec.domain else (2, 3))
+    point = point_in(spec, value, name)
     check_size(name, param, len(point))
     return point
 

@@ -10,6 +10,9 @@ from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.kinds import TRAITS, Kind, Traits
 
 ParamType = Literal["float", "int", "bool", "str", "region", "point", "array", "shape", "field", "features"]
+ByAxis = int | tuple[int, ...]  # one number, or where axes differ one for each, x first
+Ratio = int | tuple[ByAxis, ...]  # one number, or where levels or axes differ an entry for each level above 0
+Coordinates = tuple[tuple[float, ...], ...]  # for each axis, x first
 
 
 class Param(Struct, frozen=True):
@@ -48,6 +51,7 @@ class Field(Struct, frozen=True):
     effects: tuple[str, ...] = ()
     doc: str = ""
     association: str = "element"  # What each value belongs to: a cell or point, or with "vertex" a vertex.
+    valid: str = ""  # In a mesh of boxes, a field that is 0 where this one has no value, as on land.
 
     @property
     def expression(self) -> str | None:
@@ -77,8 +81,8 @@ class ObjectSpec(Struct, frozen=True):
     domain: tuple[float, ...] = ()  # low corner, then high corner, x first
     cells: tuple[int, ...] = ()  # across the domain at level 0, x first
     levels: int = 1
-    ratio: int | tuple[int, ...] = 2  # one for each level above 0, where they differ
-    ghosts: int = 0
+    ratio: Ratio = 2
+    ghosts: ByAxis = 0
     nested: bool = False  # False: patches tile the domain. True: they overlap, and the finest wins.
     fields: dict[str, Field] = {}
     params: dict[str, Param] = {}  # of a parameters object
@@ -91,6 +95,9 @@ class ObjectSpec(Struct, frozen=True):
     time_unit: str = ""  # of the model time
     ids: bool = True  # of a point set: whether an id names the same point for the whole run
     defined: dict[str, bytes] = {}  # the programs of the fields that clients have defined; ranks know none of them
+    coordset: Coordinates = ()  # if any axis is stretched: the edges of level 0, or none along an even axis
+    centres: Coordinates = ()  # likewise its centres, or none where they are midway
+    is_row: bool = False  # It was declared in 1-D, and is held as one row of cells, a unit wide.
 
     @property
     def key(self) -> str:
@@ -104,6 +111,15 @@ class ObjectSpec(Struct, frozen=True):
     @property
     def dim(self) -> int:
         return len(self.domain) // 2
+
+    @property
+    def axes(self) -> int:
+        """How many the solver declared."""
+        return self.dim - self.is_row
+
+    @property
+    def ghosts_by_axis(self) -> tuple[int, ...]:
+        return (self.ghosts,) * len(self.cells) if isinstance(self.ghosts, int) else self.ghosts
 
     def check_incarnation(self, wanted: int | None) -> None:
         if wanted is not None and wanted != self.incarnation:

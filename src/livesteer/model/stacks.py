@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import operator
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextvars import copy_context
@@ -21,6 +22,7 @@ from livesteer.model.parts import Layout, MeshPart, Packed, Storage
 from livesteer.model.programs import Program
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
+from livesteer.model.staggering import check_alike, extras, stagger_of
 from livesteer.model.view import TooSlow
 
 STACK_CELLS_MAX = 1 << 17  # unless one patch has more
@@ -90,23 +92,31 @@ def _checked_copy(field: Field, values: Any, shape: tuple[int, ...]) -> np.ndarr
 
 
 def recipes(spec: ObjectSpec, caller: Callable[[Field], Callable[..., np.ndarray]]) -> dict[str, Any]:
-    """How kernels get each field: None if it is stored, its program, or its function of buffers and their names."""
-    return {
-        name: (caller(field), field.inputs) if field.derive and field.inputs else resolve(spec, name).program or None
-        for name, field in spec.fields.items()
-    }
+    """How kernels get each field: its stagger if it is stored, its program, or its function and that's inputs."""
+
+    def recipe(name: str, field: Field) -> Any:
+        if not field.derive:
+            return stagger_of(spec, name)
+        return (caller(field), field.inputs) if field.inputs else resolve(spec, name).program
+
+    return {name: recipe(name, field) for name, field in spec.fields.items()}
 
 
 def read_field(spec: ObjectSpec, source: Source, read: Callable[[str], np.ndarray]) -> np.ndarray:
     """The values of a field or an expression, given a way to read stored fields."""
+
+    def read_input(name: Any) -> np.ndarray:
+        field = spec.fields[name]
+        return derive(field, list(map(read, field.inputs))) if field.derive else read(name)
+
     formula = resolve(spec, source)
-    if formula.program:
-        program = Program.unpack(formula.program)
-        inputs = [read_field(spec, name, read) for name in program.inputs]
-        return program.evaluate(inputs if spec.traits.boxes else _alike(program, inputs))
-    if formula.calls:
-        return derive(formula.field, list(map(read, formula.stored)))
-    return read(formula.stored[0])
+    if formula.halved:
+        check_alike(spec, formula.stored)
+    if not formula.program:
+        return read_input(source)
+    program = Program.unpack(formula.program)
+    inputs = list(map(read_input, program.inputs))
+    return program.evaluate(inputs if spec.traits.boxes else _alike(program, inputs))
 
 
 def _alike(program: Program, inputs: list[np.ndarray]) -> Sequence[np.ndarray]:
@@ -121,9 +131,9 @@ def _alike(program: Program, inputs: list[np.ndarray]) -> Sequence[np.ndarray]:
     return np.broadcast_arrays(*columns)
 
 
-def interior(spec: ObjectSpec, layout: Layout, storage: Storage, patch: int) -> np.ndarray:
+def interior(spec: ObjectSpec, layout: Layout, storage: Storage, patch: int, stagger: int = 0) -> np.ndarray:
     """One patch's cells without ghosts, as ([z,] y, x). Nothing is copied."""
-    shape = (layout.hi[patch] - layout.lo[patch]).tolist()[::-1]
+    shape = _of_values((layout.hi[patch] - layout.lo[patch]).tolist()[::-1], stagger)
     if isinstance(storage, Packed):
         start = storage.starts[patch]
         return storage.flat[start : start + math.prod(shape)].reshape(shape)
@@ -131,11 +141,18 @@ def interior(spec: ObjectSpec, layout: Layout, storage: Storage, patch: int) -> 
 
 
 def _inside(spec: ObjectSpec, shape: Sequence[int]) -> tuple[slice, ...]:
-    return tuple(slice(spec.ghosts, spec.ghosts + size) for size in shape)
+    return tuple([slice(it, it + size) for it, size in zip(spec.ghosts_by_axis[::-1], shape, strict=True)])
+
+
+def _of_values(shape: Sequence[int], stagger: int) -> Sequence[int]:
+    return list(map(operator.add, shape, extras(stagger, len(shape))[::-1])) if stagger else shape
 
 
 class Stack:
-    """Some patches of one rank, level and shape. `stack[field]` is their interiors, as (patches, [z,] y, x)."""
+    """Some patches of one rank, level and shape. `stack[field]` is their interiors, as (patches, [z,] y, x).
+
+    A staggered field has one more value than `shape` says along each staggered axis. All else here is about cells.
+    """
 
     def __init__(
         self, spec: ObjectSpec, part: MeshPart, patches: np.ndarray, region: Region | None, finer: bytes = b""
@@ -147,19 +164,32 @@ class Stack:
         self.lo = layout.lo[patches]  # x first, in cells of this level
         self.rows = layout.row[patches]
         self.shape = (len(patches), *(layout.hi[patches[0]] - self.lo[0]).tolist()[::-1])
-        self.spacing = tuple(grid_of(spec).spacing[self.level].tolist())  # a cell's size, x first
-        self.cell_area = math.prod(self.spacing)  # a volume in 3-D
         self._spec, self._part, self._patches, self._region, self._finer = spec, part, patches, region, finer
 
     @cached_property
     def centres(self) -> tuple[np.ndarray, ...]:
         """The cells' x, y and perhaps z, each of which broadcasts to `shape`."""
-        grid, centres = grid_of(self._spec), []
-        for axis in range(grid.dim):
-            shape = [self.shape[0]] + [1] * grid.dim
-            shape[-1 - axis] = size = self.shape[-1 - axis]
-            centres.append(grid.centres(self.level, axis, self.lo[:, axis, None] + np.arange(size)).reshape(shape))
-        return tuple(centres)
+        grid = grid_of(self._spec)
+        return tuple([grid.centres(self.level, axis, self._cells(axis)) for axis in range(grid.dim)])
+
+    @cached_property
+    def spacing(self) -> tuple[Any, ...]:
+        """A cell's size, x first. Along a stretched axis it is an array that broadcasts to `shape`."""
+        grid = grid_of(self._spec)
+        sizes = list(grid.by_level[self.level][1])
+        for axis, marks in grid.marks.items():
+            sizes[axis] = np.diff(marks[self.level][::2])[self._cells(axis)]
+        return tuple(sizes)
+
+    @property
+    def cell_area(self) -> Any:
+        """A volume in 3-D."""
+        return math.prod(self.spacing)
+
+    def _cells(self, axis: int) -> np.ndarray:
+        shape = [self.shape[0]] + [1] * self._spec.dim
+        shape[-1 - axis] = size = self.shape[-1 - axis]
+        return (self.lo[:, axis, None] + np.arange(size)).reshape(shape)
 
     @cached_property
     def mask(self) -> np.ndarray:
@@ -173,12 +203,12 @@ class Stack:
 
     def _held_by(self, region: Region) -> bool:
         """Whether the region is a box that holds every centre."""
-        grid, lows = grid_of(self._spec), self.lo.T.tolist()
+        grid, sizes = grid_of(self._spec), self.shape[:0:-1]
         box = grid.box(region.bounds)
-        first = grid.centre(self.level, list(map(min, lows)))
-        last = grid.centre(self.level, [max(lo) + size - 1 for lo, size in zip(lows, self.shape[:0:-1], strict=True)])
         return region.is_box and all(
-            box[axis] <= first[axis] and last[axis] < box[axis + 3] for axis in range(grid.dim)
+            box[axis] <= grid.centres(self.level, axis, min(lows))
+            and grid.centres(self.level, axis, max(lows) + sizes[axis] - 1) < box[axis + 3]
+            for axis, lows in enumerate(self.lo.T.tolist())
         )
 
     def only(self, chosen: np.ndarray) -> Stack:
@@ -188,13 +218,14 @@ class Stack:
         return stack
 
     def __getitem__(self, field: Source) -> np.ndarray:
-        return read_field(self._spec, field, lambda name: self.read(self._part.fields[name]))
+        spec = self._spec
+        return read_field(spec, field, lambda name: self.read(self._part.fields[name], stagger_of(spec, name)))
 
-    def read(self, storage: Storage) -> np.ndarray:
+    def read(self, storage: Storage, stagger: int = 0) -> np.ndarray:
         """A copy of these patches' interiors."""
         if isinstance(storage, np.ndarray):
-            return storage[(self.rows, *_inside(self._spec, self.shape[1:]))]
-        return np.stack([interior(self._spec, self._part.layout, storage, patch) for patch in self._patches])
+            return storage[(self.rows, *_inside(self._spec, _of_values(self.shape[1:], stagger)))]
+        return np.stack([interior(self._spec, self._part.layout, storage, patch, stagger) for patch in self._patches])
 
     def write(self, storage: Storage, values: np.ndarray) -> None:
         if isinstance(storage, np.ndarray):
@@ -225,12 +256,12 @@ def _near(spec: ObjectSpec, layout: Layout, region: Region) -> np.ndarray:
     reach = grid.reach(grid.box(region.bounds))
     if reach is None:
         return np.empty(0, np.int64)
-    scale = grid.scales.take(layout.level)
-    near = layout.lo[:, 0] * scale < reach[3]
-    near &= layout.hi[:, 0] * scale > reach[0]
+    scale = grid.scales.take(layout.level, 0)
+    near = layout.lo[:, 0] * scale[:, 0] < reach[3]
+    near &= layout.hi[:, 0] * scale[:, 0] > reach[0]
     for axis in range(1, grid.dim):
         if not np.count_nonzero(near):
             break
-        near &= layout.lo[:, axis] * scale < reach[axis + 3]
-        near &= layout.hi[:, axis] * scale > reach[axis]
+        near &= layout.lo[:, axis] * scale[:, axis] < reach[axis + 3]
+        near &= layout.hi[:, axis] * scale[:, axis] > reach[axis]
     return near.nonzero()[0]

@@ -31,6 +31,7 @@ from livesteer.model.entries import FORMAT, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
+from livesteer.model.staggering import stagger_of
 from livesteer.model.units import changed_unit, units_of
 from livesteer.rank.binding import Bindings
 from livesteer.rank.comm import Communicator
@@ -569,7 +570,8 @@ def _passes_by(target: Steerable | None, command: Command) -> bool:
     """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
     if not isinstance(target, Mesh) or command.name == "scatter" or "ids" in command.args:
         return False
-    return type(box := command.args.get("region")) is list and not cuts(target.spec, target.layout, box)
+    spec, box, field = target.spec, command.args.get("region"), command.args.get("field")
+    return type(box) is list and field in spec.fields and not cuts(spec, target.layout, box, stagger_of(spec, field))
 
 
 def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:

@@ -187,13 +187,12 @@ class Bindings:
 
 
 def is_same(values: Any, other: Any) -> bool:
-    """Whether both are the same cells of the same memory. An array counts as the same as a stack of it alone."""
+    """Whether both are the same cells of the same memory. One may have gained axes, as a stack of one has."""
     if values is other:
         return True
     if isinstance(values, np.ndarray) and isinstance(other, np.ndarray):
         if values.ndim != other.ndim:
-            stack, lone = (values, other) if values.ndim > other.ndim else (other, values)
-            return len(stack) == 1 and _place(stack[0, ...]) == _place(lone)
+            values, other = values.squeeze(), other.squeeze()
         return _place(values) == _place(other)
     lists = isinstance(values, Sequence) and isinstance(other, Sequence) and len(values) == len(other)
     return lists and all(map(is_same, values, other))

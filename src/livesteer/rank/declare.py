@@ -16,15 +16,16 @@ from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.expressions import program_of
 from livesteer.model.grid import grid_of
-from livesteer.model.kinds import TRAITS, Kind
+from livesteer.model.kinds import Kind
+from livesteer.model.params import across_row
 from livesteer.model.parts import Layout
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
+from livesteer.model.staggering import staggers
 from livesteer.rank.comm import Communicator, from_first
 
 _ABSENT = object()
 _IMPORT_PATH = re.compile(r"[\w.]+:[\w.]+")
-_CELLS_BITS_MAX = 61  # kernels count in halves of the finest cells, as int64
 
 
 class Comparable(Protocol):
@@ -48,45 +49,40 @@ def spatial_spec(
     fields: Mapping[str, str | Field],
     regions: Mapping[str, Any] | None,
     crs: Any = None,
-    cells: Sequence[int] = (),
     **mesh: Any,
 ) -> ObjectSpec:
     box = tuple(map(float, domain))
     dim = len(box) // 2
     if len(box) not in (4, 6) or not all(math.isfinite(b - a) and a < b for a, b in zip(box, box[dim:], strict=False)):
         raise UsageError(f"the domain of {name} must be a low corner then a high one, in 2-D or 3-D, not {box}")
-    if TRAITS[kind].boxes and (np.shape(cells) != (dim,) or any(count < 1 or count % 1 for count in cells)):
-        raise UsageError(f"{name} needs a positive whole number of cells along each of its {dim} axes, not {cells}")
-    for key, least in (("levels", 1), ("ghosts", 0)):
-        if key in mesh:
-            if not isinstance(mesh[key], int | np.integer) or mesh[key] < least:
-                raise UsageError(f"{key} of {name} must be a whole number, {least} or more, not {mesh[key]!r}")
-            mesh[key] = int(mesh[key])
-    if mesh:
-        mesh["ratio"], bits = _checked_ratio(name, mesh["ratio"], mesh["levels"])
-    if mesh and math.log2(max(cells)) + bits > _CELLS_BITS_MAX:
-        raise UsageError(f"the finest level of {name} is over 2^{_CELLS_BITS_MAX} cells across; declare fewer levels")
     declared = {key: Field(field) if isinstance(field, str) else field for key, field in fields.items()}
-    declared = {key: _checked_field(name, key, declared) for key in declared}
+    spec = ObjectSpec(name, kind, domain=box, fields=declared, crs=_crs_text(crs), **mesh)
+    if spec.is_row and spec.crs:
+        raise UsageError("a 1-D mesh lies on no map, so it takes no crs")
     for key, field in declared.items():
-        if field.association not in (allowed := TRAITS[kind].associations):
-            raise UsageError(f"the association of {key!r} must be {' or '.join(allowed)}, not {field.association!r}")
-    named = {key: Region.parse(region, repair=False).to_wire() for key, region in (regions or {}).items()}
-    counts, system = tuple(map(int, cells)), _crs_text(crs)
-    return ObjectSpec(name, kind, domain=box, cells=counts, fields=declared, regions=named, crs=system, **mesh)
+        if not key or not isinstance(field, Field):
+            raise UsageError(f"the field {key!r} of {name} needs a name, and a unit or a livesteer.Field")
+    for key, field in declared.items():
+        _check_place(spec, key, field)
+    drawn = {key: across_row(region) if spec.is_row else region for key, region in (regions or {}).items()}
+    named = {key: Region.parse(region, repair=False).to_wire() for key, region in drawn.items()}
+    return msgspec.structs.replace(spec, fields={key: _checked_field(spec, key) for key in declared}, regions=named)
 
 
-def _checked_ratio(name: str, given: Any, levels: int) -> tuple[int | tuple[int, ...], float]:
-    """One number if all levels share it. Also log2 of how much finer the finest level is than level 0."""
-    ratios = list(given) if np.ndim(given) else [given]
-    if not all(isinstance(it, int | np.integer) and it >= 2 for it in ratios):
-        raise UsageError(f"ratio of {name} must be a whole number, 2 or more, or one for each level above 0: {given!r}")
-    if np.ndim(given) and len(ratios) != levels - 1:
-        raise UsageError(f"{name} has {levels} levels, so it needs one ratio or {levels - 1}, not {len(ratios)}")
-    if len(set(ratios)) > 1:
-        return tuple(map(int, ratios)), sum(map(math.log2, ratios))
-    ratio = int(ratios[0]) if ratios else 2
-    return ratio, (levels - 1) * math.log2(ratio)
+def _check_place(spec: ObjectSpec, key: str, field: Field) -> None:
+    allowed = staggers(spec.axes) if spec.traits.boxes else spec.traits.associations
+    if field.association not in allowed:
+        raise UsageError(f"the association of {key!r} must be {' or '.join(allowed)}, not {field.association!r}")
+    if not field.valid:
+        return
+    if not spec.traits.boxes or field.derive:
+        raise UsageError(f"only a stored field of a mesh of boxes takes `valid`, and {key!r} is not one")
+    mask = spec.fields.get(field.valid)
+    if not mask or mask.derive or mask.valid or mask.association != field.association:
+        raise UsageError(
+            f"`valid` of {key!r} must name a stored field with association={field.association!r} and no `valid` of its "
+            f"own, and {field.valid!r} is not one"
+        )
 
 
 def _crs_text(crs: Any) -> str:
@@ -100,10 +96,8 @@ def _crs_text(crs: Any) -> str:
     return str(crs.to_wkt())
 
 
-def _checked_field(name: str, key: str, fields: Mapping[str, Field]) -> Field:
-    field, what = fields[key], f"the field {key!r} of {name}"
-    if not key or not isinstance(field, Field):
-        raise UsageError(f"{what} needs a name, and a unit or a livesteer.Field")
+def _checked_field(spec: ObjectSpec, key: str) -> Field:
+    fields, field, what = spec.fields, spec.fields[key], f"the field {key!r} of {spec.name}"
     try:
         dtype = np.dtype(field.dtype)
     except TypeError as error:
@@ -112,9 +106,9 @@ def _checked_field(name: str, key: str, fields: Mapping[str, Field]) -> Field:
         raise UsageError(f"{what} must hold real numbers or booleans in this machine's byte order, not {dtype}")
     if field.expression and not _IMPORT_PATH.fullmatch(field.expression):
         earlier = list(fields)[: list(fields).index(key)]
-        known = {at: it for at, it in fields.items() if isinstance(it, Field) and (at in earlier or not it.derive)}
+        known = {at: it for at, it in fields.items() if at in earlier or not it.derive}
         try:
-            program_of(ObjectSpec(name, "mesh", fields=known), field.expression)
+            program_of(msgspec.structs.replace(spec, fields=known), field.expression)
         except BadRequest as error:
             raise UsageError(f"{what} needs an expression of stored fields and earlier ones: {error}") from None
     elif field.derive:
@@ -150,7 +144,7 @@ def check_layout(spec: ObjectSpec, layout: Layout, corners: Sequence[Any]) -> No
     level, lo, hi = layout.level, layout.lo, layout.hi
     if any(np.any(np.asarray(corner) % 1) for corner in corners):
         raise UsageError(f"the corners of patches of {spec.name} are counted in whole cells, not in model units")
-    cells = np.array(spec.cells) * grid_of(spec).refinement[level.clip(0, spec.levels - 1), None]
+    cells = np.array(spec.cells) * grid_of(spec).refinement[level.clip(0, spec.levels - 1)]
     for wrong, problem in (
         ((level < 0) | (level >= spec.levels), f"is not on one of the {spec.levels} declared levels"),
         ((hi <= lo).any(1), "is empty: hi is exclusive"),

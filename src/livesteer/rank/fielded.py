@@ -80,7 +80,7 @@ class Fielded(Steerable):
         self.old_rules = False  # True while a command runs that was logged before format 3.
         self._fitting: set[tuple[Any, ...]] = set()  # The shapes of arrays that have fitted this table.
         self._owned = _NO_FLAGS
-        self._lone_ndim = spec.dim if spec.traits.boxes else -1  # That of one patch which is not in a stack.
+        self._lone_ndim = spec.axes if spec.traits.boxes else -1  # That of one patch which is not in a stack.
         self._bindings = publisher.bindings
         publisher.enrol(self)
 

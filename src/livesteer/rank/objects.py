@@ -12,15 +12,19 @@ from livesteer._native import extent, patches_fit
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, MeshPart, PointsPart, Rows
 from livesteer.model.region import brief
+from livesteer.model.remote import Remote
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.staggering import extras, stagger_of
 from livesteer.rank.audit import Audit
 from livesteer.rank.declare import check_layout
 from livesteer.rank.fielded import Fielded
 from livesteer.rank.steerable import Frames, Steerable
+from livesteer.rank.sweep import inside
 
 __all__ = ["Fielded", "Frames", "Mesh", "Points", "Steerable"]
 
 _FLOAT64, _INT64 = np.dtype(np.float64), np.dtype(np.int64)
+_BOTH_SIDES = ". A staggered field has the values on both sides of each patch, so one more than it has cells"
 Bounds = np.ndarray | Callable[[], np.ndarray] | None
 
 
@@ -69,6 +73,9 @@ def _has_moved(before: Rows, after: Rows) -> bool:
 class Mesh(Fielded):
     def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
         super().__init__(spec, rank, publisher)
+        both_sides = 2 * np.array(spec.ghosts_by_axis)
+        # By field, how many more values than cells its patches have along each axis, x first.
+        self.margins = {it: tuple((both_sides + extras(stagger_of(spec, it), spec.dim)).tolist()) for it in self.stored}
         self._vetted = False
         self._audits: dict[tuple[str, int], Audit] = {}  # by field and side
         self._unbounded: set[str] = set()  # fields whose bounds have proved untrue
@@ -83,7 +90,7 @@ class Mesh(Fielded):
         started = thread_time()
         given = lo, hi
         level = _flat(level)
-        count, dim = len(level), self.spec.dim
+        count, dim = len(level), self.spec.axes
         try:
             lo, hi = _in_rows(lo, _INT64, count, dim), _in_rows(hi, _INT64, count, dim)
             row = np.arange(count) if row is None else _flat(row)
@@ -91,12 +98,14 @@ class Mesh(Fielded):
                 raise ValueError(f"there are {len(row)} rows for {count} patches")
         except ValueError as error:
             raise UsageError(f"{self.spec.name} needs a level, a row and two {dim}-D corners a patch") from error
+        if dim == 1:
+            lo, hi = np.hstack([lo, np.zeros_like(lo)]), np.hstack([hi, np.ones_like(hi)])
         layout = Layout(level, lo, hi, row)
         if count and not self._vetted:  # agents check every layout; this tells the modeller at once about the first
             check_layout(self.spec, layout, given)
             self._vetted = True
         self.layout = layout
-        self._extent: tuple[int, tuple[int, ...] | None] | None = None
+        self._extents: dict[tuple[int, ...], tuple[int, tuple[int, ...] | None]] = {}  # by margin
         self._set_table(layout)
         self._publisher.binding_s += thread_time() - started
 
@@ -139,8 +148,8 @@ class Mesh(Fielded):
 
     def interiors(self, patches: list[np.ndarray]) -> list[np.ndarray]:
         """Each patch of a listed field, without ghosts."""
-        inside = (slice(self.spec.ghosts, -self.spec.ghosts or None),) * self.spec.dim
-        return [patches[row][inside] for row in self.layout.row.tolist()]
+        cells = inside(self.spec.ghosts, self.spec.dim)
+        return [patches[row][cells] for row in self.layout.row.tolist()]
 
     def owned_rows(self) -> np.ndarray:
         return self.layout.row
@@ -166,26 +175,36 @@ class Mesh(Fielded):
     def _part(self, arrays: Any, bounds: Any) -> MeshPart:
         return MeshPart(self._rank, self.layout, arrays, bounds)
 
+    def _as_declared(self, field: str, values: Any, used_rows: Callable[[], np.ndarray] | None) -> Any:
+        """A 1-D mesh's arrays gain the axis of its one row."""
+        values = super()._as_declared(field, values, used_rows)
+        if not self.spec.is_row or isinstance(values, Remote):
+            return values
+        if isinstance(values, list):
+            return [it if it is None or it.ndim != 1 else it[None] for it in values]
+        return values[:, None] if values.ndim == 2 else values
+
     def _is_plain_list(self, field: str, patches: list[Any]) -> bool:
-        layout, margin = self.layout, 2 * self.spec.ghosts
+        layout, margin = self.layout, self.margins[field]
         return patches_fit(patches, np.ndarray, self.dtypes[field], layout.lo, layout.hi, layout.row, margin)
 
     def _check_fit(self, field: str, array: Any) -> None:
-        layout, ghosts = self.layout, 2 * self.spec.ghosts
+        layout, ghosts = self.layout, self.margins[field]
         if not len(layout.row):
             return
-        if self._extent is None:
-            self._extent = extent(layout.lo, layout.hi, layout.row, ghosts)
-        rows, shape = self._extent
+        if ghosts not in self._extents:
+            self._extents[ghosts] = extent(layout.lo, layout.hi, layout.row, ghosts)
+        rows, shape = self._extents[ghosts]
+        more = "" if self.stored[field].association == "element" else _BOTH_SIDES
         if (has := len(array) if getattr(array, "ndim", 1) else 0) < rows:
             raise self.misfit(field, f"has {has} rows, and the layout needs {rows}")
         if not isinstance(array, np.ndarray):
             shapes = (layout.hi - layout.lo + ghosts)[:, ::-1].tolist()
             if [list(np.shape(array[row])) for row in layout.row.tolist()] != shapes:
-                raise self.misfit(field, "has a patch whose shape is not its box plus ghosts, with x last")
+                raise self.misfit(field, "has a patch whose shape is not its box plus ghosts, with x last" + more)
         elif array.shape[1:] != shape:
             wanted = f"{shape}, with ghosts and with x last" if shape else "a list, since its patches differ in size"
-            raise self.misfit(field, f"has patches of shape {array.shape[1:]}, and the layout needs {wanted}")
+            raise self.misfit(field, f"has patches of shape {array.shape[1:]}, and the layout needs {wanted}{more}")
 
 
 class Points(Fielded):

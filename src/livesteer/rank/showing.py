@@ -323,7 +323,7 @@ class Showing:
         if not self._fields:
             self.share.fields.clear()
 
-    def _sample(self, field: str, array: Any, buffer: Buffer | None) -> tuple[bytes, int, int]:
+    def _sample(self, field: str, array: Any, buffer: Buffer | None) -> tuple[bytes, Any, int]:
         rows, generation = self._rows, buffer.generation if buffer else 0
         arrays = [array]
         if not isinstance(array, np.ndarray):

@@ -19,6 +19,7 @@ from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, Param, name_in
 from livesteer.model.units import changed_unit, units_of_values
+from livesteer.rank import geometry
 from livesteer.rank.boundary import Boundary
 from livesteer.rank.catalogue import Objects
 from livesteer.rank.comm import Communicator, Timed, adapt, release
@@ -125,22 +126,27 @@ class Steering:
         self,
         name: str,
         *,
-        domain: Sequence[float],
-        cells: Sequence[int],
+        domain: Sequence[float] | None = None,
+        cells: Sequence[int] | None = None,
+        coordset: Any = None,
+        centres: Any = None,
         fields: Mapping[str, str | Field],
         levels: int = 1,
-        ratio: int | Sequence[int] = 2,
-        ghosts: int = 0,
+        ratio: int | Sequence[int | Sequence[int]] = 2,
+        ghosts: int | Sequence[int] = 0,
         nested: bool = False,
         regions: Mapping[str, Any] | None = None,
         crs: Any = None,
         unit: str = "",
         time_unit: str = "",
     ) -> Mesh:
-        """Declare a mesh of boxes. `domain` is the low corner then the high one, and `cells` spans it at level 0."""
-        shape = {"levels": levels, "ratio": ratio, "ghosts": ghosts, "nested": nested}
+        """Declare a mesh of boxes. `domain` is the low corner then the high one, and `cells` spans it at level 0.
+
+        A stretched one gives `coordset` in their place: the edges of its cells along each axis, x first.
+        """
         with declaring(f"the mesh {name!r}"), self._boundary.upkeep():
-            spec = spatial_spec(name, "mesh", domain, fields, regions, crs, cells, **shape)
+            shape = geometry.checked(domain, cells, coordset, centres, levels, ratio, ghosts)
+            spec = spatial_spec(name, "mesh", fields=fields, regions=regions, crs=crs, nested=nested, **shape)
             return self._declare(Mesh, replace(spec, unit=unit, time_unit=time_unit))
 
     def unstructured(

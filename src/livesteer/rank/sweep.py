@@ -6,6 +6,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator
+from functools import cache
 
 import numpy as np
 
@@ -46,9 +47,15 @@ class Sweep:
         return False
 
 
-def interior(array: np.ndarray, ghosts: int, stacked: bool = True) -> np.ndarray:
+def interior(array: np.ndarray, ghosts: int | tuple[int, ...], stacked: bool = True) -> np.ndarray:
     array = np.asarray(array)
-    return array[(slice(None),) * stacked + (slice(ghosts, -ghosts),) * (array.ndim - stacked)] if ghosts else array
+    return array[(slice(None),) * stacked + inside(ghosts, array.ndim - stacked)] if ghosts else array
+
+
+@cache
+def inside(ghosts: int | tuple[int, ...], dim: int) -> Index:
+    """What leaves out a patch's ghosts."""
+    return tuple([slice(it, -it or None) for it in ((ghosts,) * dim if isinstance(ghosts, int) else ghosts[::-1])])
 
 
 def stretch(array: np.ndarray, number: int, bytes_max: int = STRETCH_BYTES) -> Index | None:

@@ -12,6 +12,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.orders import Order, Orders
 from livesteer.model.outlines import is_nested
 from livesteer.model.spec import ObjectSpec, Param
+from livesteer.model.staggering import staggered_axes
 from livesteer.model.view import Plan, load_view
 from livesteer.tracks.tiles import HOWS
 
@@ -56,7 +57,7 @@ def plan_of(spec: ObjectSpec, args: dict[str, Any]) -> Plan:
     checked = {name: args[name] if name in _SHARED else it.default for name, it in view.params.items()}
     if "program" in args:
         checked["field"] = bytes.fromhex(args["program"])
-    plan: Plan = view.lay_out(spec, checked | {"by_level": args["min_level"] > 0}, 1)
+    plan: Plan = view.lay_out(spec, checked | {"by_level": args["min_level"] > 0, "halved": staggered_axes(spec)}, 1)
     return plan
 
 

@@ -17,7 +17,7 @@ from msgspec.structs import asdict
 
 from livesteer.model.coordinates import COORDINATE_MAX
 from livesteer.model.expressions import resolve
-from livesteer.model.grid import grid_of
+from livesteer.model.grid import Grid, geometry_of, grid_of
 from livesteer.model.outlines import is_nested
 from livesteer.model.params import SAMPLES_MAX, check
 from livesteer.model.spec import ObjectSpec, Param
@@ -30,26 +30,37 @@ _SIDE = Annotated[int, Meta(ge=1, le=int(SAMPLES_MAX**0.5))]
 _kept: dict[int, Basis] = {}  # by the identity of a declaration, which each keeps alive
 
 
-class _Fields(dict[str, tuple[bytes, int, str]]):
-    """For a field or an expression: its encoded source, how its samples travel, and its unit."""
+class Reading(msgspec.Struct, frozen=True):
+    """How a field or an expression is sampled."""
 
+    name: bytes  # its encoded source
+    kind: int  # how its samples travel
+    unit: str
+    flags: int  # of a question about it
+    grid: Grid  # in whose cells that question counts
+
+
+class _Fields(dict[str, Reading]):
     def __init__(self, spec: ObjectSpec) -> None:
         self._spec = spec
 
-    def __missing__(self, text: str) -> tuple[bytes, int, str]:
+    def __missing__(self, text: str) -> Reading:
         formula = resolve(self._spec, text)
-        found = formula.encoded, formats.kind_of(formula.field), formula.field.unit
+        flags = formula.halved << formats.HALVED_AT | formats.WITH_BLANKS * bool(formula.masks)
+        grid = grid_of(self._spec).halved(formula.halved)
+        found = Reading(formula.encoded, formats.kind_of(formula.field), formula.field.unit, flags, grid)
         return self.setdefault(text, found) if text in self._spec.fields else found
 
 
 class Basis:
-    __slots__ = ("_plain", "dim", "fields", "geometry", "grid", "nested", "spec")
+    __slots__ = ("_plain", "dim", "fields", "geometry", "grid", "in_cells", "nested", "spec")
 
     def __init__(self, spec: ObjectSpec) -> None:
         self.spec, self.dim, self.grid = spec, spec.dim, grid_of(spec)
         self.nested = formats.NESTED if is_nested(spec) else 0
-        self.geometry = spec.domain, spec.cells, spec.levels, spec.ratio
+        self.geometry = geometry_of(spec)
         self.fields = _Fields(spec)
+        self.in_cells = all([it.association == "element" and not it.valid for it in spec.fields.values()])  # everywhere
         self._plain: dict[View, Any] = {}
 
     def check(self, view: View, args: dict[str, Any]) -> dict[str, Any]:

@@ -1,7 +1,8 @@
 """The flow through a line, summed over the very cells that the line crosses.
 
 The edges of the finest cells cut a straight stretch into pieces, each of which lies in one cell. Its crossings of one
-axis's edges are evenly spaced, so the kernel for lines can sample the cell that is entered at each.
+axis's edges are evenly spaced, so the kernel for lines can sample the cell that is entered at each. Along a
+stretched axis they are not, and each is a segment of its own. Staggered fields cut the cells in halves.
 """
 
 from __future__ import annotations
@@ -12,12 +13,13 @@ import numpy as np
 
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import resolve
 from livesteer.model.grid import Grid
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Plan
 from livesteer.views import formats
 from livesteer.views.basis import basis_of
-from livesteer.views.sampling import LINE_SAMPLES_MAX, Line, checked_via
+from livesteer.views.sampling import LINE_SAMPLES_MAX, VIA_MAX, Line, checked_via
 from livesteer.views.several import Several
 
 _NUDGE = 1e-7  # of a cell, by which a sample lies beyond its crossing, so that one at a corner is past both edges
@@ -34,11 +36,11 @@ class Flux(Several):
 
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         basis = basis_of(spec)
-        if basis.dim != 2:
-            raise BadRequest(f"{spec.name} is 3-D, and a flux through a line needs a 2-D mesh")
+        if spec.axes != 2:
+            raise BadRequest(f"{spec.name} is {spec.axes}-D, and a flux through a line needs a 2-D mesh")
         args = basis.check(self, args)
         vertices = np.array([args["start"], *checked_via(spec, args["via"]), args["end"]])
-        pieces = _Pieces(basis.grid, vertices)
+        pieces = _Pieces(basis.grid.halved(resolve(spec, args["x"]).halved | resolve(spec, args["y"]).halved), vertices)
         steps, samples = pieces.steps, len(pieces.steps)
         if globe := crs.globe_of(spec):
             steps *= _metres(globe, pieces.heights)
@@ -57,9 +59,10 @@ class Flux(Several):
     def combine(self, spec: ObjectSpec, results: list[dict[str, Any]], args: dict[str, Any]) -> dict[str, Any]:
         (x, y), (dx, dy) = results, args["steps"].T
         length = np.hypot(dx, dy)
-        crossed = ~x["mask"][:-1] & (length > 0)
+        has_x, has_y = ~x["mask"][:-1] & (dy != 0), ~y["mask"][:-1] & (dx != 0)
+        crossed = has_x | has_y
         with np.errstate(all="ignore"):
-            flows = (np.where(dy, x["value"][:-1] * dy, 0) - np.where(dx, y["value"][:-1] * dx, 0))[crossed]
+            flows = (np.where(has_x, x["value"][:-1] * dy, 0) - np.where(has_y, y["value"][:-1] * dx, 0))[crossed]
             total, forward = float(np.nansum(flows)), float(flows[flows > 0].sum())
         result = {"value": total, "forward": forward, "length": float(length[crossed].sum())}
         across, unit = "m" if crs.globe_of(spec) else spec.unit, x["unit"]
@@ -80,7 +83,7 @@ class _Pieces:
         self._grid = grid
         starts = self._starts = vertices[:-1][moves]
         ways = self._ways = ways[moves]
-        self._nudges = _NUDGE / np.abs(ways / grid.spacing[-1][:2]).max(1, initial=1)
+        self._nudges = _NUDGE / np.abs(ways / [grid.thinnest(0), grid.thinnest(1)]).max(1, initial=1)
         self.runs = [(1, it, it) for it in (starts + self._nudges[:, None] * ways).tolist()]
         beginnings = (np.arange(len(ways)), np.zeros(len(ways))), self._cross(0), self._cross(1)
         stretch = np.concatenate([it[0] for it in beginnings])
@@ -92,19 +95,27 @@ class _Pieces:
 
     def _cross(self, axis: int) -> tuple[np.ndarray, np.ndarray]:
         """Add the runs for one axis's edges. Gives the stretch of each crossing, and the share of the way along it."""
-        low, spacing = self._grid.low[axis], self._grid.spacing[-1][axis]
+        low, spacing = self._grid.low[axis], self._grid.thinnest(axis)
         starts, ways = self._starts, self._ways
         least, most = np.sort([starts[:, axis] - low, starts[:, axis] + ways[:, axis] - low], 0) / spacing
         first, last = np.maximum(np.floor(least) + 1, 0), np.minimum(np.ceil(most) - 1, self._grid.counts[axis])
+        if (uneven := self._grid.finest_edges.get(axis)) is not None:
+            least, most = np.sort([starts[:, axis], starts[:, axis] + ways[:, axis]], 0)
+            first, last = uneven.searchsorted(least, "right"), uneven.searchsorted(most) - 1
         counts = (last + 1 - first).clip(0, LINE_SAMPLES_MAX).astype(int)
+        if uneven is not None and counts.sum() > VIA_MAX:
+            raise BadRequest(f"the line crosses over {VIA_MAX} cells along a stretched axis; split it")
         if counts.sum() + sum([run[0] for run in self.runs]) >= LINE_SAMPLES_MAX:
             raise BadRequest(f"the line crosses over {LINE_SAMPLES_MAX - 1} of the finest cells; split it")
         stretch, after = np.repeat(np.arange(len(ways)), counts), counts.cumsum()
-        edges = low + (first[stretch] + np.arange(len(stretch)) - (after - counts)[stretch]) * spacing
+        numbers = first[stretch] + np.arange(len(stretch)) - (after - counts)[stretch]
+        edges = low + numbers * spacing if uneven is None else uneven[numbers]
         shares = (edges - starts[stretch, axis]) / ways[stretch, axis]
         places = starts[stretch] + (shares + self._nudges[stretch])[:, None] * ways[stretch]
         places[:, axis] = edges + np.copysign(spacing / 2, ways[stretch, axis])
         counts, after = counts[counts > 0], after[counts > 0]
+        if uneven is not None:
+            counts, after = np.ones_like(stretch), np.arange(len(stretch)) + 1
         self.runs += zip(counts.tolist(), places[after - counts].tolist(), places[after - 1].tolist(), strict=True)
         return stretch, shares.clip(0, 1)
 

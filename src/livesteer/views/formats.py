@@ -16,7 +16,10 @@ Buffer = bytes | bytearray | memoryview
 
 QUESTION = struct.Struct("=IqHB")  # size, number, size of the key, and kernel
 IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT, SEVERAL = range(7)
-NESTED, WITH_OUTLINE, ONLY_OUTLINE, ON_GLOBE, ROUNDING = 1, 2, 4, 8, 16
+NESTED, WITH_OUTLINE, ONLY_OUTLINE, ON_GLOBE, ROUNDING, MIXED = 1, 2, 4, 8, 16, 32
+WITH_BLANKS = 64  # Only `sampling.picture` reads this one.
+HALVED_AT, PLACED_AT = 8, 11
+_FLAGS = struct.Struct("=96xi")
 _BODY = struct.Struct("=6q6d8i5Ii")
 _GLOBE = struct.Struct("=3d")
 SEGMENT = struct.Struct("=2q8d")
@@ -85,6 +88,10 @@ def question(
         flags |= ROUNDING
     body = _BODY.pack(*reach, *box, flags, sign, kind, *samples, limit, *counts, len(field), exponent or 0)
     return body + data + field + where
+
+
+def flags_of(body: Buffer) -> int:
+    return _FLAGS.unpack_from(body)[0]
 
 
 def samples_of(kernel: int, body: Buffer) -> int:

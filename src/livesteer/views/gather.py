@@ -10,6 +10,7 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import resolve, stored_inputs
 from livesteer.model.params import check, offer
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.staggering import check_alike
 from livesteer.model.view import Plan, View
 from livesteer.views.common import FIELD, REGION, cover_of
 from livesteer.wire import bulk, tree
@@ -50,5 +51,8 @@ class PinView(KeepView):
         checked["sources"] = [resolve(spec, field).source for field in fields]
         if not spec.traits.boxes:
             return Plan(checked, cost_s=_PIN_S)
+        check_alike(spec, stored_inputs(spec, fields))
+        if stagger := resolve(spec, fields[0]).placed:
+            checked["stagger"] = stagger
         # Covers describe the newest step, so they say nothing about who holds an earlier one.
         return Plan(checked, None if args["join"] else cover_of(spec, checked["region"]), None, _PIN_S)

@@ -77,15 +77,16 @@ class Layout(PartsView):
             self._ends.pop(args["name"], None)
 
 
-def selected(pieces: MeshPieces, region: Any) -> np.ndarray:
+def selected(pieces: MeshPieces, region: Any, stagger: int = 0) -> np.ndarray:
     """For each patch that a layout of a checked region lists: the number of its part, and its place in that part."""
-    found = _native.select(pieces.table, _question(Selection(basis_of(pieces.spec), region)))
+    found = _native.select(pieces.table, _question(Selection(basis_of(pieces.spec), region), stagger=stagger))
     return np.frombuffer(found, np.int64).reshape(-1, 2)
 
 
-def _question(selection: Selection, limit: int = 1, end: bytes = b"") -> bytes:
+def _question(selection: Selection, limit: int = 1, end: bytes = b"", stagger: int = 0) -> bytes:
     lists = formats.lists(selection.edges, boxes=end) if selection.edges or end else formats.NO_LISTS
-    return formats.question(selection.reach, selection.box, lists=lists, limit=limit)
+    flags = stagger << formats.PLACED_AT
+    return formats.question(selection.reach, selection.box, flags=flags, lists=lists, limit=limit)
 
 
 def _rows(partials: list[Any]) -> tuple[int, np.ndarray, np.ndarray]:

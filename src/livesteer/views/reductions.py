@@ -12,7 +12,7 @@ from typing import Any, ClassVar
 
 from livesteer import _native
 from livesteer.model import crs, outlines
-from livesteer.model.expressions import resolve
+from livesteer.model.expressions import Formula, resolve, within_masks
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import KNOWN, Again, Plan, Result
 from livesteer.views import formats
@@ -22,6 +22,7 @@ from livesteer.views.tally import Reduction, Totals, exactly
 
 _SEARCH_S, _SCAN_S = 5e-5, 2e-3  # for all of a node's cells: with the solver's bounds, and reading every one
 _REACH = struct.Struct("7q")
+_ALL_AXES = 7
 
 
 class OverCells(Reduction):
@@ -36,6 +37,12 @@ class OverCells(Reduction):
         args = basis.check(self, args)
         selection, where = Selection(basis, args["region"]), condition(spec, args["where"])
         lists = args["lists"] = {"edges": selection.edges} if selection.edges else {}
+        if not basis.in_cells:
+            field = resolve(spec, args["field"]) if "field" in args else None
+            if (masks := field.masks if field else ()) or (where and where.masks):
+                where = within_masks(spec, where, masks)
+            if (field and field.halved) or (where and where.halved):
+                args["staggers"] = _staggers(field, where)
         if where:
             lists["where"] = where.encoded
         cost_s = args["cost_s"] = selection.cost_s(nodes, _SEARCH_S if self.sign and not where else _SCAN_S)
@@ -61,19 +68,29 @@ class OverCells(Reduction):
                 outlines.refuse_overlap(spec)
         elif whole and tally.count and KNOWN not in args:
             return self._again(spec, args, 0, None)
-        return self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
+        result = self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
+        if "staggers" in args:  # Those would be of parts of cells, and count each value several times.
+            return {key: it for key, it in result.items() if key not in ("count", "plain")}
+        return result
 
     def place(self, spec: ObjectSpec, place: Sequence[int] | None) -> dict[str, Any]:
-        """A cell's place is its centre's z, y and x in half finest cells, then its level."""
+        """A value's place is its z, y and x in half finest cells, then its level."""
         if place is None:
             return {"position": None, "level": None}
-        grid, (z, y, x, level) = basis_of(spec).grid, place
-        return {"position": grid.centre(level, (x, y, z), 2 * grid.by_level[level][0]), "level": level}
+        basis, (z, y, x, level), on_edges = basis_of(spec), place, 0
+        if not basis.in_cells:
+            for axis, scale in enumerate(basis.grid.by_level[level][0]):
+                on_edges |= (place[2 - axis] // scale % 2 == 0) << axis
+        return {"position": basis.grid.centre(level, (x, y, z), _ALL_AXES, on_edges), "level": level}
 
     def _ask(self, basis: Basis, args: dict[str, Any], flags: int) -> None:
-        name, kind, _ = basis.fields[args["field"]] if "field" in args else (b"", 0, "")
+        field = basis.fields[args["field"]] if "field" in args else None
+        name, kind = (field.name, field.kind) if field else (b"", 0)
+        if field and field.flags and (declared := basis.spec.fields.get(args["field"])) and declared.valid:
+            name = args["field"].encode()  # The condition has its mask, so it can be read where it lies.
         lists = formats.lists(**args["lists"]) if args["lists"] else formats.NO_LISTS
         args["flags"] = flags
+        flags |= args.get("staggers", 0)
         globe = None if self.sign else crs.globe_of(basis.spec)
         args["question"] = formats.question(
             args["reach"], args["box"], name, kind, flags, (1, 1, 0, 1), lists, self.sign, globe=globe
@@ -86,11 +103,20 @@ class OverCells(Reduction):
         return Again(Plan(args, basis.grid.cover(args["reach"]), None, args["cost_s"], SMALL_REPLY_BYTES))
 
 
+def _staggers(field: Formula | None, where: Formula | None) -> int:
+    """A question's flags. The field alone says where values are, so a condition never moves a region's edge."""
+    first, last = field or where, where or field
+    assert first and last
+    halved = first.halved | last.halved
+    flags = halved << formats.HALVED_AT | (field.placed if field else 0) << formats.PLACED_AT
+    return flags if halved == first.placed & last.placed else flags | formats.MIXED
+
+
 def area_unit(spec: ObjectSpec) -> str:
     """On a globe, areas are true ones, and nothing says what unit z has."""
     if crs.globe_of(spec):
         return "m2" if spec.dim == 2 else "m2 * z"
-    return f"{spec.unit}{spec.dim}" if spec.unit else ""
+    return f"{spec.unit}{spec.dim}" if spec.unit and not spec.is_row else spec.unit
 
 
 def integral_unit(spec: ObjectSpec, unit: str) -> str:
@@ -98,9 +124,9 @@ def integral_unit(spec: ObjectSpec, unit: str) -> str:
     area = area_unit(spec)
     if not unit:
         return area
-    if area == f"{unit}{spec.dim}":
-        return f"{unit}{spec.dim + 1}"
-    return f"{f'({unit})' if '/' in unit else unit} * {area or ('area' if spec.dim == 2 else 'volume')}"
+    if area == (unit if spec.is_row else f"{unit}{spec.dim}"):
+        return f"{unit}{spec.axes + 1}"
+    return f"{f'({unit})' if '/' in unit else unit} * {area or ('length', 'area', 'volume')[spec.axes - 1]}"
 
 
 class Max(OverCells):

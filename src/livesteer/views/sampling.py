@@ -11,10 +11,10 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.model import cover, outlines
-from livesteer.model.coordinates import coordinates
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import resolve
-from livesteer.model.grid import make_grid
+from livesteer.model.expressions import is_blank, resolve
+from livesteer.model.grid import Grid, grid_from
+from livesteer.model.params import point_in
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Plan, Result
 from livesteer.views import formats
@@ -42,11 +42,13 @@ def picture(
 
     `geometry` is that of the mesh which was asked, since a client may know only an earlier one of its name.
     """
-    domain, cells, levels, ratio = geometry
-    grid = make_grid(tuple(domain), tuple(cells), levels, ratio if type(ratio) is int else tuple(ratio))
+    grid = grid_from(bytes(geometry))
     values, found = np.empty(shape, formats.DTYPES[kind]), np.empty(shape, np.uint8)
     if (missing := _native.paint(grid.native, question, partials, doubted, values, found)) is None:
         raise BadRequest("patches of the mesh overlap, so samples have two values; only levels may, with nested=True")
+    if formats.flags_of(question) & formats.WITH_BLANKS:
+        found[is_blank(values)] = 0
+        missing = not found.all()
     return values, found == 0 if missing else None
 
 
@@ -63,11 +65,10 @@ def several_points(spec: ObjectSpec, at: Any) -> list[list[float]] | None:
         return None
     if not 0 < len(at) <= POINTS_MAX:
         raise BadRequest(f"at may have 1 to {POINTS_MAX} points, not {len(at)}")
-    return [coordinates(point, "each point of at", (spec.dim,)) for point in at]
+    return [point_in(spec, point, "each point of at") for point in at]
 
 
-def _cell_at(basis: Basis, at: list[float]) -> tuple[int, int, int]:
-    grid = basis.grid
+def _cell_at(basis: Basis, grid: Grid, at: list[float]) -> tuple[int, int, int]:
     x, y, z = grid.index(0, at[0]), grid.index(1, at[1]), grid.index(2, at[2]) if basis.dim == 3 else 0
     _, _, _, width, height, depth = grid.cells
     if not (0 <= x < width and 0 <= y < height and 0 <= z < depth):
@@ -85,19 +86,23 @@ class Probe(PartsView):
         if points := several_points(spec, args.get("at")):
             return self._plan_several(basis_of(spec), args, points)
         basis = basis_of(spec)
-        args, grid = basis.check(self, args), basis.grid
-        (x, y, z), (name, kind, _) = _cell_at(basis, args["at"]), basis.fields[args["field"]]
+        args = basis.check(self, args)
+        field = basis.fields[args["field"]]
+        x, y, z = _cell_at(basis, grid := field.grid, args["at"])
         reach = args["reach"] = (x, y, z, x + 1, y + 1, z + 1)
-        args["question"] = formats.question(reach, formats.NO_BOX, name, kind)
+        args["question"] = formats.question(reach, formats.NO_BOX, field.name, field.kind, field.flags)
         return Plan(args, grid.cover(reach), None if basis.nested else 1, QUERY_S, SMALL_REPLY_BYTES)
 
     def _plan_several(self, basis: Basis, args: dict[str, Any], points: list[list[float]]) -> Plan:
         """To the kernel they are a line, each of whose segments is one sample."""
         args, count, flat = basis.check(self, args | {"at": points[0]}), len(points), (0.0,) * (3 - basis.dim)
-        cells, (name, kind, _) = np.array([_cell_at(basis, it) for it in points]), basis.fields[args["field"]]
+        field = basis.fields[args["field"]]
+        cells = np.array([_cell_at(basis, field.grid, it) for it in points])
         segments = [formats.SEGMENT.pack(at, at + 1, *it, *flat, *it, *flat, 0.0, 1.0) for at, it in enumerate(points)]
         reach, lists = [*cells.min(0), *cells.max(0) + 1], formats.lists(segments=b"".join(segments))
-        question = formats.question(reach, formats.NO_BOX, name, kind, basis.nested, (count, 1, 0, 1), lists)
+        question = formats.question(
+            reach, formats.NO_BOX, field.name, field.kind, basis.nested | field.flags, (count, 1, 0, 1), lists
+        )
         tiles = int.from_bytes(_native.trace(basis.grid.native, question)[1], "little")
         args |= {"question": question, "samples": count}
         size = SMALL_REPLY_BYTES + 64 * count
@@ -106,11 +111,12 @@ class Probe(PartsView):
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         if "samples" in args:
             basis = basis_of(spec)
-            _, kind, unit = basis.fields[args["field"]]
-            samples = picture(basis.geometry, args["question"], partials, doubts(basis, silent), args["samples"], kind)
-            return masked(*samples) | {"unit": unit}
+            field, doubted = basis.fields[args["field"]], doubts(basis, silent)
+            samples = picture(basis.geometry, args["question"], partials, doubted, args["samples"], field.kind)
+            return masked(*samples) | {"unit": field.unit}
         basis, level, twice = basis_of(spec), -1, False
-        grid, (_, kind, unit) = basis.grid, basis.fields[args["field"]]
+        field, formula = basis.fields[args["field"]], resolve(spec, args["field"])
+        grid, kind, unit = field.grid, field.kind, field.unit
         for part in formats.parts(partials, formats.SAMPLES):
             if (found := formats.PROBED[kind].unpack_from(part))[1] > level:
                 (rank, level, value), twice = found, False
@@ -120,9 +126,10 @@ class Probe(PartsView):
             outlines.refuse_overlap(spec)
         if level < 0 or (silent and basis.nested and level < spec.levels - 1 and silent & grid.cover(args["reach"])):
             return {"value": math.nan, "mask": True, "level": None, "rank": None, "position": None, "unit": unit}
-        position = grid.centre(level, args["reach"], grid.by_level[level][0])
-        value = int(value) if formats.is_whole(resolve(spec, args["field"]).field) else value
-        return {"value": value, "level": level, "rank": rank, "position": position, "unit": unit}
+        position = basis.grid.centre(level, args["reach"], formula.halved, formula.placed)
+        value = int(value) if formats.is_whole(formula.field) else value
+        result = {"value": value, "level": level, "rank": rank, "position": position, "unit": unit}
+        return result | {"mask": True} if formula.masks and is_blank(np.array(value)) else result
 
 
 class Line(PartsView):
@@ -146,10 +153,10 @@ class Line(PartsView):
         return self.along(basis, args, segments)
 
     def along(self, basis: Basis, args: dict[str, Any], segments: formats.Lists) -> Plan:
-        grid, samples, (name, kind, _) = basis.grid, args["samples"], basis.fields[args["field"]]
-        bends = segments[0][1] - 1
+        samples, field = args["samples"], basis.fields[args["field"]]
+        grid, bends = field.grid, segments[0][1] - 1
         question = args["question"] = formats.question(
-            grid.cells, formats.NO_BOX, name, kind, basis.nested, (samples, 1, 0, 1), segments
+            grid.cells, formats.NO_BOX, field.name, field.kind, basis.nested | field.flags, (samples, 1, 0, 1), segments
         )
         inside, tiles = _native.trace(grid.native, question)
         cost_s, size = (
@@ -160,7 +167,8 @@ class Line(PartsView):
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         basis = basis_of(spec)
-        _, kind, unit = basis.fields[args["field"]]
+        field = basis.fields[args["field"]]
+        kind, unit = field.kind, field.unit
         packed = basis.geometry, args["question"], doubts(basis, silent), args["samples"], kind
         result = {"value": None, "start": args["start"], "end": args["end"], "length": args["length"], "unit": unit}
         result["packed"], result["blocks"] = packed, partials
@@ -188,11 +196,12 @@ def _counting(count: int) -> np.ndarray:
 def checked_via(spec: ObjectSpec, via: np.ndarray | None) -> list[list[float]]:
     if via is None or not via.size:
         return []
-    if via.size % spec.dim or via.shape[1:] not in ((), (spec.dim,)):  # a shell gives x1,y1,x2,y2
-        raise BadRequest(f"via must be a list of points with {spec.dim} numbers each, not of shape {via.shape}")
-    if via.size > VIA_MAX * spec.dim:
+    axes = via.shape[-1] if via.shape[1:] == (spec.dim,) else spec.axes
+    if via.size % axes or via.shape[1:] not in ((), (axes,)):  # a shell gives x1,y1,x2,y2
+        raise BadRequest(f"via must be a list of points with {axes} numbers each, not of shape {via.shape}")
+    if via.size > VIA_MAX * axes:
         raise BadRequest(f"via may have {VIA_MAX} points at most; simplify the line")
-    return [coordinates(point, "via", (spec.dim,)) for point in via.reshape(-1, spec.dim).tolist()]
+    return [point_in(spec, point, "via") for point in via.reshape(-1, axes).tolist()]
 
 
 def _segments(vertices: list[list[float]], samples: int) -> tuple[formats.Lists, float]:

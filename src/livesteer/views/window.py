@@ -57,12 +57,18 @@ class Window(PartsView):
         return self.lay_out(spec, args, nodes)
 
     def lay_out(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
-        """The plan for checked arguments. With `by_level`, blocks give their cells' level on any mesh."""
+        """The plan for checked arguments. With `by_level`, blocks give their cells' level on any mesh.
+
+        `halved` has at least the field's staggered axes, and lets the question serve other fields too.
+        """
         basis = basis_of(spec)
-        grid, flags = basis.grid, formats.NESTED if args.get("by_level") else basis.nested
+        field = basis.fields[args["field"]]
+        grid, flags = field.grid, field.flags | (formats.NESTED if args.get("by_level") else basis.nested)
+        if halved := args.get("halved"):
+            grid, flags = basis.grid.halved(halved), flags | halved << formats.HALVED_AT
         box, polygon = extent(grid, args["region"])
         u, v, w = AXES[args["axis"]]
-        (rows, columns), (name, kind, _) = args["shape"], basis.fields[args["field"]]
+        (rows, columns), name, kind = args["shape"], field.name, field.kind
         offset, depth = _plane(spec, grid, args, (box[w] + box[w + 3]) / 2)
         across, left, right = _inside(grid, u, box[u], box[u + 3], columns)
         up, bottom, top = _inside(grid, v, box[v], box[v + 3], rows)
@@ -71,6 +77,7 @@ class Window(PartsView):
             reach[u::3], reach[v::3], reach[w::3] = (left, right + 1), (bottom, top + 1), (depth, depth + 1)
             tiles = grid.cover(reach)
         kind, exponent = form_of(args, kind)
+        exponent = None if flags & formats.WITH_BLANKS else exponent  # Rounding would make them plain NaNs.
         args["kind"] = kind, exponent, args["dtype"]
         args["question"] = formats.question(reach, box, name, kind, flags, (columns, rows, u, v), exponent=exponent)
         args["frame"], args["cut"] = (
@@ -90,7 +97,7 @@ class Window(PartsView):
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         basis = basis_of(spec)
         packed = basis.geometry, args["question"], doubts(basis, silent), args["shape"], *args["kind"], args["cut"]
-        unit = basis.fields[args["field"]][2]
+        unit = basis.fields[args["field"]].unit
         result = {"value": None, "extent": args["frame"], "unit": unit, "packed": packed, "blocks": partials}
         result |= args["plane"]
         return result if args["packed"] else self.unpack(result)

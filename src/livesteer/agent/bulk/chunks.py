@@ -17,6 +17,7 @@ from livesteer.model.pieces import MeshPieces, PointsPieces
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import Stack, interior, read_field
+from livesteer.model.staggering import extras, stagger_of
 from livesteer.views.layouts import selected
 from livesteer.wire import bulk
 
@@ -24,7 +25,9 @@ SLAB_BYTES = 512 << 10
 _RUN_BYTES_MIN = 16 << 10  # shorter runs of rows are quicker to copy together than to send one by one
 
 
-def items_in(pieces: Any, region: Any) -> Any:
+def items_in(pieces: Any, region: Any, stagger: int = 0) -> Any:
+    if stagger:
+        return _gathered(pieces, region, stagger)
     return code_at(pieces.spec.traits.chunks).items_in(pieces, region)
 
 
@@ -105,10 +108,12 @@ class MeshChunks(NodeChunks):
     def __init__(self, pieces: MeshPieces, fields: dict[str, Source], items: np.ndarray, bytes_max: int) -> None:
         spec, inputs = pieces.spec, stored_inputs(pieces.spec, fields.values())
         (part, patch), groups = items.T, []
+        stagger = self._stagger = stagger_of(spec, inputs[0])
         if len(patch):
             for name in inputs:
                 pieces.check(name)
-            columns = np.concatenate([np.column_stack([it.hi - it.lo, it.row]) for it in pieces.layouts])
+            more = extras(stagger, spec.dim)
+            columns = np.concatenate([np.column_stack([it.hi - it.lo + more, it.row]) for it in pieces.layouts])
             starts = np.cumsum([0, *(len(it.row) for it in pieces.layouts)])
             *sizes, row = columns[starts[part] + patch].T
             order = np.lexsort([row, *sizes, part])
@@ -128,7 +133,7 @@ class MeshChunks(NodeChunks):
 
     def _runs(self, field: str, items: slice) -> list[memoryview]:
         part = self._parts[self._part[items.start]]
-        storage = part.fields.get(field)
+        storage = part.fields.get(source) if isinstance(source := self._sources[field], str) else None
         if not isinstance(storage, np.ndarray) or self.spec.ghosts or not storage.flags.c_contiguous:
             return []
         rows = part.layout.row[self._patch[items]]
@@ -144,8 +149,9 @@ class MeshChunks(NodeChunks):
         stack = Stack(self.spec, part, patches, None)
         if len(patches) > 1 or 8 * math.prod(stack.shape) <= SLAB_BYTES:
             return [stack[self._sources[field]]]
-        inputs = {name: interior(self.spec, part.layout, storage, patches[0]) for name, storage in part.fields.items()}
-        slabs = _cuts(stack.shape[1:], SLAB_BYTES // 8)
+        read = partial(interior, self.spec, part.layout, patch=patches[0], stagger=self._stagger)
+        inputs = {name: read(storage) for name, storage in part.fields.items()}
+        slabs = _cuts(next(iter(inputs.values())).shape, SLAB_BYTES // 8)
         return (read_field(self.spec, self._sources[field], partial(_cut, inputs, slab)) for slab in slabs)
 
 
@@ -160,22 +166,22 @@ def _cuts(shape: tuple[int, ...], cells_max: int) -> Iterator[tuple[Any, ...]]:
         yield from [(slice(first, first + rows),)] if rows else [(first, *it) for it in _cuts(shape[1:], cells_max)]
 
 
-def _gathered(pieces: MeshPieces, region: Any) -> np.ndarray:
+def _gathered(pieces: MeshPieces, region: Any, stagger: int = 0) -> np.ndarray:
     """As `selected`, with the patches that cover a coarser cell's centre in the region, lest that seem to count."""
-    spec, found = pieces.spec, [selected(pieces, region)]
+    spec, found = pieces.spec, [selected(pieces, region, stagger)]
     if not spec.nested or not pieces.layouts or region == list(spec.domain):
         return found[0]
     for level in range(max(int(layout.level.max()) for layout in pieces.layouts)):
         shadows, origins = [], []
         for number, (rank, layout) in enumerate(zip(pieces.owners, pieces.layouts, strict=True)):
             finer = np.flatnonzero(layout.level > level)
-            ratio = (pieces.grid.scales[level] // pieces.grid.scales[layout.level[finer]])[:, None]
+            ratio = pieces.grid.scales[level] // pieces.grid.scales[layout.level[finer]]
             lo, hi = (-((ratio // 2 - corner[finer]) // ratio) for corner in (layout.lo, layout.hi))
             if count := int((kept := (lo < hi).all(1)).sum()):
                 shadows.append(MeshPart(rank, Layout(np.full(count, level), lo[kept], hi[kept], np.arange(count)), {}))
                 origins.append((number, finer[kept]))
         if shadows:
-            part, patch = selected(MeshPieces(spec, shadows, pieces.step, pieces.time, None), region).T
+            part, patch = selected(MeshPieces(spec, shadows, pieces.step, pieces.time, None), region, stagger).T
             for at, (number, patches) in enumerate(origins):
                 found.append(np.column_stack([np.full((part == at).sum(), number), patches[patch[part == at]]]))
     return np.unique(np.concatenate(found), axis=0)

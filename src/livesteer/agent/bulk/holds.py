@@ -109,14 +109,15 @@ class Holds:
         self.by_gather[args["gather"]] = hold
         self._keep_ticking()
         hold.pin()
+        wanted = args["region"], args.get("stagger", 0)
         if not isinstance(args["region"], dict):
-            return self._offer(hold, in_use, lambda: items_in(frame.pieces(hold.key), args["region"]), ask, args)
+            return self._offer(hold, in_use, lambda: items_in(frame.pieces(hold.key), *wanted), ask, args)
         with self._reading(hold, args["gather"]):
             pieces = frame.pieces(hold.key)
         found: Future[np.ndarray] = Future()
         spent_s: Future[float] = Future()
         hold.matching = True
-        self._matcher.run(partial(self._match, hold, partial(items_in, pieces, args["region"]), found, spent_s))
+        self._matcher.run(partial(self._match, hold, partial(items_in, pieces, *wanted), found, spent_s))
         raise Later(asyncio.wrap_future(spent_s), partial(self._offer, hold, in_use, found.result))
 
     def _match(

@@ -18,9 +18,10 @@ from livesteer.model.errors import BadRequest
 from livesteer.model.memory import available_bytes
 from livesteer.model.params import offer
 from livesteer.model.spec import ObjectSpec
+from livesteer.model.staggering import stagger_of
 from livesteer.wire import api, bulk
 
-FORMATS = (1, 2)  # for one field, and for several
+FORMATS = (1, 2, 3)  # for one field, for several, and for any that are stretched or staggered
 _GEOMETRY = ("name", "kind", "domain", "cells", "levels", "ratio", "nested", "crs", "unit", "time_unit")
 
 
@@ -28,7 +29,7 @@ def describe(manifest: bulk.Manifest) -> dict[str, Any]:
     """All that is needed to make sense of the arrays, as JSON."""
     spec, mark, units = manifest.spec, manifest.mark, {it: manifest.spec.fields[it].unit for it in manifest.fields}
     several = len(units) > 1
-    facts = {
+    facts: dict[str, Any] = {
         "format": FORMATS[several],
         "complete": not manifest.missing,
         "object": {name: getattr(spec, name) for name in _GEOMETRY},
@@ -41,6 +42,9 @@ def describe(manifest: bulk.Manifest) -> dict[str, Any]:
         "patches": manifest.items,
         "cells": manifest.cells,
     }
+    if (stagger := stagger_of(spec, manifest.fields[0])) or spec.coordset:
+        facts["object"] |= {"coordset": spec.coordset, "centres": spec.centres}
+        facts |= {"format": FORMATS[2], "staggered": [axis for at, axis in enumerate("xyz") if stagger >> at & 1]}
     return msgspec.to_builtins(facts)
 
 
@@ -66,6 +70,7 @@ class Gathered(Fields):
     ) -> None:
         spec, table = msgspec.convert(facts["object"], ObjectSpec), patches.view(np.recarray)
         super().__init__(spec, table, values, units_in(facts), facts["region"], facts["step"], facts["time"], missing)
+        self.stagger = sum([1 << "xyz".index(axis) for axis in facts.get("staggered", ())])
         self.attempt, self.index = facts["attempt"], facts["index"]
         self.complete = not missing
 

@@ -71,7 +71,7 @@ export function readout(scene, camera, pixel, pointer) {
   const mayBeCovered = scene.spec.nested && scene.patches?.listed < scene.patches?.total;
   if (patch && !mayBeCovered) parts.push(`patch level ${patch.level}, rank ${patch.rank}`);
   const value = scene.window ? sample?.value : point?.value;
-  const lacking = `no ${scene.isStored ? "sample" : scene.spec.traits.item} here`;
+  const lacking = `no ${scene.isStored ? "sample" : patch ? "value" : scene.spec.traits.item} here`;
   if (value === null) parts.push(sample.isLost ? "missing" : sample.isToCome ? "not yet" : lacking);
   else if (value !== undefined && scene.tolerance)
     parts.push(`${scene.field} ≈ ${quantity(value, unit, 5)} ± ${quantity(scene.tolerance, unit, 2)}`);

@@ -9,7 +9,7 @@ import { digitsFor, quantity, shortfall, withUnit } from "./format.js";
 import { Gestures } from "./gestures.js";
 import { Layers } from "./layers.js";
 import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
-import { Plane, dimOf, refinement, spacing } from "./plane.js";
+import { Plane, dimOf, placeOf, refinement } from "./plane.js";
 import { poll } from "./poll.js";
 import { tableOf } from "./results.js";
 import { saveButtons, stamped, totalIfCut } from "./save.js";
@@ -214,7 +214,7 @@ export class MapView {
     const { spec } = this;
     if (dimOf(spec) < 3) byId("axis").value = "z";
     const plane = new Plane(byId("axis").value);
-    const layers = (spec.cells[plane.through] ?? 1) * refinement(spec, spec.levels - 1);
+    const layers = (spec.cells[plane.through] ?? 1) * refinement(spec, spec.levels - 1, plane.through % dimOf(spec));
     Object.assign(byId("offset"), { min: 0, max: layers - 1, value: Math.floor(layers / 2) });
     this.camera.fit(plane.flatBox(spec.domain));
     const [left, bottom, right, top] = this.camera.home;
@@ -231,9 +231,9 @@ export class MapView {
     const { domain } = this.spec;
     const plane = (this.#plane = new Plane(byId("axis").value));
     if (domain.length === 6) {
-      const cell =
-        spacing(this.spec, this.spec.levels - 1)[plane.through] ?? domain[3 + plane.through] - domain[plane.through];
-      plane.offset = domain[plane.through] + (byId("offset").valueAsNumber + 0.5) * cell;
+      plane.offset = this.spec.cells.length
+        ? placeOf(this.spec, this.spec.levels - 1, plane.through, byId("offset").valueAsNumber + 0.5)
+        : (domain[plane.through] + domain[3 + plane.through]) / 2;
     }
     byId("offset-text").value = `= ${quantity(plane.offset, this.spec.unit, 5)}`;
     this.#refetch();

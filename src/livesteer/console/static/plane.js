@@ -5,14 +5,22 @@ const AXES = { z: [0, 1, 2], y: [0, 2, 1], x: [1, 2, 0] }; // across, up, throug
 export const dimOf = (spec) => spec.domain.length / 2;
 
 /** How many of a level's cells lie along one of level 0. */
-export const refinement = ({ ratio }, level) =>
-  Array.isArray(ratio) ? ratio.slice(0, level).reduce((product, each) => product * each, 1) : ratio ** level;
+export const refinement = ({ ratio }, level, axis) =>
+  Array.isArray(ratio) ? ratio.slice(0, level).reduce((all, each) => all * (each[axis] ?? each), 1) : ratio ** level;
 
-/** A cell's size along each axis. */
+/** The position that is so many of a level's cells from the domain's low side. */
+export function placeOf(spec, level, axis, cells) {
+  const [count, finer, edges] = [spec.cells[axis], refinement(spec, level, axis), spec.coordset?.[axis]];
+  const [low, high] = [spec.domain[axis], spec.domain[dimOf(spec) + axis]];
+  if (!edges?.length) return low + cells * ((high - low) / (count * finer));
+  const coarse = Math.min(Math.floor(cells / finer), count - 1);
+  return edges[coarse] + (cells / finer - coarse) * (edges[coarse + 1] - edges[coarse]);
+}
+
+/** A cell's size along each axis, or 0 along a stretched one. */
 export function spacing(spec, level) {
-  return spec.cells.map(
-    (cells, axis) => (spec.domain[dimOf(spec) + axis] - spec.domain[axis]) / (cells * refinement(spec, level)),
-  );
+  const side = (axis) => (spec.coordset?.[axis]?.length ? 0 : spec.domain[dimOf(spec) + axis] - spec.domain[axis]);
+  return spec.cells.map((cells, axis) => side(axis) / (cells * refinement(spec, level, axis)));
 }
 
 export class Plane {

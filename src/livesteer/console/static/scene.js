@@ -1,7 +1,7 @@
 // What the map shows, all from one step: a mesh's window and patches, and the points of point sets.
 
 import { digitsFor, extremes } from "./format.js";
-import { dimOf, spacing } from "./plane.js";
+import { dimOf, placeOf, spacing } from "./plane.js";
 
 const SAMPLES_MAX = 120_000;
 const TOLERANCES = 4000; // across the colour scale, which has 256 shades
@@ -62,8 +62,11 @@ function lattice({ spec, plane, box, pixelsPerUnit }) {
   return { flat: [across.low, up.low, across.high, up.high], shape: [up.samples, across.samples] };
 }
 
-/** Its sides on the map, which are 0 for an unstructured mesh. */
-const finestCell = (spec, plane) => (spec.cells?.length ? plane.flatPoint(spacing(spec, spec.levels - 1)) : [0, 0]);
+/** Its sides on the map, which are 0 where samples can't follow cells: those of a staggered mesh hold several values. */
+function finestCell(spec, plane) {
+  const inCells = spec.cells?.length && Object.values(spec.fields).every((it) => it.association === "element");
+  return inCells ? plane.flatPoint(spacing(spec, spec.levels - 1)) : [0, 0];
+}
 
 /** They lie at whole multiples of the step, so that a few digits say exactly where each is. */
 function evenSamples(low, high, step) {
@@ -89,7 +92,8 @@ export function readWindow(reply) {
 
 function patchesLayer({ spec, plane, box }) {
   // A region selects by cell centres, so it must reach half of the coarsest cell beyond what is in sight.
-  const reach = spacing(spec, 0).map((size) => 0.51 * size);
+  const widest = (edges) => Math.max(...edges.slice(1).map((edge, i) => edge - edges[i]));
+  const reach = spacing(spec, 0).map((size, axis) => 0.51 * size || widest(spec.coordset[axis]));
   const dim = dimOf(spec);
   const region = plane
     .box(spec, box, [plane.offset, plane.offset])
@@ -101,14 +105,13 @@ function patchesLayer({ spec, plane, box }) {
 function readPatches(reply, spec, plane) {
   const dim = dimOf(spec);
   const { level, lo, hi, rank } = reply.result.value;
-  const sizes = Array.from({ length: spec.levels }, (_, each) => spacing(spec, each));
   // A cut list ends partway through a level. Drawing that part would suggest that only it is refined.
   const { total } = reply.result;
   const listed = (level.data.length < total && level.data.indexOf(level.data.at(-1))) || level.data.length;
   const list = [];
   for (let i = 0; i < listed; i++) {
     const corner = (table) =>
-      sizes[level.data[i]].map((size, axis) => spec.domain[axis] + size * Number(table.data[i * dim + axis]));
+      spec.cells.map((_, axis) => placeOf(spec, Number(level.data[i]), axis, Number(table.data[i * dim + axis])));
     const [low, high] = [corner(lo), corner(hi)];
     if (dim === 3 && !(low[plane.through] <= plane.offset && plane.offset < high[plane.through])) continue;
     list.push({ box: plane.flatBox([...low, ...high]), level: Number(level.data[i]), rank: Number(rank.data[i]) });

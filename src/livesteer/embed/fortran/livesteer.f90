@@ -12,7 +12,8 @@ module livesteer
   private
   public :: livesteer_error, livesteer_attach, livesteer_close, livesteer_checkpoint, livesteer_progress, &
             livesteer_agree, livesteer_looking, livesteer_apply, livesteer_caused, livesteer_publish, &
-            livesteer_mesh, livesteer_set_layout, livesteer_set_bounds, livesteer_points, livesteer_set_rows, &
+            livesteer_mesh, livesteer_rectilinear, &
+            livesteer_set_layout, livesteer_set_bounds, livesteer_points, livesteer_set_rows, &
             livesteer_parameters, livesteer_view, livesteer_delete, livesteer_binder, livesteer_bind, livesteer_edit, &
             livesteer_allocate, livesteer_writing, livesteer_release, livesteer_fail, livesteer_command, &
             livesteer_react, livesteer_given, livesteer_get, livesteer_contains, livesteer_set, livesteer_callback, &
@@ -180,6 +181,22 @@ contains
     if (present(ghosts)) border = int(ghosts, c_int)
     call check(c_mesh(c(name), size(cells, kind=c_int), domain, int(cells, c_int), size(finer, kind=c_int) + 1_c_int, &
                       finer, border, c(fields), c(options)), stat)
+  end subroutine
+
+  !> `coordset` is [x, y, z], the edges of the cells along each axis, and `centres` is laid out likewise.
+  recursive subroutine livesteer_rectilinear(name, cells, coordset, fields, centres, options, stat)
+    character(*), intent(in) :: name, fields
+    integer, intent(in) :: cells(:)
+    real(dp), intent(in) :: coordset(:)
+    real(dp), intent(in), optional, contiguous :: centres(:)
+    character(*), intent(in), optional :: options
+    integer, intent(out), optional :: stat
+    if (misfit(size(coordset) == sum(cells + 1), "coordset needs one more edge than cells along each axis", stat)) return
+    if (present(centres)) then
+      if (misfit(size(centres) == sum(cells), "centres needs a number for each cell along each axis", stat)) return
+    end if
+    call check(c_rectilinear(c(name), size(cells, kind=c_int), int(cells, c_int), coordset, centres, c(fields), &
+                             c(options)), stat)
   end subroutine
 
   !> `lo` and `hi` are (axis, patch).

@@ -66,6 +66,15 @@ interface
     real(dp), intent(in) :: domain(*)
     integer(c_int), intent(in) :: cells(*), ratios(*)
   end function
+  integer(c_int) function c_rectilinear(name, dim, cells, coordset, centres, fields, options) &
+    bind(c, name="livesteer_rectilinear")
+    import
+    character(kind=c_char), intent(in) :: name(*), fields(*), options(*)
+    integer(c_int), value :: dim
+    integer(c_int), intent(in) :: cells(*)
+    real(dp), intent(in) :: coordset(*)
+    real(dp), intent(in), optional :: centres(*)
+  end function
   integer(c_int) function c_set_layout(mesh, count, dim, level, lo, hi) bind(c, name="livesteer_set_layout")
     import
     character(kind=c_char), intent(in) :: mesh(*)

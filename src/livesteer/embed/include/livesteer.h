@@ -95,6 +95,10 @@ int livesteer_publish(int64_t step, double time);
 /* `domain` is the low corner then the high one. `ratios` has levels - 1 numbers, or is NULL for 2 throughout. */
 int livesteer_mesh(const char *name, int dim, const double *domain, const int *cells, int levels, const int *ratios,
                    int ghosts, const char *fields, const char *options);
+/* A stretched mesh. `coordset` has the cells[0] + 1 edges along x, then those along y and z. `centres` is laid out
+ * likewise, or is NULL if they are midway. Ghosts and levels are options, as in "ghosts = [2, 2, 0]". */
+int livesteer_rectilinear(const char *name, int dim, const int *cells, const double *coordset, const double *centres,
+                          const char *fields, const char *options);
 /* This rank's patches. Corners are x first, from 0, in cells of the patch's level, and `hi` is exclusive.
  * Static fields must be bound again, unless the binder binds them, and the old arrays may be freed. */
 int livesteer_set_layout(const char *mesh, size_t count, int dim, const int *level, const int *lo, const int *hi);
@@ -222,6 +226,7 @@ void livesteer_leave_callback(void);
 #define livesteer_apply_last(...) LIVESTEER_MUST(livesteer_apply_last(__VA_ARGS__))
 #define livesteer_publish(...) LIVESTEER_MUST(livesteer_publish(__VA_ARGS__))
 #define livesteer_mesh(...) LIVESTEER_MUST(livesteer_mesh(__VA_ARGS__))
+#define livesteer_rectilinear(...) LIVESTEER_MUST(livesteer_rectilinear(__VA_ARGS__))
 #define livesteer_set_layout(...) LIVESTEER_MUST(livesteer_set_layout(__VA_ARGS__))
 #define livesteer_set_bounds(...) LIVESTEER_MUST(livesteer_set_bounds(__VA_ARGS__))
 #define livesteer_unstructured(...) LIVESTEER_MUST(livesteer_unstructured(__VA_ARGS__))

@@ -29,7 +29,8 @@ def holds_foreign(values: Any) -> bool:
 class DeviceArrays(Remote):
     """`given` is one array, or a list by row. Making this waits for the solver's work on them.
 
-    An array with `lone_ndim` axes is one patch. `misfit` makes an error of words that follow the field's name.
+    An array with `lone_ndim` axes is one patch. If that is 1, each patch gains the axis of its one row.
+    `misfit` makes an error of words that follow the field's name.
     """
 
     def __init__(
@@ -54,7 +55,7 @@ class DeviceArrays(Remote):
         except Exception as error:  # such as an array that the solver has donated
             raise Unusable(f"is in an array that can't be read: {error!r}") from error
         self._is_lone = not is_listed and first.ndim == lone_ndim
-        shapes = tuple([(0,) if it is None else tuple(it.shape) for it in self._arrays])
+        shapes = tuple([(0,) if it is None else self._shape_of(it) for it in self._arrays])
         super().__init__(dtype, shapes if is_listed else (1,) * self._is_lone + shapes[0], is_listed)
         self.is_writable = self.library.is_mutable or binding.setter is not None
         if self.library.is_on_host(first):
@@ -79,7 +80,11 @@ class DeviceArrays(Remote):
             raise Unusable(COPY)
 
     def as_given(self) -> Any:
-        return list(self._arrays) if self.is_listed else self._arrays[0][None] if self._is_lone else self._arrays[0]
+        arrays: list[Any] = [it if it is None or self._lone_ndim != 1 else it[..., None, :] for it in self._arrays]
+        return arrays if self.is_listed else arrays[0][None] if self._is_lone else arrays[0]
+
+    def _shape_of(self, array: Any) -> tuple[int, ...]:
+        return (*array.shape[:-1], 1, *array.shape[-1:]) if self._lone_ndim == 1 else tuple(array.shape)
 
     def open_edit(self) -> tuple[Any, Callable[[], None]]:
         if not self._binding.setter:
@@ -131,7 +136,9 @@ class DeviceArrays(Remote):
 
     def _read_all(self) -> Any:
         copies = [np.empty(0, self.dtype) if it is None else self.library.download(it) for it in self._arrays]
-        return copies if self.is_listed else copies[0].reshape(self.shape)
+        if not self.is_listed:
+            return copies[0].reshape(self.shape)
+        return [it[None] for it in copies] if self._lone_ndim == 1 else copies
 
     def _write(self, places: np.ndarray, values: np.ndarray) -> None:
         with self._writing(lambda it: it._read(places), values):

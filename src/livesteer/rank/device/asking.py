@@ -69,12 +69,17 @@ def summarise(mesh: Any, field: Source | None, where: Source | None, sign: int, 
     return inputs[0].summarise(reduction, numbers, inputs, np.frombuffer(jobs, JOB))
 
 
+def _input(spec: ObjectSpec, name: str) -> Recipe | str:
+    field = spec.fields[name]
+    return Recipe(resolve_name(field.derive), field.inputs) if field.derive else name
+
+
 def _recipe(spec: ObjectSpec, source: Source, numbers: list[float]) -> Recipe | str:
     """Adds to `numbers`."""
     formula = resolve(spec, source)
     if not formula.program:
-        return Recipe(resolve_name(str(formula.field.derive)), formula.stored) if formula.calls else formula.stored[0]
+        return _input(spec, str(source))
     program, first = Program.unpack(formula.program), len(numbers)
     numbers += np.frombuffer(b"".join(program.numbers)).tolist()
-    operands = (*[_recipe(spec, name, []) for name in program.inputs], *range(first, len(numbers)))
+    operands = (*[_input(spec, name) for name in program.inputs], *range(first, len(numbers)))
     return Recipe(Program(("_",) * len(operands), (FLOAT64,) * len(operands), (), program.operations), operands)
