@@ -1,9 +1,10 @@
 """Where each role's CPU time goes, in microseconds a step, by sampling. It needs CPython 3.11 on x86-64.
 
-    python -m experiments.speed.account CASE RATE [SECONDS] [RANKS]
+    python -m experiments.speed.account CASE RATE [SECONDS] [RANKS] [CORES]
 
 CASE is one of `bench table`'s, on one node, with the budget lifted. With a RATE of 0 there is no client. Unlike timers,
 samples add nothing to small functions. Kernel time goes to the place that entered the kernel.
+SEALED=1 makes the links as they are between machines. ROLES and SHOWN_US_MIN say what to print.
 """
 
 from __future__ import annotations
@@ -67,7 +68,7 @@ def show(counts: Counter[tuple[str, ...]], each_us: float, depth: int = 0) -> No
             show(below, each_us, depth + 1)
 
 
-def main(case: str, rate: str, seconds: str = "12", ranks: str = "4") -> None:
+def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str = "0") -> None:
     warm_up()
     sizes = {
         "nodes": 1,
@@ -76,7 +77,7 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4") -> None:
         "work": 3.6,
         "budget": 0.1 if float(rate) else 0.05,
     }
-    setting = Setting(**sizes, **CASES[ALIASES.get(case, case)])
+    setting = Setting(**sizes, cores_per_node=int(cores), **CASES[ALIASES.get(case, case)])
     with scratch(None) as folder:
         build = ["cc", "-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), HERE / "sampler.c"]
         subprocess.run([*build, "-o", folder / "sampler.so"], check=True)

@@ -11,3 +11,8 @@ def _start(*_: object) -> None:
 
 
 signal.signal(signal.SIGRTMIN + 4, _start)
+
+if os.environ.get("SEALED"):
+    from livesteer.wire import secure
+
+    secure._dial_local = lambda *_: None
