@@ -191,6 +191,37 @@ class Drills(Site):
             with pytest.raises(livesteer.BadRequest, match="backup that lacks"):
                 run["book"].note("between", 2)
 
+    def put_back(self) -> None:
+        """The earlier cluster.json is put back, as `init` advises, but only after the restored run has acked."""
+        self.begin(1)
+        assert not self.say("backup", "backup")
+        time.sleep(3)
+        self.witness.stop()
+        self.end()
+        (self.top / "saved.json").rename(self.top / "newer.json")
+        self.restore(1)
+        with livesteer.connect(self.folder, timeout=30) as run:
+            wait_until(lambda: run.status().state == "running", 60)
+            run["book"].note("between", 1).wait()
+            self.end()
+            next(self.folder.glob("cluster-*.json")).rename(self.folder / "cluster.json")
+            assert not self.say("backup", "backup")
+            (self.top / "newer.json").rename(self.top / "saved.json")
+            self.restore(1)
+            wait_until(lambda: run.status().state == "running", 60)
+            with pytest.raises(livesteer.BadRequest, match="backup that lacks"):
+                run["book"].note("between", 2, timeout=5)
+
+    def failing_node(self) -> None:
+        self.begin(1, 2, "--station-hosts", self.add_host("s"))
+        (process,) = self.processes(spare := self.hosts("spare")[0])
+        process.suspend()
+        self.lose(self.hosts("agent")[1])
+        wait_until(lambda: spare in self.hosts("agent"), 60)
+        process.kill()
+        self.flows("a spare that was to be only a node died as it took over", 100)
+        assert spare not in self.hosts("agent")
+
     def tend_is_cut_off(self) -> None:
         self.begin(1, 2)
         self._ip("", "route add blackhole 192.0.2.0/25")
