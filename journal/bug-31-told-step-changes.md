@@ -26,3 +26,22 @@ a bound on it. So the only cure is never to send that reply. Queries would then 
 client was told changes, and `reply.attempt` tells the two apart.
 
 **Since format 4,** [the end is an ordinary boundary](the-last-boundary.md). Cases (a) and (b) are closed: no command of a new log moves. Case (c) is a stated limit.
+
+## With a rank's death alone
+
+[A check on real processes](check-of-the-new-tree.md) saw five ranks of six apply a command as the sixth died, and the resume apply it a step later. Every agent and gateway lived.
+
+**Cause.** A sum of receipts waits for every rank that can be heard. A dead rank's node can be heard, so the others' receipts stayed in the station.
+
+**Rule.** Before an attempt begins, the gateway has stations pass on whatever they hold, asks every node again, and saves any receipt. A node writes a receipt before it shows the step, so no reply is ahead of that.
+After `vouch_for_writes` a lone receipt gives the step but not the fate: a write to the dead rank's cells has `missed` by all the others. Its outcome is saved as `undecided`, which no client is told, and the next attempt revises it.
+That is done only if the old attempt can't go on, since the resume may yet be refused.
+
+**Test.** `tests/races/test_last_steps.py`. Ten of its twelve cases gave step 3 for 2 before.
+
+## Other replies of a dead attempt
+
+[An earlier check](contracts-testing.md) compared every attempt's replies with the final history, and left two of a dead attempt unexplained. Its files are gone, so which of two causes it met can't be shown.
+A reply's values follow from its step and index, so a sound one differs from the final history only if that has another index at that step.
+A higher index is the case above. A lower one is a command that the dead attempt never had, which [doesn't wait](bug-409-commands-wait-for-an-undone-step.md) for the run to catch up.
+The same check traced 11 replies to that, and the later one gives it for the commands of seeds 12, 15 and 33. The manual had not said so, and now does.

@@ -44,6 +44,13 @@ Each passed once, the last five after their fixes. Also tried, with no clients:
 | 8 | Under Slurm, a killed rank ended the job with restarts left. Another model saw this in `faults.slurm` | `srun` ends the survivors with SIGTERM, and exits with their 143. In a job, that now counts as a death unless `tend` is signalled too. The price is that SIGTERM to the ranks alone, if they don't handle it, is restarted. Without `--kill-on-bad-exit`, bug 560 would waste whole jobs |
 | 9 | A death before the first step went unnoticed | [Bug 560](bug-560-tend-misses-a-death-before-attach.md) |
 
+## Two suspicions, shown later
+
+| Drill | What went wrong | Rule |
+|---|---|---|
+| `put_back` | The first `cluster.json` was put back after a restored run had acked a command, and restored again. That dropped the command with no word. Both restores had epoch 1, so its client was not refused, but told for ever to send command 1 first | An epoch's name is drawn at random, from those that neither the log nor the folder has had, and a log honours only the names that it has been through. A count kept in the folder would repeat if the folder went back too; a name then repeats once in 131,071. Each restore keeps a copy of its `cluster.json`, so `init` names what any later log had acked, and how to reach it |
+| `failing_node` | The next attempt ran on a spare with no agent. All 2,551 queries of the 100 s that were watched lacked that node | `tend` starts nothing again until a gateway hears every node's agent. Stations now time agents that have no ranks, which shows that |
+
 ## Can `unlogged` apply a command twice?
 
 It promises that no copy under the old name is in the run or ever will be. Faults 1 and 2 each broke that: a copy with the birth 0 was never turned away, and a later restore could bring the first copy back while the renamed one was on its way.
@@ -51,6 +58,4 @@ No way to reorder commands was found, since a client renames only for its oldest
 
 ## Not tried
 
-- Two restores that give out the same epoch, as after moving an earlier `cluster.json` back once the restored run has taken commands. By the source, fault 2 remains there.
-- A spare that is to be only a node, whose process dies just as it is chosen. By the source, the next attempt runs there with no agent.
 - These drills under Slurm, five members, an existing etcd, HTTP clients and the console, clients with many commands in flight, and SIGTERM to `tend` between attempts.

@@ -204,7 +204,7 @@ class Drills(Site):
             wait_until(lambda: run.status().state == "running", 60)
             run["book"].note("between", 1).wait()
             self.end()
-            next(self.folder.glob("cluster-*.json")).rename(self.folder / "cluster.json")
+            min(self.folder.glob("cluster-*.json"), key=lambda it: len(it.name)).rename(self.folder / "cluster.json")
             assert not self.say("backup", "backup")
             (self.top / "newer.json").rename(self.top / "saved.json")
             self.restore(1)

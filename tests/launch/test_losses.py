@@ -12,6 +12,7 @@ from livesteer.launch.plan import count_up_from, plan_cluster
 from livesteer.launch.topology import hosts_by_kind, plan_replacement, slots_on
 from livesteer.model.cluster import Cluster, Layout, LogPlace
 from livesteer.model.errors import UsageError
+from livesteer.wire.api import NodeStatus
 
 LOST_S = 5.0
 
@@ -23,9 +24,9 @@ def laid_out(spares: int = 2) -> Cluster:
     return plan_cluster(nodes, hosts["gateway"], ["c1"], count_up_from(7400), LogPlace(), ["c3"], layout=layout)
 
 
-def watch(losses: Losses, seconds: float, state: str, troubles: dict[str, Answer]):
+def watch(losses: Losses, seconds: float, state: str, troubles: dict[str, Answer], unheard: str = "lost"):
     cluster = laid_out()
-    nodes = [SimpleNamespace(name=it, state="lost" if it in troubles else "ok") for it in cluster.nodes]
+    nodes = [NodeStatus(it, [], None, unheard if it in troubles else "ok") for it in cluster.nodes]
     status = SimpleNamespace(state=state, nodes=nodes, stations={"station0": "ok"}) if state else None
     for _ in range(round(seconds / ROUND_S)):
         losses.take_round(cluster, status, {it: troubles.get(it, Answer.ACCEPTED) for it in to_probe(cluster, status)})
@@ -67,12 +68,27 @@ def test_if_no_host_answers_then_tend_may_be_the_one_that_is_cut_off():
     assert "c2" in losses.lost(*watch(losses, (EMPTY_FACTOR + 1) * LOST_S, "", silence), is_idle=False)
 
 
-@pytest.mark.parametrize(("host", "is_idle"), [("g1", False), ("c1", True)])
+@pytest.mark.parametrize(("host", "is_idle"), [("g1", False), ("c1", True), ("c2", True)])
 def test_a_spare_whose_roles_never_start_is_lost_too(host, is_idle):
     losses, troubles = Losses(LOST_S), {host: Answer.REFUSED}
     losses.expect_roles(host)
     assert losses.lost(*watch(losses, EMPTY_FACTOR * LOST_S - ROUND_S, "", troubles), is_idle) == []
     assert losses.lost(*watch(losses, ROUND_S, "", troubles), is_idle) == [host]
+
+
+@pytest.mark.parametrize("was_spare", [False, True])
+def test_no_attempt_starts_on_a_node_whose_agent_has_never_been_heard(was_spare):
+    losses, troubles = Losses(LOST_S), {"c2": Answer.REFUSED}
+    if was_spare:
+        losses.expect_roles("c2")
+    seconds = LOST_S * (EMPTY_FACTOR if was_spare else 1) - ROUND_S
+    assert losses.lost(*watch(losses, seconds, "dead", troubles, "never seen"), True) == []
+    assert losses.is_in_doubt("c2")
+    cluster, status = watch(losses, ROUND_S, "dead", troubles, "never seen")
+    assert losses.lost(cluster, status, True) == ["c2"]
+    status.nodes[1].link_s = 0.0  # It has an agent now, though no ranks.
+    losses.take_round(cluster, status, dict.fromkeys(to_probe(cluster, status), Answer.ACCEPTED))
+    assert not losses.is_in_doubt("c2")
 
 
 def test_a_spare_whose_process_has_died_is_taken_after_the_others():

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from livesteer.log import CommandLog
 from livesteer.log.memory import MemoryDisk, MemoryStore
-from livesteer.log.records import EPOCH_BITS
 from livesteer.model.errors import BadRequest, Unavailable
 from tests.log.helpers import checkpoint, command, fill
 
@@ -21,7 +20,7 @@ async def restored():
         await fill(log, len(steps), steps)
         saved.append(replace(await checkpoint(log, steps[-1] + 1, steps), attempt=1))
     await logs[0].seal(1)
-    await logs[0].begin_epoch(0, 1)
+    await logs[0].begin_epoch(1)
     yield logs[0], *saved
     for log in logs:
         await log.close()
@@ -47,7 +46,7 @@ async def test_a_command_that_a_newer_checkpoint_may_hold_stays_in_doubt(restore
     log, _, later = restored
     await log.begin_attempt("second", later, [])
     assert await code_for_the_third(log) == "forgotten"
-    await log.begin_epoch(1, 2)
+    await log.begin_epoch(2)
     await log.begin_attempt("third", later, [])
     assert await code_for_the_third(log) == "forgotten"
 
@@ -66,12 +65,14 @@ async def test_a_name_that_was_taken_while_the_log_was_empty_is_old_too(restored
 
 async def test_going_back_behind_a_restore_drops_all_that_was_acked_or_renamed_since():
     """The run had gone on from a backup of one command. A backup of three is then found, and restored instead."""
-    log = await CommandLog.open(MemoryStore(MemoryDisk()), "run")
+    first, log = [await CommandLog.open(MemoryStore(MemoryDisk()), "run") for _ in range(2)]
+    await fill(first, 1, [1])
     await fill(log, 3, [1, 2, 7])
-    await log.begin_epoch(1, 2)
+    await log.begin_epoch(2, [await first.begin_epoch(1)])
     await log.begin_attempt("third", None, [])
-    assert log.has_lost(1, 2) and not log.has_lost(0, 3) and not log.has_lost(2, 4)
+    assert log.has_lost(first.epoch, 2) and not log.has_lost(0, 3) and not log.has_lost(log.epoch, 4)
     with pytest.raises(Unavailable) as raised:
-        await log.submit(command("renamed", 1, born=1 << EPOCH_BITS | 1))
+        await log.submit(command("renamed", 1, born=first.birth))
     assert raised.value.code == "forgotten"
-    await log.close()
+    for each in (first, log):
+        await each.close()

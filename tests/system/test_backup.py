@@ -104,6 +104,38 @@ def test_a_run_goes_on_from_a_checkpoint_that_is_newer_than_its_backup(site, gat
     assert replayed(site, last=250, resume="step100")["level"] == 15250 / 2
 
 
+def test_going_back_to_the_first_log_tells_of_what_a_restored_one_had_acked(site):
+    roles = start(site, 1)
+    cluster = load_cluster(site.folder)
+    restore = ("--resume", "--from", "backup", "--port", cluster.layout.port)
+    job = Job(site, "first", last=30, checkpoints=[5], pauses=[10])
+    job.reach(10)
+    site.must("livesteer", "backup", "backup", "--dir", site.folder)
+    with connect(site) as run:
+        add(job, 10, run, 1000.0)
+    job.state()
+    site.end(*roles)
+
+    roles = start(site, 1, *restore)
+    job = Job(site, "second", last=30, resume="step5", pauses=[20])
+    job.reach(20)
+    with connect(site) as run:
+        add(job, 20, run, 2000.0)
+        job.state()
+        site.end(*roles)
+        (site.folder / f"cluster-{cluster.run_id}.json").rename(site.folder / "cluster.json")
+        site.must("livesteer", "backup", "backup", "--dir", site.folder)
+        said = site.call("livesteer", "init", "--dir", site.folder, *restore)[1]
+        assert "lacks commands 1 to 1, which were acked after an earlier restore" in said
+        start(site, 1, *restore)
+        job = Job(site, "third", last=50, resume="step5", pauses=[40])
+        job.reach(40)
+        with pytest.raises(livesteer.BadRequest, match="backup that lacks this client's command 1"):
+            run["water"].add("level", 1.0)
+        job.leave(40)
+    assert job.state()["level"] == 1050
+
+
 def test_a_restored_log_that_is_out_of_reach_is_not_backed_up_as_it_began(site):
     """The gateway has a copy of the folder, so nothing in this one shows that the log has grown."""
     site.init()

@@ -69,8 +69,7 @@ def branch(
 
 def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> Cluster:
     """The run of this backup, laid out like `new`. Its secret is new, which shuts out the processes of `old`."""
-    from livesteer.log import marks, restoring
-    from livesteer.log.opening import marks_in
+    from livesteer.log import restoring
     from livesteer.rank.takeover import note_attempt, started_file
 
     attempt = 0
@@ -85,17 +84,24 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
     }
     if old:
         kept |= {"heartbeat_s": old.heartbeat_s, "silence_s": old.silence_s}
-        acked = max([it.head for it in marks.read_marks(marks_in(folder, old)).values()], default=0)
-        if acked > seed.head:
-            write_private(earlier := folder / f"cluster-{old.log_id}.json", (folder / FILE_NAME).read_bytes())
-            click.echo(
-                f"{source} lacks commands {seed.head + 1} to {acked}, which were acked. If the last log's disks are "
-                f"sound, move {earlier} back to {FILE_NAME}, back up again, and start from that.",
-                err=True,
-            )
+    for other, indices in seed.drops:
+        if other is old:
+            keep_cluster_file(folder, other)
+        click.echo(
+            f"{source} lacks commands {indices[0]} to {indices[-1]}, which were acked"
+            f"{'' if other is old else ' after an earlier restore'}. If that log's disks are sound, move "
+            f"{restoring.kept_path(folder, other)} back to {FILE_NAME}, back up again, and start from that.",
+            err=True,
+        )
     if seed.origin != seed.run_id:
         kept["branch"] = old.branch if old else Branch(seed.origin)
     return replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
+
+
+def keep_cluster_file(folder: Path, cluster: Cluster) -> None:
+    from livesteer.log.restoring import kept_path
+
+    write_private(kept_path(folder, cluster), (folder / FILE_NAME).read_bytes())
 
 
 COMMANDS = [backup, branch]

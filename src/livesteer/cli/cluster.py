@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from livesteer.cli import launch_options as options
-from livesteer.cli.backup import restored
+from livesteer.cli.backup import keep_cluster_file, restored
 from livesteer.launch import process_list, roles, system
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
@@ -109,6 +109,8 @@ def init(
             where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / HOSTS / kind}"
             lines.append(f"  livesteer {kind:7}  on {where}")
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
+    if cluster.restore:
+        keep_cluster_file(folder, cluster)
     click.echo("\n".join(lines))  # last, so that a closed pipe leaves no half-made folder
 
 

@@ -51,9 +51,8 @@ class LogServer:
                 if request.abandons != request.after == log.attempt and not log.is_abandoned:
                     await self._refuse_while_running(request.after, request.if_heard)
                 await self._past.take_last_turns()
-                await self._recorder.save_last_steps()
+                reached = await self._hear_out()
                 await self._recorder.weigh_checkpoint(request.progress)
-                reached = await self._newest_step()
                 return tree.Granted(
                     await log.begin_attempt(
                         request.nonce, request.progress, request.skip, request.after, reached, request.revise
@@ -94,15 +93,19 @@ class LogServer:
         started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
         return tree.Page(script, saved, log.attempt, started)
 
-    async def _newest_step(self) -> int:
-        """The last attempt's, as far as any node knows. Ranks tell their node of a step before a client sees it."""
+    async def _hear_out(self) -> int:
+        """Saves the last attempt's receipts, and returns its newest step. A node knows both before a client does."""
         run_state, attempt = self._recorder.run_state, self._log.attempt
         if run_state.attempt != attempt:
             return -1
+        self._recorder.receipts.ask_for_the_last()
         found = None
-        if run_state.heard:
+        if run_state.heard:  # Each node's answer follows its receipts.
             found, _ = await self._tallies.ask_nodes(attempt, details.PATH, {}, self._cluster.silence_s)
-        return max([run_state.reached, *[int(it["step"]) for it in (found or {}).values()]])
+        nodes = (found or {}).values()
+        is_over = self._log.is_abandoned or any(it["ranks_running"] < it["ranks"] for it in nodes)
+        await self._recorder.save_last_steps(is_over)
+        return max([run_state.reached, *[int(it["step"]) for it in nodes]])
 
     async def _refuse_while_running(self, attempt: int, if_heard: bool) -> None:
         """A run has one live attempt. Without proof that this one lives, the next may begin, and fences it off."""

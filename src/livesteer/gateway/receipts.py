@@ -2,13 +2,15 @@
 
 A receipt can be saved once every rank that can be heard is in it, and either the ranks have decided its fate or none
 is missing. So nothing is ever concluded from a node's silence.
+
+Before the next attempt, one node's receipt is enough, since that node's replies may have shown the command. If the fate
+is still open, only the step is saved, and the next attempt gives the fate.
 """
 
 from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
 from itertools import takewhile
 from typing import TYPE_CHECKING
 
@@ -25,6 +27,12 @@ if TYPE_CHECKING:
 _BATCH_MAX = 2048
 _PLANS = ("scheduled", "cancelled")
 _PATIENCE_S_MIN, _PATIENCE_S_MAX = 0.01, 0.25
+
+
+def _outcome(receipt: Receipt, whole: bool) -> Outcome:
+    if whole or receipt.decided:
+        return receipt.outcome(whole)
+    return Outcome(receipt.index, receipt.step, time=receipt.time, undecided=True)
 
 
 class ReceiptCollector:
@@ -50,18 +58,25 @@ class ReceiptCollector:
         self._follow_attempt()
         self._links_changed = bool(self._log.scheduled) or self._log.attempt > 1
 
-    def ready(self) -> tuple[list[Receipt], list[Outcome]]:
-        """The receipts that follow those which are saved, with their outcomes: of actions, then of entries."""
+    def ask_for_the_last(self) -> None:
+        self._follow_attempt()
+        self._sums.rewind(Rewind(self._attempt, self._after(), last=True))
+
+    def ready(self, is_enough: Callable[[Receipt], bool] = lambda _: False) -> tuple[list[Receipt], list[Outcome]]:
+        """The receipts that follow those which are saved, with their outcomes: of actions, then of entries.
+
+        One that `is_enough` waits for no more ranks.
+        """
         after, held, run_state = self._after(), self._sums.held, self._run_state
         for key in [key for key in held if key[1] <= after[key[0]]]:
             del held[key]
-        entries = self._in_order(ENTRIES)
+        entries = self._in_order(ENTRIES, is_enough)
         # An action waits for its schedule's outcome, without which a resume would take the schedule for new.
         last = after[ENTRIES] + len(entries)
-        actions = takewhile(lambda it: it[1].index <= last or it[1].fate in _PLANS, self._in_order(ACTIONS))
+        actions = takewhile(lambda it: it[1].index <= last or it[1].fate in _PLANS, self._in_order(ACTIONS, is_enough))
         batch = [*actions, *entries]
         receipts = [receipt for _, receipt in batch]
-        outcomes = [receipt.outcome(whole=ranks == run_state.everyone) for ranks, receipt in batch]
+        outcomes = [_outcome(receipt, ranks == run_state.everyone) for ranks, receipt in batch]
         if receipts and receipts[-1].series == ENTRIES:
             outcomes += self._plans(receipts[-1].step)
         return receipts, outcomes
@@ -89,10 +104,11 @@ class ReceiptCollector:
     def _after(self) -> tuple[int, int]:
         return self._log.saved, self._actions_saved
 
-    def _in_order(self, series: int) -> list[tuple[int, Receipt]]:
-        after = self._after()[series]
-        numbers = takewhile(partial(self._is_ready, series), range(after + 1, after + _BATCH_MAX))
-        return [self._sums.held[series, number] for number in numbers]
+    def _in_order(self, series: int, is_enough: Callable[[Receipt], bool]) -> list[tuple[int, Receipt]]:
+        after, held = self._after()[series], self._sums.held
+        keys = ((series, number) for number in range(after + 1, after + _BATCH_MAX))
+        ready = takewhile(lambda key: key in held and (self._is_ready(*key) or is_enough(held[key][1])), keys)
+        return [held[key] for key in ready]
 
     def _plans(self, step: int) -> list[Outcome]:
         """Schedules and cancellations can't wait for earlier actions: a client that is told of one may list them."""

@@ -125,14 +125,17 @@ class Recorder:
                 await asyncio.sleep(_RETRY_S)
             await self._check_against_tree()
 
-    async def save_last_steps(self) -> None:
-        """Before a new attempt fences them off: replies may have shown commands whose steps only receipts have."""
+    async def save_last_steps(self, is_over: bool) -> None:
+        """Before a new attempt fences them off: replies may have shown commands whose steps only receipts have.
+
+        An open fate is left to the new attempt only if the last `is_over`, and so can never decide it.
+        """
         log, run_state = self._log, self.run_state
         if (attempt := run_state.attempt) != log.attempt:
             return
         with suppress(TimeoutError):
             await asyncio.wait_for(self.until(lambda: log.saved >= run_state.vitals.applied), _LAST_STEPS_S)
-        receipts, outcomes = self.receipts.ready()
+        receipts, outcomes = self.receipts.ready(lambda it: it.decided or (is_over and it.series == ENTRIES))
         if receipts and attempt == run_state.attempt:
             with suppress(BadRequest):  # another gateway has begun the attempt
                 await self._save(attempt, receipts, outcomes)

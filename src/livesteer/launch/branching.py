@@ -79,7 +79,7 @@ def _fill(
     cluster = _laid_out_like(with_credentials_in(parent, old), port)
     seed = asyncio.run(restoring.make_seed(backup, folder, None, 0, cluster.run_id, skip))
     backup.unlink()
-    revisable = seed.head if skip else old.branch.revisable if old.branch else 0
+    revisable = seed.restore.head if skip else old.branch.revisable if old.branch else 0
     cluster = replace(cluster, restore=seed.restore, branch=Branch(old.origin, revisable))
     note_attempt(folder, cluster.run_id, seed.attempt)
     token = issue_owner_token(folder, resumed=False)

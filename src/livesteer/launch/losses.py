@@ -4,7 +4,8 @@
 2. It is *empty* if its roles no longer answer, or a spare's never do. A gateway may only be reading a long log, so
    that takes much longer to lose a host.
 3. Steering never ends a simulation that works. While one runs, a node is lost only if it is silent and no step is seen.
-4. While no spare answers, silence takes as long as emptiness. Haste gains nothing, and this host may be cut off.
+4. No restart comes until a gateway hears every node's agent, or that node has been replaced.
+5. While no spare answers, silence takes as long as emptiness. Haste gains nothing, and this host may be cut off.
 
 Time is counted in rounds, so that a pause of this process makes no host seem lost.
 """
@@ -74,7 +75,7 @@ class Losses:
         self._answered: set[str] = set()  # hosts whose kernels ever have
         self._served: set[str] = set()  # and whose gateway or station has
         self._waiting: set[str] = set()  # spares on which `livesteer spare` answers
-        self._starting_s: dict[str, float] = {}  # of spares whose gateway or station has yet to answer
+        self._starting_s: dict[str, float] = {}  # of spares with a role that has yet to answer
         self._silent_s: dict[str, float] = {}
         self._empty_s: dict[str, float] = {}
 
@@ -87,11 +88,11 @@ class Losses:
         self._served.update(host for host in listeners if answers[host] is Answer.ACCEPTED)
         silent = [host for host, it in answers.items() if it is Answer.NONE and host in self._answered]
         empty = [host for host in listeners if answers[host] is Answer.REFUSED and host in self._served]
-        if status and "ok" in status.stations.values():
-            empty += [node.name for node in status.nodes if node.state in ("lost", "silent")]
-        self._starting_s = {
-            host: it + ROUND_S for host, it in self._starting_s.items() if host in listeners.keys() - self._served
-        }
+        nodes = status.nodes if status and "ok" in status.stations.values() else []
+        heard = {node.name for node in nodes if node.state == "ok" or node.link_s is not None}
+        awaited = (listeners.keys() - self._served) | (set(cluster.nodes) - heard)
+        self._starting_s = {host: it + ROUND_S for host, it in self._starting_s.items() if host in awaited}
+        empty += [node.name for node in nodes if node.name not in heard and node.name not in self._starting_s]
         self._waiting = {host for host in cluster.layout.spares if answers[host] is Answer.ACCEPTED}
         has_spare = any(answers[host] is not Answer.NONE for host in cluster.layout.spares)
         round_s = ROUND_S if has_spare else ROUND_S / EMPTY_FACTOR
@@ -113,7 +114,7 @@ class Losses:
         return [host for host in dict.fromkeys([*hosts["gateway"], *hosts["station"], *cluster.nodes]) if is_lost(host)]
 
     def is_in_doubt(self, host: str) -> bool:
-        return host in self._silent_s or host in self._empty_s
+        return host in self._silent_s or host in self._empty_s or host in self._starting_s
 
     def spare(self, cluster: Cluster) -> str | None:
         """One that has never answered may only be behind a firewall."""

@@ -17,6 +17,7 @@ from __future__ import annotations
 import asyncio
 import inspect
 import logging
+import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -29,7 +30,7 @@ from msgspec.structs import replace
 
 from livesteer.log import chain, resume
 from livesteer.log.history import History, outcome_bytes
-from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Damaged, Refusal, tag_of
+from livesteer.log.records import BORN_FIRST, EPOCH_BITS, EPOCHS, Damaged, Refusal, tag_of
 from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Refused, Submission, answer_to, clip
 from livesteer.log.state import State
 from livesteer.log.store import SLOW_SYNC_S, RefusedStore, Store, cancel
@@ -216,7 +217,8 @@ class CommandLog:
 
     @property
     def epoch(self) -> int:
-        return len(self._state.control.restores)
+        """A name that the newest restore drew at random, or 0."""
+        return self._state.control.epochs[-1]
 
     @property
     def birth(self) -> int:
@@ -230,8 +232,7 @@ class CommandLog:
 
     def has_lost(self, epoch: int, index: int) -> bool:
         """Whether a restore has dropped the entry that had this index in that epoch."""
-        control = self._state.control
-        return epoch in control.void_epochs or any(index > head for head in control.restores[epoch:])
+        return index > self._state.control.kept_from(epoch)
 
     @property
     def head(self) -> int:
@@ -467,12 +468,18 @@ class CommandLog:
 
         await self._enqueue(decide, alone=True)
 
-    async def begin_epoch(self, epoch: int, attempt: int) -> Restore:
-        """Makes a copy of a backup the start of a log. The run is known to have had this epoch and attempt."""
+    async def begin_epoch(self, attempt: int, others: Sequence[Restore] = ()) -> Restore:
+        """Makes a copy of a backup the start of a log. The run is known to have had this attempt, and those restores.
+
+        A count would repeat if the run's folder had gone back too, so the epoch's name is drawn at random.
+        """
+        taken = {*self._state.control.epochs, *(it.epoch for it in others)}
+        epoch = secrets.choice([it for it in range(EPOCHS) if it not in taken])
         await self._enqueue(lambda draft: draft.begin_epoch(epoch, attempt))
         await cancel(self._snapshotter)
         await self.store.save_snapshot(self.position, self._state.snapshot())
-        return Restore("", self.epoch, self.position, self._state.crc or 0, self.head)
+        number = 1 + max([it.number for it in others], default=0)
+        return Restore(number, epoch, self.position, self._state.crc or 0, self.head)
 
     async def refresh(self, reserved: bool = False) -> None:
         """Returns once the state holds everything that any gateway had committed before the call."""

@@ -17,7 +17,8 @@ from pathlib import Path
 from livesteer.log import chain, marks
 from livesteer.log.command_log import CommandLog
 from livesteer.log.disk import sync_folder
-from livesteer.log.opening import etcd_name, etcd_store, log_path, marks_in, with_credentials_in
+from livesteer.log.marks import marks_in
+from livesteer.log.opening import etcd_name, etcd_store, log_path, with_credentials_in
 from livesteer.log.records import decode_record, first_link, tag_of
 from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite import SqliteStore

@@ -20,6 +20,7 @@ from msgspec import Struct
 
 from livesteer.log.disk import sync_folder
 from livesteer.log.records import TAG_BYTES, Damaged, tag, tag_of
+from livesteer.model.cluster import Cluster
 
 _SLOT_BYTES = 1024  # there are two, written in turn, so a torn write leaves the other
 _PLACE_BYTES_MAX, _DATA_BYTES_MAX = 900, 700  # the first includes the second
@@ -43,6 +44,11 @@ def mark_beside(log: Path) -> Path:
 def mark_in(folder: Path, run_id: str, gateway_index: int) -> Path:
     """It is outside `runs` and --data, so as to outlive them."""
     return folder / "log-marks" / f"{run_id}-gateway{gateway_index}"
+
+
+def marks_in(folder: Path, cluster: Cluster) -> list[Path]:
+    count = max(len(cluster.gateways), len(cluster.log.peers), 1)
+    return [mark_in(folder, cluster.log_id, index) for index in range(count)]
 
 
 def leave_card(path: Path) -> None:

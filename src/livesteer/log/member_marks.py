@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import TypeVar
 
 from livesteer.log import marks
-from livesteer.log.opening import marks_in
 from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 
@@ -24,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 class SharedMarks:
     def __init__(self, folder: Path, cluster: Cluster) -> None:
-        self._paths = marks_in(folder, cluster)
+        self._paths = marks.marks_in(folder, cluster)
         self._thread = DiskThread()
 
     async def read(self) -> list[marks.Mark] | None:

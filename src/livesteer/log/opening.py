@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from livesteer.log import chain, marks, restoring
 from livesteer.log.command_log import CommandLog
 from livesteer.log.marker import Marker
+from livesteer.log.marks import marks_in
 from livesteer.log.records import Damaged
 from livesteer.log.sqlite import SqliteStore
 from livesteer.log.store import Store
@@ -48,13 +49,6 @@ def etcd_store(cluster: Cluster, gateway_index: int) -> EtcdStore:
     from livesteer.log.etcd_client import connect
 
     return EtcdStore(connect(cluster, gateway_index), cluster.log_id)
-
-
-def marks_in(folder: Path, cluster: Cluster) -> list[Path]:
-    return [
-        marks.mark_in(folder, cluster.log_id, index)
-        for index in range(max(len(cluster.gateways), len(cluster.log.peers), 1))
-    ]
 
 
 def etcd_name(cluster: Cluster) -> str:

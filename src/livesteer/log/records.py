@@ -7,6 +7,7 @@ end, with defaults, and name a new kind in `Record.kinds` for anything that an o
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterator
 from hashlib import blake2b
 
@@ -21,7 +22,8 @@ from livesteer.model.errors import Unavailable
 MARKED_FORMAT = 3  # the first with revisions and marks of closing
 FIRM_CLOSINGS_FORMAT = 4  # the first whose closings only `close()` repeats
 TAG_BYTES = 8
-EPOCH_BITS = 40  # a client's birth is a position, with the epoch above these bits
+EPOCH_BITS = 36  # a client's birth is a position, with the epoch above these bits
+EPOCHS = 1 << 53 - EPOCH_BITS  # so that a birth is exact in JavaScript
 BORN_FIRST = 1  # the birth of a name that may be older than every record
 _LOST_BODY = msgspec.msgpack.encode(Command("", LOST, {}, parts=(Command("", LOST, {}),)))
 
@@ -66,13 +68,17 @@ class Control(Struct, frozen=True, omit_defaults=True):
     topology: Topology | None = None  # after the newest replacement of a host
     abandoned: int = 0  # an attempt that has lost a node for good, so the next need not wait for its end
     restores: tuple[int, ...] = ()  # for each epoch that is over, how many entries the next began with
-    void_epochs: tuple[int, ...] = ()  # all of whose entries are gone, since a backup from before them was restored
+    epochs: tuple[int, ...] = (0,)  # the names of those that this log has been through, the present one last
     last_old_attempt: int = 0  # as far as the newest restore knew
     gap: tuple[int, int] = (0, 0)  # the first and last entry of the newest Gap
     whole_epoch: int = 0  # one in which a client has been told that there is no Gap, so that none may follow
     branch: str = ""  # the run's id, if it is a branch of the one that began the log
     # For each attempt since the first record or alarm: its number, and the attempt and step of its checkpoint.
     origins: tuple[tuple[int, int, int], ...] = ()
+
+    def kept_from(self, epoch: int) -> float:
+        """How many of the entries that the log had in that epoch are still its own."""
+        return min(self.restores[self.epochs.index(epoch) :], default=math.inf) if epoch in self.epochs else 0
 
     def amend(self, outcome: Outcome) -> Outcome:
         """A saved outcome, as it stands after the moves and skips."""

@@ -9,8 +9,8 @@ before they open it. The copy is of the whole file, with any tables that this mo
 from __future__ import annotations
 
 import asyncio
+import glob
 import os
-import secrets
 import shutil
 import sqlite3
 import tempfile
@@ -19,8 +19,9 @@ from contextlib import AsyncExitStack, closing
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
-from msgspec.structs import replace
+import msgspec
 
+from livesteer.log import marks
 from livesteer.log.command_log import CommandLog
 from livesteer.log.disk import sync_folder
 from livesteer.log.records import Damaged, first_link, tag_of
@@ -40,12 +41,32 @@ class Seed(NamedTuple):
     run_id: str
     origin: str
     restore: Restore
-    head: int  # the commands that it shares with the folder's last log, at most
     attempt: int
+    drops: list[tuple[Cluster, range]]  # the acked commands of the folder's logs that it lacks
 
 
 def seed_path(folder: Path, cluster: Cluster) -> Path:
     return folder / f"restored-{cluster.log_id}.sqlite"
+
+
+def kept_path(folder: Path, cluster: Cluster) -> Path:
+    """A copy of cluster.json, by which this log can be reached after another has taken its place."""
+    return folder / f"cluster-{cluster.log_id}.json"
+
+
+def _restored_since(folder: Path, old: Cluster) -> list[Cluster]:
+    """There are some if an earlier cluster.json has been put back."""
+    paths = sorted(folder.glob(f"cluster-{glob.escape(old.run_id)}-*.json"))
+    kept = [msgspec.json.decode(path.read_text("utf-8-sig"), type=Cluster) for path in paths]
+    number = old.restore.number if old.restore else 0
+    return [it for it in kept if it.run_id == old.run_id and it.restore and it.restore.number > number]
+
+
+def _dropped(folder: Path, other: Cluster, log: CommandLog) -> range:
+    found = marks.read_marks(marks.marks_in(folder, other)).values()
+    is_apart = other.restore and log.has_lost(other.restore.epoch, 1)
+    shared = min(other.restore.head, log.head) if other.restore and is_apart else log.head
+    return range(shared + 1, max([it.head for it in found], default=0) + 1)
 
 
 async def make_seed(
@@ -56,6 +77,7 @@ async def make_seed(
     With `branch`, the seed is for a new run of that id, which leaves out the commands in `skip`.
     """
     try:
+        others = [old, *_restored_since(folder, old)] if old else []
         with tempfile.TemporaryDirectory(dir=folder, prefix=".restore-") as scratch:
             origin = _copy(backup, copy := Path(scratch) / "log")
             async with AsyncExitStack() as stack:
@@ -63,20 +85,18 @@ async def make_seed(
                 stack.push_async_callback((log := await CommandLog.open(store, origin)).close)
                 if branch:
                     await log.begin_branch(branch, skip)
-                restore = await log.begin_epoch(old.restore.epoch if old and old.restore else 0, attempt)
+                restore = await log.begin_epoch(attempt, [it.restore for it in others if it.restore])
             run_id = log.branch or origin
             if old and old.run_id != run_id:
                 raise UsageError(f"{backup} is from run {run_id}, and {folder} holds {old.run_id}; give another --dir")
             if Path(f"{copy}-wal").exists():
                 raise OSError(f"{folder} has no room for it")
-            restore = replace(restore, id=secrets.token_hex(3))
             os.replace(copy, seed_path(folder, Cluster(run_id, "", [], [], [], restore=restore)))
         sync_folder(folder)
-    except (sqlite3.Error, OSError, Unavailable) as error:
+    except (sqlite3.Error, OSError, Unavailable, msgspec.DecodeError) as error:
         raise UsageError(f"cannot restore from {backup}: {error}") from error
-    last = old.restore if old else None
-    head = min(last.head, log.head) if last and log.has_lost(last.epoch, 0) else log.head
-    return Seed(run_id, origin, restore, head, log.attempt)
+    drops = [(other, indices) for other in others if (indices := _dropped(folder, other, log))]
+    return Seed(run_id, origin, restore, log.attempt, drops)
 
 
 def _copy(backup: Path, path: Path) -> str:

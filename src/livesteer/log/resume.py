@@ -66,7 +66,7 @@ async def begin_attempt(
     past = await _read_past(history, progress, skip)
     before = draft.head, draft.saved
     try:
-        may_lack = control.restores[-1:] == (draft.head,) and control.whole_epoch < len(control.restores)
+        may_lack = control.restores[-1:] == (draft.head,) and control.whole_epoch != control.epochs[-1]
         if progress and progress.run_id == past.run_id and may_lack:
             past = _catch_up_with(draft, past, progress)
         fork(draft, past, progress, skip, revise)

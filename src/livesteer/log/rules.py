@@ -125,7 +125,8 @@ class Draft:
             raise Refused(
                 BadRequest.code, f"seq starts at 1, and a client's name has {CLIENT_CHARS_MAX} letters at most"
             )
-        if 0 < submission.born < len(self.control.restores) << EPOCH_BITS and not self._has_answered(client, seq):
+        is_old = submission.born and submission.born >> EPOCH_BITS != self.control.epochs[-1]
+        if is_old and not self._has_answered(client, seq):
             raise self._turn_away_old_name(submission)
         last = self._last_seq(submission)
         if seq > last + 1:
@@ -156,16 +157,16 @@ class Draft:
             return Unavailable("the log has been restored from a backup, and the run has yet to resume")
         is_dropped = submission.client not in state.clients and forgotten.may_hold(state.dropped, submission.client)
         epoch = submission.born >> EPOCH_BITS
-        if not has_resumed or is_dropped or epoch in control.void_epochs or control.gap[1] > control.restores[epoch]:
+        if not has_resumed or is_dropped or epoch not in control.epochs or control.gap[1] > control.kept_from(epoch):
             return Forgotten(
                 "the log has been restored from a backup since this client took its name, so it can't tell whether an "
                 "earlier copy of this command has applied; take a new name"
             )
-        self.control = replace(control, whole_epoch=len(control.restores))  # This keeps the answer true.
+        self.control = replace(control, whole_epoch=control.epochs[-1])  # This keeps the answer true.
         return Unlogged("the log has been restored from a backup, and the run lacks this command; take a new name")
 
     def _last_seq(self, submission: Submission) -> int:
-        born = submission.born - (len(self.control.restores) << EPOCH_BITS) if submission.born > BORN_FIRST else 0
+        born = submission.born % (1 << EPOCH_BITS) if submission.born > BORN_FIRST else 0
         if submission.client in self._seqs:
             return self._seqs[submission.client]
         if known := self.state.clients.get(submission.client):
@@ -265,12 +266,9 @@ class Draft:
 
     def begin_epoch(self, epoch: int, attempt: int) -> None:
         control = self.control
-        control = replace(control, void_epochs=(*control.void_epochs, *range(len(control.restores) + 1, epoch + 1)))
-        restores = control.restores + (self.head,) * (max(epoch - len(control.restores), 0) + 1)
+        control = replace(control, epochs=(*control.epochs, epoch), restores=(*control.restores, self.head))
         attempt = max(attempt, control.attempt)
-        self.control = replace(
-            control, restores=restores, attempt=attempt, last_old_attempt=attempt, nonces=(), topology=None
-        )
+        self.control = replace(control, attempt=attempt, last_old_attempt=attempt, nonces=(), topology=None)
 
     def _fence(self, attempt: int) -> None:
         if attempt != self.control.attempt:

@@ -69,8 +69,8 @@ class Topology(Struct, frozen=True):
 class Restore(Struct, frozen=True, forbid_unknown_fields=True):
     """The log was last started from a backup, and then ended at this position."""
 
-    id: str
-    epoch: int  # the number of restores so far
+    number: int  # among those of the run's folder
+    epoch: int  # a name that no other has
     position: int
     crc: int  # of the records up to there
     head: int = 0  # the commands in them
@@ -117,7 +117,7 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
     @property
     def log_id(self) -> str:
         """Names all that is kept for the log, so that a restored one never meets what an earlier one has left."""
-        return f"{self.run_id}-{self.restore.epoch}-{self.restore.id}" if self.restore else self.run_id
+        return f"{self.run_id}-{self.restore.number}-{self.restore.epoch:05x}" if self.restore else self.run_id
 
     @property
     def topology(self) -> Topology:

@@ -159,6 +159,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     ranks_in_all: int = 0  # if the solver's code raised: how many ranks that attempt had
     changed: tuple[str, ...] | None = None  # if it failed: each "object.field" that it has left edited, on any rank
     shortfall: Shortfall | None = None  # if it was partial, and all ranks were heard
+    undecided: bool = False  # only the step is known, since a rank died before they had compared their fates
 
     def ends_like(self, other: Outcome) -> bool:
         """Whether both leave the solver alike, as far as both say. Steps aren't compared."""
@@ -185,8 +186,8 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
 
     @property
     def is_provisional(self) -> bool:
-        """It has moved, and no attempt has said yet which step its boundary has."""
-        return self.moved and self.closing and not self.revised and self.status != "skipped"
+        """No attempt has said yet how it ends, or which step the boundary that it has moved to has."""
+        return (self.undecided or (self.moved and self.closing)) and not self.revised and self.status != "skipped"
 
 
 # An attempt began while the entries up to this index were undecided, and the attempt before it had reached this step.
@@ -267,7 +268,7 @@ class Script(Struct):
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:
-        unusual = {it.index: it for it in outcomes if it.status != "applied" or it.closing or it.moved}
+        unusual = {it.index: it for it in outcomes if it.status != "applied" or it.closing or it.moved or it.undecided}
         script = cls(run_id, entries, [it.step or 0 for it in outcomes], sorted(skipped), unusual)
         script.times = [it.time for it in outcomes] if script.skipped else []
         return script

@@ -103,7 +103,9 @@ class Repeats:
 
     def binds(self, saved: Outcome | None) -> bool:
         """Whether there is an outcome, and it is known to be what the run made of the command."""
-        return saved is not None and (saved.action or saved.revised or saved.index not in self._unsure)
+        if saved is None or saved.undecided:
+            return False
+        return saved.action or saved.revised or saved.index not in self._unsure
 
     def is_firm(self, saved: Outcome) -> bool:
         return self.binds(saved) and saved.index not in self._revise

@@ -151,7 +151,8 @@ class Children:
         return max(self.held_s, min(trips_s, default=0.0))
 
     def node_timings(self) -> dict[str, tree.NodeTimes]:
-        heard = [it for it in self.current if not it.silent]
+        """Of every agent that can be heard, whether it has ranks or not."""
+        heard = [it for it in self.by_name.values() if not it.silent]
         return {it.name: tree.NodeTimes(it.stamper.work.value, it.stamper.trip.value) for it in heard}
 
     def mismatched(self) -> list[str]:

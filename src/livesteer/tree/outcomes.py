@@ -43,7 +43,8 @@ class ReceiptSums:
 
     def rewind(self, message: Rewind) -> None:
         """Ask every child again."""
-        self.held.clear()
+        if not message.last:  # What is held may be from a node that has been lost since.
+            self.held.clear()
         for child in self._children.current:
             child.link.send(message)
 
@@ -54,7 +55,13 @@ class ReceiptRelay:
     def __init__(self, children: Children, send_up: Callable[[Receipts], None]) -> None:
         self._children, self._send_up = children, send_up
         self._sums = ReceiptSums(children)
-        self.rewind = self._sums.rewind
+        self._ending = 0  # the attempt whose sums wait for nobody
+
+    def rewind(self, message: Rewind) -> None:
+        self._sums.rewind(message)
+        if message.last:
+            self._ending = message.attempt
+            self.roster_changed()
 
     def take(self, message: Receipts) -> None:
         self._pass_on(self._sums.take(message))
@@ -65,7 +72,7 @@ class ReceiptRelay:
 
     def _pass_on(self, keys: Iterable[Key]) -> None:
         held, heard = self._sums.held, 0
-        for child in self._children.current:
+        for child in self._children.current if self._ending != self._children.attempt else ():
             heard |= child.heard
         ready: dict[int, list[Receipt]] = {}
         for key in keys:

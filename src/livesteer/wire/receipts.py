@@ -105,3 +105,4 @@ class Rewind(Struct, tag=True, array_like=True):
 
     attempt: int
     after: tuple[int, int]
+    last: bool = False  # Another attempt is about to begin, so no sum may wait for more ranks.
