@@ -392,6 +392,8 @@ INLINE size_t spread_row(const Spread *block, int32_t row) {
     return block->start + block->pitch * (block->source_rows ? block->source_rows[row] : row);
 }
 
+#define SPARE_SLOTS 256 /* follow the columns of `py_sample`, and may be read */
+
 typedef int BlockTaker(void *task, const Spread *block);
 
 /* `window` is a tuple of a grid, a question of this shape, and parts from `py_sample`. */
@@ -404,6 +406,7 @@ PyObject *py_unround(PyObject *module, PyObject *args);
 /* ---- tracks.c ---- */
 
 PyObject *py_fold(PyObject *module, PyObject *args);
+PyObject *py_route_points(PyObject *module, PyObject *args);
 PyObject *py_route(PyObject *module, PyObject *args);
 PyObject *py_block_places(PyObject *module, PyObject *args);
 PyObject *py_merge_tiles(PyObject *module, PyObject *args);

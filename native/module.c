@@ -82,6 +82,7 @@ static PyMethodDef functions[] = {
     {"rows", py_rows, METH_O},
     {"same_cells", py_same_cells, METH_VARARGS},
     {"route", shielded_route, METH_VARARGS},
+    {"route_points", py_route_points, METH_VARARGS},
     {"sample", shielded_sample, METH_VARARGS},
     {"select", shielded_select, METH_VARARGS},
     {"set_timer", (PyCFunction)(void (*)(void))py_set_timer, METH_FASTCALL},

@@ -236,7 +236,7 @@ static int read_columns(Sampling *sampling, size_t count) {
         room += 1 + (field_program(fields[at]) ? field_program(fields[at])->head.inputs : 0);
     }
     Input *read = fields ? scratch_take(&sampling->question->scratch, room + 1, sizeof *read) : NULL;
-    size = room * count * sizeof(double);
+    size = (room * count + SPARE_SLOTS) * sizeof(double);
     if (!read || (PyByteArray_GET_SIZE(sampling->columns) < size && PyByteArray_Resize(sampling->columns, 2 * size)))
         return -1;
     double *columns = (double *)PyByteArray_AS_STRING(sampling->columns), *spare = columns + sources * count;

@@ -4,7 +4,9 @@
 #define TILE_COLUMNS 32
 #define TILE_ROWS 8
 #define TILE_SAMPLES (TILE_ROWS * TILE_COLUMNS)
-#define ROUTES_AHEAD 64
+#define ROUTES_AHEAD 24
+#define LANES 8
+#define UNUSED 255
 
 typedef enum { MAX, MIN, FIRST, DURATION } How;
 enum { BLANK, USED, FRESH };
@@ -13,10 +15,18 @@ typedef struct {
     double value[TILE_SAMPLES], other[TILE_SAMPLES];
 } Tile;
 
-/* Where one sample is read, and where its `value` is, in doubles from the first tile. */
+/* The samples for one cache line of a tile's `value`, which is at `place`, in doubles from the first tile. */
 typedef struct {
-    uint32_t slot, place;
+    uint32_t place, slot;
+    uint8_t after[LANES]; /* how far each one's slot is from that, or UNUSED */
 } Route;
+
+/* Half of such a line. Comparing two gives a Mask. */
+typedef double Four __attribute__((vector_size(32), aligned(8)));
+typedef int64_t Mask __attribute__((vector_size(32), aligned(8)));
+
+#define CHOOSE(mask, a, b) ((Four)(((Mask)(a) & (mask)) | ((Mask)(b) & ~(mask))))
+#define ALL(value) ((Four){value, value, value, value})
 
 typedef struct {
     int how;
@@ -48,63 +58,67 @@ INLINE Tile *open_tile(const Track *track, size_t number, uint8_t state) {
 }
 
 /* Nothing is rounded away, so the order of the terms doesn't matter. */
-INLINE void add_exactly(double *sum, double *rest, double term) {
-    double total = *sum + term, taken = total - *sum;
-    *rest += (*sum - (total - taken)) + (term - taken);
-    *sum = total;
-}
-
-/* Notes that these samples have been sampled. */
-static int open_routes(const Track *track, const Route *routes, size_t count) {
-    for (const Route *it = routes; it < routes + count; it++) {
-        size_t number = it->place / (2 * TILE_SAMPLES), at = it->place % TILE_SAMPLES;
-        if (number >= (size_t)track->states.len) return malformed();
-        if (it + ROUTES_AHEAD < routes + count)
-            __builtin_prefetch((double *)track->memory.buf + it[ROUTES_AHEAD].place + TILE_SAMPLES);
-        Tile *tile = open_tile(track, number, FRESH);
-        if (!isnan(tile->other[at])) continue;
-        if (track->how == DURATION) tile->value[at] = 0;
-        tile->other[at] = track->how == DURATION ? 0 : INFINITY;
-    }
-    return 0;
-}
+#define ADD_EXACTLY(sum, rest, term)                                                                                   \
+    ({                                                                                                                 \
+        typeof(sum) total = (sum) + (term), taken = total - (sum);                                                     \
+        (rest) += ((sum) - (total - taken)) + ((term) - taken);                                                        \
+        (sum) = total;                                                                                                 \
+    })
 
 typedef struct {
     const Route *routes;
     size_t count, slots;
     double time, elapsed;
+    int is_new; /* whether these routes may lead to samples that have never been sampled */
 } Step;
 
-INLINE int fold_as(How how, const Track *track, Step step, const double *samples) {
-    double *values = track->memory.buf, *others = values + TILE_SAMPLES;
-    size_t places = track->memory.len / sizeof(double) - TILE_SAMPLES;
+INLINE void fold_four(How how, bool is_new, const Step *step, const double *samples, const int64_t *used, double *at) {
+    Four sample = *(Four *)samples, *value = (Four *)at, *other = (Four *)(at + TILE_SAMPLES);
+    if (is_new) {
+        Mask blank = (*other != *other) & *(Mask *)used;
+        *other = CHOOSE(blank, ALL(how == DURATION ? 0 : INFINITY), *other);
+        if (how == DURATION) *value = CHOOSE(blank, ALL(0), *value);
+    }
+    Mask taken = how == MAX ? ~(sample <= *value) : how == MIN ? ~(sample >= *value) : sample != 0;
+    taken &= (sample == sample) & *(Mask *)used;
+    if (how == FIRST) taken &= *other == INFINITY;
+    if (how == DURATION) {
+        Four term = CHOOSE(taken, ALL(step->elapsed), ALL(0));
+        ADD_EXACTLY(*value, *other, term);
+    } else if (taken[0] | taken[1] | taken[2] | taken[3]) { /* Otherwise one of the two lines is left alone. */
+        *value = CHOOSE(taken, how == FIRST ? ALL(1) : sample, *value);
+        *other = CHOOSE(taken, ALL(step->time), *other);
+    }
+}
+
+INLINE int fold_as(How how, bool is_new, const Track *track, Step step, const double *column) {
+    double *values = track->memory.buf;
+    size_t tiles = track->states.len;
     for (size_t at = 0; at < step.count; at++) {
-        Route it = step.routes[at];
-        if (it.slot >= step.slots || it.place >= places) return malformed();
-        size_t later = step.routes[least(at + ROUTES_AHEAD, step.count - 1)].place;
-        __builtin_prefetch((how == FIRST ? others : values) + later);
-        if (how == DURATION) __builtin_prefetch(others + later);
-        double sample = samples[it.slot], *value = values + it.place, *other = others + it.place;
-        if (how == MAX || how == MIN) {
-            if (!(how == MAX ? sample <= *value : sample >= *value) && !isnan(sample))
-                *value = sample, *other = step.time;
-        } else if (islessgreater(sample, 0.0)) {
-            if (how == DURATION)
-                add_exactly(value, other, step.elapsed);
-            else if (*other == INFINITY)
-                *value = 1, *other = step.time;
+        const Route *it = step.routes + at;
+        const double *later = values + step.routes[least(at + ROUTES_AHEAD, step.count - 1)].place;
+        if (how != FIRST) __builtin_prefetch(later);
+        if (how >= FIRST || is_new) __builtin_prefetch(later + TILE_SAMPLES);
+        size_t number = it->place / (2 * TILE_SAMPLES);
+        if (number >= tiles || it->slot >= step.slots) return malformed();
+        Tile *tile = is_new ? open_tile(track, number, FRESH) : (Tile *)values + number;
+        double *line = tile->value + it->place % TILE_SAMPLES / LANES * LANES;
+        for (int half = 0; half < LANES; half += 4) {
+            const uint8_t *after = it->after + half;
+            const double *from = column + it->slot;
+            Four samples = {from[after[0]], from[after[1]], from[after[2]], from[after[3]]};
+            Mask used = (Mask){after[0], after[1], after[2], after[3]} != UNUSED;
+            fold_four(how, is_new, &step, (double *)&samples, (int64_t *)&used, line + half);
         }
     }
     return 0;
 }
 
-static int fold_track(const Track *track, Step step, const double *samples) {
-    switch (track->how) {
-    case MAX: return fold_as(MAX, track, step, samples);
-    case MIN: return fold_as(MIN, track, step, samples);
-    case FIRST: return fold_as(FIRST, track, step, samples);
-    default: return fold_as(DURATION, track, step, samples);
-    }
+#define FOLD(how) (step.is_new ? fold_as(how, true, track, step, column) : fold_as(how, false, track, step, column))
+
+FOR_EACH_CPU static int fold_track(const Track *track, Step step, const double *column) {
+    How how = track->how;
+    return how == MAX ? FOLD(MAX) : how == MIN ? FOLD(MIN) : how == FIRST ? FOLD(FIRST) : FOLD(DURATION);
 }
 
 PyObject *py_fold(PyObject *module, PyObject *args) {
@@ -112,19 +126,17 @@ PyObject *py_fold(PyObject *module, PyObject *args) {
     Py_buffer routes, columns;
     Py_ssize_t slots;
     Step step;
-    int opening;
-    if (!PyArg_ParseTuple(args, "O!y*py*ndd", &PyTuple_Type, &tracks, &routes, &opening, &columns, &slots, &step.time,
+    if (!PyArg_ParseTuple(args, "O!y*py*ndd", &PyTuple_Type, &tracks, &routes, &step.is_new, &columns, &slots, &step.time,
                           &step.elapsed))
         return NULL;
     step.routes = routes.buf, step.count = routes.len / sizeof(Route), step.slots = slots;
     Py_ssize_t count = PyTuple_GET_SIZE(tracks);
-    bool sound = slots >= 0 && slots <= columns.len / 8 / most(count, 1) && (uintptr_t)columns.buf % 8 == 0;
+    bool sound = slots >= 0 && slots <= columns.len / 8 && slots * count + SPARE_SLOTS <= columns.len / 8 && (uintptr_t)columns.buf % 8 == 0;
     int status = sound && (uintptr_t)routes.buf % 4 == 0 ? 0 : malformed();
     for (Py_ssize_t at = 0; !status && at < count; at++) {
         Track track;
         if ((status = !PyArg_Parse(PyTuple_GET_ITEM(tracks, at), TRACK_FORMAT, TRACK_MEMBERS(track)))) break;
-        status = track_check(&track) || (opening && open_routes(&track, step.routes, step.count)) ||
-                 fold_track(&track, step, (double *)columns.buf + at * slots);
+        status = track_check(&track) || fold_track(&track, step, (double *)columns.buf + at * slots);
         track_close(&track);
     }
     PyBuffer_Release(&routes), PyBuffer_Release(&columns);
@@ -138,24 +150,48 @@ typedef struct {
     Output out;
 } Routing;
 
+INLINE Route new_route(const Routing *routing, uint32_t row, uint32_t column, uint32_t slot) {
+    uint32_t number = row / TILE_ROWS * ((routing->columns - 1) / TILE_COLUMNS + 1) + column / TILE_COLUMNS;
+    Route it = {number * 2 * TILE_SAMPLES + row % TILE_ROWS * TILE_COLUMNS + column % TILE_COLUMNS / LANES * LANES, slot};
+    memset(it.after, UNUSED, LANES);
+    return it;
+}
+
 static int route_block(void *task, const Spread *block) {
     Routing *routing = task;
-    uint32_t first = block->first[0], end = block->end[0], across = (routing->columns - 1) / TILE_COLUMNS + 1;
-    if (block->level < routing->min_level || first >= end || block->first[1] >= block->end[1]) return 0;
-    size_t room = (size_t)(end - first) * (block->end[1] - block->first[1]);
-    Route *to = (Route *)output_extend(&routing->out, room * sizeof *to);
-    if (!to) return -1;
-    for (uint32_t row = block->first[1]; row < (uint32_t)block->end[1]; row++) {
+    int32_t first = block->first[0], end = block->end[0];
+    for (int32_t row = block->first[1]; block->level >= routing->min_level && row < block->end[1]; row++) {
         const uint8_t *finest = routing->finest.len ? (uint8_t *)routing->finest.buf + row * routing->columns : NULL;
-        uint32_t slot = spread_row(block, row);
-        uint32_t place = row / TILE_ROWS * across * 2 * TILE_SAMPLES + row % TILE_ROWS * TILE_COLUMNS;
-        for (uint32_t column = first; column < end; column++)
-            if (!finest || finest[column] <= block->level)
-                *to++ = (Route){slot + (block->sources ? (uint32_t)block->sources[column - first] : column - first),
-                                place + column / TILE_COLUMNS * 2 * TILE_SAMPLES + column % TILE_COLUMNS};
+        for (int32_t column = first; column < end;) {
+            int32_t slot = block->sources ? block->sources[column - first] : column - first;
+            Route *it = (Route *)output_extend(&routing->out, sizeof *it);
+            if (!it) return -1;
+            *it = new_route(routing, row, column, spread_row(block, row) + slot);
+            for (int32_t stop = least(end, column - column % LANES + LANES); column < stop; column++)
+                if (!finest || finest[column] <= block->level)
+                    it->after[column % LANES] = (block->sources ? block->sources[column - first] : column - first) - slot;
+        }
     }
-    routing->out.size = (char *)to - routing->out.data;
     return 0;
+}
+
+PyObject *py_route_points(PyObject *module, PyObject *args) {
+    Py_buffer samples, slots;
+    Routing routing = {0};
+    if (!PyArg_ParseTuple(args, "y*y*n", &samples, &slots, &routing.columns)) return NULL;
+    Route *last = NULL;
+    for (Py_ssize_t at = 0; routing.columns > 0 && at < least(samples.len, slots.len) / 8; at++) {
+        uint32_t slot = LOAD(uint64_t, (char *)slots.buf + 8 * at);
+        uint64_t sample = LOAD(uint64_t, (char *)samples.buf + 8 * at), column = sample % routing.columns;
+        Route it = new_route(&routing, sample / routing.columns, column, slot);
+        if (!last || last->place != it.place || slot - last->slot >= UNUSED) {
+            if (!(last = (Route *)output_extend(&routing.out, sizeof it))) break;
+            *last = it;
+        }
+        last->after[column % LANES] = slot - last->slot;
+    }
+    PyBuffer_Release(&samples), PyBuffer_Release(&slots);
+    return output_finish(&routing.out);
 }
 
 PyObject *py_route(PyObject *module, PyObject *args) {
@@ -189,7 +225,7 @@ PyObject *py_block_places(PyObject *module, PyObject *args) {
 INLINE void merge_one(How how, double their_value, double their_other, double *value, double *other) {
     if (isnan(their_other)) return;
     if (how == DURATION && !isnan(*other))
-        *other += their_other, add_exactly(value, other, their_value);
+        *other += their_other, ADD_EXACTLY(*value, *other, their_value);
     else if (isnan(*value) || (how == MIN ? their_value < *value : their_value > *value) ||
              (their_value == *value && their_other < *other))
         *value = their_value, *other = their_other;

@@ -251,8 +251,11 @@ def sample(pieces: Any, question: bytes, sources: tuple[bytes, ...], columns: by
 def route(window: Any, rows: int, columns: int, min_level: int, finest: Any, /) -> bytes:
     """Each sample's slot, and its place in the tiles. `finest` is empty, or has each sample's least level."""
 
+def route_points(samples: Any, slots: Any, columns: int, /) -> bytes:
+    """The same, for these samples, counted row by row, and their slots. Both are int64."""
+
 def fold(tracks: Any, routes: Any, are_new: bool, columns: Any, slots: int, time: float, elapsed: float, /) -> None:
-    """Fold each column into its track."""
+    """Fold each column into its track. 256 spare doubles must follow the last."""
 
 def block_places(window: Any, rows: int, columns: int, /) -> bytes:
     """Five int32 for each block: its level, its first and end rows, and its first and end columns."""

@@ -12,14 +12,16 @@ from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import DEFINE, TRACK, Command
 from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import resolve
+from livesteer.model.orders import Order
 from livesteer.model.units import COORDINATES
 from livesteer.tracks import windows
 from livesteer.views.common import REGION
 from livesteer.wire import api
 
-# What a step takes of a rank with cold caches; see journal/tracks.md. The ranks measure the truth, and go by that.
-_TRACK_US = 15.0
-_FOLD_US, _READ_US = 0.002, 0.002  # for a sample; the second is for each stored field's worth of its expression
+# What a step takes of a rank; see journal/tracks.md. The ranks measure the truth, and go by that.
+_SAMPLING_US, _TRACK_US = 30.0, 4.0  # with warm caches
+_COLD_MAX, _WARM_S = 4.0, 0.01  # Longer steps leave them colder, and those two up to so many times dearer.
+_FOLD_US, _READ_US, _WORK_US = 0.003, 0.004, 0.001  # for a sample: itself, each field, and its expression's weight
 
 
 def make(run_state: RunState, call: api.Call) -> Command:
@@ -39,22 +41,34 @@ def make(run_state: RunState, call: api.Call) -> Command:
         raise BadRequest(f"no sample of that region is in the domain of {spec.name}, {list(spec.domain)}")
     args |= {"axis": args.get("axis", "z"), "offset": None} | plan.args["plane"]
     args["unit"] = formula.field.unit if args["how"] in ("max", "min") else spec.time_unit
-    args |= {"extent": plan.args["frame"], "form": windows.form_of(spec), "calls": list(formula.calls)}
+    args |= {"extent": plan.args["frame"], "form": windows.form_of(spec)}
+    args |= {"reads": list(formula.stored), "calls": list(formula.calls)}
     units = {it: spec.fields[it].unit for it in formula.stored} | {COORDINATES: spec.unit}
 
-    samples, crowding = math.prod(args["shape"]), max(run_state.allowance.crowding, 1.0)
-    share = 1.0 if plan.cover is None else plan.cover.bit_count() / cover.SIDE**2
-    cores = max(share * run_state.everyone.bit_count() / crowding, 1.0)
-    fixed_us, samples_us = _TRACK_US * crowding, samples * (_FOLD_US + _READ_US * formula.weight) / cores
+    samples, others = math.prod(args["shape"]), run_state.expected_orders().of(TRACK)
+    fixed_us, samples_us = _cost_us(run_state, args, formula.weight, plan.cover, others)
     units = {name: unit for name, unit in units.items() if unit}
     command = Command("", TRACK, args, cost_us=math.ceil(fixed_us + samples_us), units=units)
 
     orders.check_name(run_state, command)
-    if samples + sum(map(windows.samples_in, run_state.expected_orders().of(TRACK))) > windows.ALL_SAMPLES_MAX:
+    if samples + sum(map(windows.samples_in, others)) > windows.ALL_SAMPLES_MAX:
         raise BadRequest(f"a run's tracks may have {windows.ALL_SAMPLES_MAX:,} samples in all; forget one first")
     if command.cost_us > (room_us := orders.room_us(run_state)):
         raise orders.overload(run_state, command, _cure(args["shape"], (0.8 * room_us - fixed_us) / samples_us))
     return command
+
+
+def _cost_us(
+    run_state: RunState, args: dict[str, Any], weight: float, tiles: int | None, others: list[Order]
+) -> tuple[float, float]:
+    """What it adds to the others on a core: whatever its shape, and for its samples."""
+    crowding, share = max(run_state.allowance.crowding, 1.0), (tiles or cover.ALL).bit_count() / cover.SIDE**2
+    cores = max(share * run_state.everyone.bit_count() / crowding, 1.0)
+    alike = [it for it in others if windows.sampling_of(it.args) == windows.sampling_of(args)]
+    reads = set(args["reads"]).difference(*[it.args["reads"] for it in alike])
+    cold = min(max(run_state.vitals.step_s / _WARM_S, 1.0), _COLD_MAX)
+    sample_us = _FOLD_US + _READ_US * len(reads) + _WORK_US * max(weight - len(args["reads"]), 0.0)
+    return crowding * cold * (_TRACK_US + _SAMPLING_US * (not alike)), math.prod(args["shape"]) * sample_us / cores
 
 
 def _cure(shape: Any, share: float) -> str:

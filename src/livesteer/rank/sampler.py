@@ -26,16 +26,14 @@ from livesteer.tracks import windows
 from livesteer.tracks.tiles import USED
 from livesteer.views.basis import basis_of
 from livesteer.views.cell_samples import Claims
-from livesteer.wire import codec
 
-# Tracks share a sampler if these are alike. A function of the solver's that raises stops only those that call it.
-_SHARED = ("object", "form", "region", "shape", "axis", "offset", "min_level", "calls")
+_SPARE_SLOTS = np.zeros(256)  # See `_native.fold`.
 
 
 def samplers_of(tracks: list[Track], objects: Objects, comm: Communicator) -> list[Sampler]:
     groups: dict[bytes, list[Track]] = {}
     for track in tracks:
-        groups.setdefault(codec.encode([track.order.args[it] for it in _SHARED]), []).append(track)
+        groups.setdefault(windows.sampling_of(track.order.args), []).append(track)
     return [Sampler(it, objects, comm) for it in groups.values()]
 
 
@@ -141,14 +139,15 @@ class Sampler:
 
     def _sample_cells(self, pieces: Any) -> tuple[bytes, int]:
         claims, columns = zip(*[self._view.samples(pieces, it) for it in self._plans.values()], strict=True)
-        self._claims, self._columns = claims[0], np.concatenate(columns, dtype=np.float64)
+        self._claims, self._columns = claims[0], np.concatenate([*columns, _SPARE_SLOTS], dtype=np.float64)
         return claims[0].listed if claims[0] else b"", len(columns[0])
 
     def _fold(self, slots: int, time: float, elapsed: float) -> None:
         if (are_new := self._routes is None) and self._grid:
             self._routes = _native.route(self._window(), *self._shape, self._min_level, self._finest)
         elif are_new and self._claims:
-            self._routes = self._tracks[0].tiles.routes(self._claims.located.samples, self._won)
+            samples = self._claims.located.samples[self._won].astype(np.int64)
+            self._routes = _native.route_points(samples, self._won, self._shape[1])
         natives, columns = self._natives, self._columns
         if self._tracks[-1].account.time is None:  # At a track's first step no time has passed for it.
             older = sum([it.account.time is not None for it in self._plans])

@@ -33,7 +33,7 @@ from livesteer.wire import codec
 if TYPE_CHECKING:
     from livesteer.rank.node import Node
 
-_SWEEP_STEPS = 64
+_SWEEP_STEPS = 256
 _STRAYS_MIN = 64  # So many tiles are not worth a meeting.
 _Saved = dict[int, tuple[Account, list[memoryview]]]  # by the track's index
 

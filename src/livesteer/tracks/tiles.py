@@ -46,13 +46,6 @@ class Tiles:
         self._pages = np.frombuffer(self._memory).reshape(-1, *_TILE)
         self.native = HOWS.index(how), self.rows, self.columns, self._memory, self.states
 
-    def routes(self, samples: np.ndarray, slots: np.ndarray) -> np.ndarray:
-        """As `_native.route` gives them, for the values in some slots. Their samples are numbered row by row."""
-        rows, columns = np.divmod(samples[slots], self.columns)
-        numbers = rows // TILE_ROWS * self.across + columns // TILE_COLUMNS
-        places = (2 * numbers * TILE_ROWS + rows % TILE_ROWS) * TILE_COLUMNS + columns % TILE_COLUMNS
-        return np.column_stack([slots, places]).astype(np.uint32)
-
     def part(self, numbers: np.ndarray | None = None) -> list[Any]:
         """Those tiles, or all that it holds, as buffers to join or write."""
         numbers = np.flatnonzero(self.states) if numbers is None else numbers

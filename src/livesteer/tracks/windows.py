@@ -15,6 +15,7 @@ from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.staggering import staggered_axes
 from livesteer.model.view import Plan, load_view
 from livesteer.tracks.tiles import HOWS
+from livesteer.wire import codec
 
 SAMPLES_MAX = 16_000_000  # of one track
 ALL_SAMPLES_MAX = 8 * SAMPLES_MAX
@@ -59,6 +60,13 @@ def plan_of(spec: ObjectSpec, args: dict[str, Any]) -> Plan:
         checked["field"] = bytes.fromhex(args["program"])
     plan: Plan = view.lay_out(spec, checked | {"by_level": args["min_level"] > 0, "halved": staggered_axes(spec)}, 1)
     return plan
+
+
+def sampling_of(args: dict[str, Any]) -> bytes:
+    """Equal for tracks that are sampled together. A solver's function that raises stops only those that call it."""
+    return codec.encode(
+        [args[it] for it in ("object", "form", "region", "shape", "axis", "offset", "min_level", "calls")]
+    )
 
 
 def samples_in(order: Order) -> int:
