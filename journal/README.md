@@ -63,6 +63,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Overload lowered what a gateway served](query-capacity.md)
 - [Standing queries](standing-queries.md)
 - [Records and alarms](records.md)
+- [Orders and tracks](tracks.md)
 - [Nested levels, silent nodes and overlapping patches](views-nested.md)
 - [Regions as a GIS saves them](regions-gis.md)
 

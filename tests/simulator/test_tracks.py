@@ -15,6 +15,7 @@ import pytest
 
 import livesteer
 from livesteer import BadRequest, Incomplete, Overloaded
+from livesteer.budget.orders import OrdersPace
 from livesteer.gateway import track_copies
 from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
@@ -56,6 +57,7 @@ def window(step, shape, min_level=0):
 
 
 def check(reply, left_out=()):
+    assert reply.steps_missed == len(left_out), reply.problem
     field, how, more = ORDERS[reply.name]
     steps = np.array([it for it in range(reply.since_step, reply.step + 1) if it not in left_out])
     values, sampled = map(np.array, zip(*[window(it, SHAPE, **more) for it in steps.tolist()], strict=True))
@@ -71,7 +73,6 @@ def check(reply, left_out=()):
         np.testing.assert_array_equal(reply.when, when)
     np.testing.assert_array_equal(np.asarray(reply.value), expected)
     np.testing.assert_array_equal(reply.mask, ~sampled.any(0))
-    assert reply.steps_missed == len(left_out), reply.problem
 
 
 class Sea(Toy):
@@ -201,7 +202,8 @@ class Tracking(Trial):
             pass
 
 
-def test_every_whole_reply_is_exact_among_random_faults():
+def test_every_whole_reply_is_exact_among_random_faults(monkeypatch):
+    monkeypatch.setattr(OrdersPace, "affords", lambda _: True)  # Some shapes' reductions would make ranks skip steps.
     checked = resumed = 0
     for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
         print("seed", seed)
