@@ -211,6 +211,17 @@ def test_a_dead_process_needs_a_person_until_it_is_back(victim, reason):
         assert not site.status().needs_person
 
 
+@pytest.mark.parametrize("shape", [{}, {"stations": 0, "gateways": 1}], ids=str)
+def test_an_agent_with_no_ranks_is_timed_while_it_lives(shape):
+    """That is how `livesteer tend` knows that a spare can take ranks."""
+    with World(Shape(**CALM | shape)) as world:
+        for name in world.names:
+            world.start(name)
+        world.kill("agent2")
+        world.run(3)
+        assert [it.name for it in status(world).nodes if it.link_s is None] == ["node2"]
+
+
 def test_only_a_long_stall_needs_a_person():
     with running(1e-9) as site:
         thaw = site.world.freeze("rank1")

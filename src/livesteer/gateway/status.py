@@ -141,9 +141,10 @@ def _nodes(gateway: Source, homes: dict[str, str], survey: Survey, details: dict
             node.station = homes.get(it.node)
             node.state = it.state
             node.detail = details.get(it.node, {})
-            if times := survey.nodes.get(it.node):
-                node.work_s = round(times.work_s, 5) or None
-                node.link_s = round(times.link_s, 4)
+    for name, node in nodes.items():
+        if times := survey.nodes.get(name):
+            node.work_s = round(times.work_s, 5) or None
+            node.link_s = round(times.link_s, 4)
     return list(nodes.values())
 
 
