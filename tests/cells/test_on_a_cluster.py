@@ -136,8 +136,23 @@ def test_a_gather_opens_in_vtk_and_gdal_with_the_same_integrals(run, tmp_path):
     assert got.to_xarray()["heat"].dims == ("y", "x")
     part = run["bed"].gather("heat * 2", region=[0, 0, 2, 8])
     assert part.value.shape == ((MESHES[0].centres[:, 0] < 2).sum(), 4)
-    with pytest.raises(livesteer.BadRequest, match="scatter a window"):
-        run["bed"].scatter("heat", part)
+
+
+def test_a_gather_goes_back_to_its_cells_and_vertices_or_is_rejected_whole(run):
+    bed, east = run["bed"], [5.5, 0, 8, 8]
+    for name in ("depth", "heat", "label"):
+        whole, part, before = bed.gather(name), bed.gather(name, region=east), bed.sum(name, region=east)
+        bed.set(name, 0)
+        assert bed.scatter(name, part).wait().pieces == before.count
+        assert bed.sum(name).value == pytest.approx(before.value, rel=1e-13)
+        assert bed.scatter(name, whole).wait().status == "applied"
+        np.testing.assert_array_equal(bed.gather(name).value, whole.value)
+    for at in ([(0, 0), (0.5, 0)], [(0, 0), (0, 0)]):
+        assert bed.scatter("label", [7, 8], at=at).wait().status == "rejected"
+    assert bed.probe("label", (0, 0)).value == 0 == bed.max("strays").value
+    for field, values, cause in (("depth", whole, "gather of vertices"), ("heat", [[1.0]], "resample='sample'")):
+        with pytest.raises(livesteer.BadRequest, match=cause):
+            bed.scatter(field, values)
 
 
 def test_writes_reach_owners_and_ghosts_alike(run):
@@ -155,7 +170,7 @@ def test_writes_reach_owners_and_ghosts_alike(run):
     bed.scatter("depth", values).wait()
     np.testing.assert_array_equal(bed.window("depth", shape=(8, 8)).value[~ISLAND], values[~ISLAND])
     labelled = xarray.DataArray([[7.0, 8], [9, 10]], {"y": [7.5, 6.5], "x": [5.5, 6.5]})
-    bed.scatter("heat", labelled).wait()
+    bed.scatter("heat", labelled, resample="sample").wait()
     assert [bed.probe("heat", at).value for at in ((5, 6), (6, 6), (5, 8), (6, 7), (7, 7))] == [9, 10, 7, 8, 5]
     run.command_all(
         [("bed", "set", {"field": "heat", "value": 1}), ("bed", "add", {"field": "heat", "value": 2})]

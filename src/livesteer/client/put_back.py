@@ -66,13 +66,13 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
         raise BadRequest("values is a gather that holds nothing")
     if spec.traits.roams:
         return {"values": np.asarray(gather.values[name][...]), "ids": gather.patches["id"]}
-    if not spec.traits.boxes:
-        raise BadRequest(f"the cells of {spec.name} have no ids for a gather to go back to; scatter a window of it")
     meanings.check_unit("the mesh of values", SimpleNamespace(units=source.unit), spec.unit)
     if source.crs and spec.crs:
         if not crs.same(source.crs, spec.crs):
             raise BadRequest(f"values is in {source.crs[:100]}, and {spec.name} in {spec.crs[:100]}; reproject it")
         crs.check_same_heights(source.crs, spec)
+    if not spec.traits.boxes:
+        return _by_place(spec, field, gather, np.asarray(gather.values[name][...]))
     if not gather.grid.is_regular:
         return _one_each(spec, field, in_memory(gather[name]), name)  # type: ignore[index]
     return _raster(in_memory(gather[name]), name)  # type: ignore[index]
@@ -90,6 +90,22 @@ def _one_each(spec: ObjectSpec, field: str, gather: Fields, name: str) -> dict[s
     lo, hi = gather.grid.span(Region.from_wire(region).bounds)
     values = _paint(gather, name, np.ones((1, spec.dim), np.int64), lo, hi)
     return {"values": values, "region": region, "resample": "cells"}
+
+
+def _by_place(spec: ObjectSpec, field: str, gather: Fields, values: np.ndarray) -> dict[str, Any]:
+    """Unstructured cells and vertices are known by where they are, whichever rank has them by now."""
+    at, on_vertices = gather.patches["position"], values.ndim == 2
+    if field in spec.fields and on_vertices != (spec.fields[field].association == "vertex"):
+        raise BadRequest(f"values is a gather of {'vertices' if on_vertices else 'cells'}, and {field} is not on those")
+    if on_vertices:
+        at, values = np.column_stack([gather.patches[axis].ravel() for axis in "xy"]), values.ravel()
+        if gather.region is not None:
+            inside = Region.from_wire(gather.region).contains(*at.T)
+            at, values = at[inside], values[inside]
+    _, firsts, numbers = np.unique(np.ascontiguousarray(at).view(complex).ravel(), True, True)
+    if not np.array_equal(values[firsts][numbers], values, equal_nan=True):
+        raise BadRequest("values differ between vertices that are at one place, so they can't be told apart")
+    return {"values": values[firsts], "at": at[firsts]}
 
 
 def _raster(gather: Fields, name: str) -> dict[str, Any]:

@@ -41,6 +41,7 @@ _RESAMPLE = Param(
     doc="What a cell takes of the elements over it. By default their mean, but a sample if the field is of integers.",
 )
 _EXTENT = Param(type="array", nullable=True, doc="The box that values covers. By default the region's bounds.")
+_AT = Param(type="array", nullable=True, doc="In place of a region: for each value, its vertex or its cell's centre.")
 _BY_CELL = {"field": _FIELD, "value": _VALUE, "region": _REGION}
 _BY_POINT = {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS}
 
@@ -57,7 +58,7 @@ FOR_CELLS: Stock = {
     "set": (_BY_CELL, unstructured.set_values),
     "add": (_BY_CELL, unstructured.add_to_values),
     "scatter": (
-        {"field": _FIELD, "values": _VALUES, "region": _REGION, "extent": _EXTENT},
+        {**FOR_MESH["scatter"][0], "resample": replace(_RESAMPLE, choices=METHODS), "at": _AT},
         unstructured.scatter_values,
     ),
 }
@@ -125,7 +126,9 @@ def prepare(
             params.check(spec, {"ids": _IDS}, {"ids": [0]})  # raises if these points have none
             if blob.dtype != "<i8" or len(blob.shape) != 1:
                 raise BadRequest("ids must be a list of whole numbers that fit in 64 bits")
-    if name == "scatter":
+    if name == "scatter" and (checked.get("at") is not None or "at" in shapes):
+        _check_placed(checked, args, shapes)
+    elif name == "scatter":
         if spec.is_row and "values" in checked and checked["values"].ndim == 1:
             checked["values"] = checked["values"][None]
         _check_scatter(spec, checked, shapes)
@@ -211,12 +214,27 @@ def _check_scatter(spec: ObjectSpec, args: dict[str, Any], uploaded: dict[str, t
         raise BadRequest(f"values must be a {spec.dim}-D array with x last and no empty axis, not shape {shape}")
 
 
+def _check_placed(checked: dict[str, Any], given: dict[str, Any], uploaded: dict[str, tuple[int, ...]]) -> None:
+    values, at = [tuple(uploaded.get(it) or checked[it].shape) for it in ("values", "at")]
+    if len(values) != 1 or at != (*values, 2):
+        raise BadRequest(
+            f"at must have a row of x and y for each of a list of values; the shapes are {at} and {values}"
+        )
+    if others := [it for it in ("region", "extent", "resample") if given.get(it) is not None]:
+        raise BadRequest(f"each value goes to its own place, so leave out {others[0]}")
+
+
 def _resampling(spec: ObjectSpec, name: str, asked: str | None) -> dict[str, Any]:
     """The arguments by which an entry states its own rule."""
     is_float = np.dtype(dtype := spec.fields[name].dtype).kind == "f"
     if asked in MEANS and not is_float:
         raise BadRequest(f"{name} is {dtype}, which can't hold a mean; resample by sample, max or min")
     method = asked or (MEAN if is_float else SAMPLE)
+    if method != SAMPLE and not spec.traits.boxes and spec.fields[name].association == "vertex":
+        raise BadRequest(
+            f"{name} is on vertices, which can only take the element over each, and so don't keep an array's integral "
+            "or its extremes; if that will do, say resample='sample'"
+        )
     globe = crs.globe_of(spec) if method in MEANS else None
     return {"resample": method} | ({"radians": globe.radians} if globe else {})
 

@@ -1,7 +1,7 @@
 """Decides, before anything is written, whether all of a stock write's input has somewhere to go.
 
-No rank can tell alone whether an id exists, or whether a finer patch hides a cell. So each rank's `survey` is reduced
-by a minimum, together with the other votes of the command's check, and all ranks read the same `objection` from it.
+No rank can tell alone whether an id or a place exists, or whether a finer patch hides a cell. So each rank's `survey`
+is reduced by a minimum, with the other votes of the command's check, and all ranks read the same `objection` from it.
 """
 
 from __future__ import annotations
@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.commands.cells import blocks
+from livesteer.commands.unstructured import rows_at
 from livesteer.model.entries import Blob, Command
 from livesteer.model.grid import grid_of
 from livesteer.model.params import lacks_ids
@@ -25,8 +26,8 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
     """For a gateway, which records the answer in the entry. `args` have passed `prepare`."""
     if not spec.commands[name].stock or not spec.traits.spatial:
         return False
-    if spec.traits.roams:
-        return args.get("ids") is not None or any(blob.param == "ids" for blob in uploads)
+    if not spec.traits.boxes:
+        return any(args.get(it) is not None or any(blob.param == it for blob in uploads) for it in ("ids", "at"))
     if not spec.nested or spec.levels == 1:
         return False
     if isinstance(region := args["region"], dict):
@@ -38,10 +39,15 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
 
 def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.ndarray:
     """This rank's votes. `target` is None if the rank lacks the object, and all ranks cast equally many."""
-    if (ids := _ids(command, arrays)) is not None:
+    if (ids := _array(command, arrays, "ids", np.int64)) is not None:
         if target is None:
             return np.ones(len(ids))
         return np.isin(ids, target.rows.ids[~target.rows.ghost], invert=True).astype(np.float64)
+    if (at := _array(command, arrays, "at", np.float64)) is not None:
+        lacked = np.ones(len(at))
+        if target is not None:
+            lacked[rows_at(target, command.args["field"], at)[1]] = 0
+        return lacked
     if target is None:
         return np.ones(2)
     region, stagger = Region.from_wire(command.args["region"]), stagger_of(target.spec, command.args["field"])
@@ -51,10 +57,17 @@ def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.nd
 def objection(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray) -> str:
     """Why the command must be rejected, or "". `least` is the minimum of all ranks' votes."""
     name = name_in(command.key)
-    if (ids := _ids(command, arrays)) is not None:
+    if (ids := _array(command, arrays, "ids", np.int64)) is not None:
         if not len(unknown := ids[least > 0]):
             return ""
         return f"{lacks_ids(name, unknown)}, so nothing was written"
+    if (at := _array(command, arrays, "at", np.float64)) is not None:
+        if not len(unknown := at[least > 0]):
+            return ""
+        return (
+            f"{name} has no value of its own at {len(unknown)} of the places, such as {unknown[0].tolist()}, so "
+            "nothing was written. If the mesh has changed since a gather, scatter a raster instead"
+        )
     written, hidden = -least
     if not 0 <= written <= hidden:
         return ""
@@ -64,10 +77,10 @@ def objection(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray)
     )
 
 
-def _ids(command: Command, arrays: Sequence[np.ndarray]) -> np.ndarray | None:
+def _array(command: Command, arrays: Sequence[np.ndarray], name: str, dtype: type) -> np.ndarray | None:
     uploaded = dict(zip([blob.param for blob in command.uploads], arrays, strict=True))
-    ids = uploaded.get("ids", command.args.get("ids"))
-    return None if ids is None else np.asarray(ids, np.int64)
+    found = uploaded.get(name, command.args.get(name))
+    return None if found is None else np.asarray(found, dtype)
 
 
 def _finest_levels(spec: ObjectSpec, layout: Layout, region: Region, stagger: int) -> tuple[int, int]:

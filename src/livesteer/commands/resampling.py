@@ -25,7 +25,7 @@ EXTREMES = {MAX: np.fmax, MIN: np.fmin}
 _WITHIN = "within"  # This method is the mean, with zeros beyond the array's ends.
 _SLAB_ELEMENTS = 1 << 20  # This bounds the temporary arrays of a patch that lies under a large array.
 _SLIVER = 1e-6  # An overlap of less than this share of a cell and of an element is rounding.
-_NOTABLE = 0.01  # An edge is reported if it misplaces this share of the array's integral.
+NOTABLE = 0.01  # An edge is reported if it misplaces this share of the array's integral.
 
 
 def elements_at(at: np.ndarray, low: float, high: float, size: int, forgives_rounding: bool = True) -> np.ndarray:
@@ -34,6 +34,22 @@ def elements_at(at: np.ndarray, low: float, high: float, size: int, forgives_rou
     if forgives_rounding:
         share += 8 * np.spacing(max(abs(low), abs(high))) / (high - low)
     return np.clip(share * size, 0, size - 1).astype(np.int64)
+
+
+def magnitude(values: np.ndarray, box: np.ndarray, corners: np.ndarray) -> float:
+    """The integral, between two corners, of the absolute values of an array that is stretched between two others."""
+    lengths = []
+    for axis, size in enumerate(values.shape[::-1]):
+        edges = np.linspace(box[0, axis], box[1, axis], size + 1)
+        edges[[0, -1]] = -np.inf, np.inf
+        lengths.append(np.diff(edges.clip(*corners[:, axis])))
+    rows, total = max(_SLAB_ELEMENTS * len(values) // values.size, 1), 0.0
+    for at in range(0, len(values), rows):
+        slab = np.abs(values[at : at + rows], dtype=np.float64)
+        for along in (*lengths[:-1], lengths[-1][at : at + rows]):
+            slab = np.einsum("...i,i", slab, along)
+        total += float(slab)
+    return total
 
 
 class _Overlaps(NamedTuple):
@@ -148,24 +164,10 @@ class Stretched:
             for (side, axis), at in np.ndenumerate(own):
                 moved[side, axis] = grid.edges(level, axis, grid.first_from(level, axis, at))
             common = np.array([np.maximum(own[0], moved[0]), np.minimum(own[1], moved[1])])
-            asked, written, kept = map(self._magnitude, (own, moved, common))
-            self._misplacing[level] = asked + written - 2 * kept > _NOTABLE * asked
+            box = np.reshape(self._box, (2, 3))
+            asked, written, kept = [magnitude(self._values, box, it) for it in (own, moved, common)]
+            self._misplacing[level] = asked + written - 2 * kept > NOTABLE * asked
         return self._misplacing[level]
-
-    def _magnitude(self, corners: np.ndarray) -> float:
-        """The integral of the array's absolute values over a box."""
-        lengths = []
-        for axis, size in enumerate(self._values.shape[::-1]):
-            edges = self._box[axis] + np.arange(size + 1) * self._element[axis]
-            edges[[0, -1]] = -np.inf, np.inf
-            lengths.append(np.diff(edges.clip(*corners[:, axis])))
-        rows, total = max(_SLAB_ELEMENTS * len(self._values) // self._values.size, 1), 0.0
-        for at in range(0, len(self._values), rows):
-            slab = np.abs(self._values[at : at + rows], dtype=np.float64)
-            for along in (*lengths[:-1], lengths[-1][at : at + rows]):
-                slab = np.einsum("...i,i", slab, along)
-            total += float(slab)
-        return total
 
     def _overlaps(self, block: PatchCells) -> list[list[_Overlaps]]:
         """For each patch, along each of the array's axes."""
