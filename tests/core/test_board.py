@@ -226,7 +226,7 @@ def test_the_ranks_state_is_never_read_half_written(sides):
     agent, rank = sides
 
     def state(number):
-        allowance = Allowance(number, number, number, (number,) * len(KINDS), *[number] * 6)
+        allowance = Allowance(number, number, number, (number,) * len(KINDS), *[number] * 8)
         return board.LastBoundary(number, number, number, number, allowance)
 
     rank.write_state(*state(1))

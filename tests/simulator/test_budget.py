@@ -221,3 +221,12 @@ def test_what_an_overload_takes_at_its_onset_is_paid_back(rate):
         world.run(ONSET_S)
         Stream(team, probe, rate, burst=4)
         assert 0.8 * BUDGET < measure(world, 20).added < BUDGET
+
+
+@pytest.mark.parametrize("reduces", [True, False])
+def test_a_load_that_is_a_little_too_much_shares_boundaries_and_is_all_served(reduces):
+    with started("ordinary", Costs(binding_s=6e-4, wake_s=1.5e-3, reduces=reduces)) as world:
+        queries = Stream(Team(world, "team", 10), probe, 150, burst=4)
+        stretch = measure(world, 20)
+    assert queries.served == 1 and queries.percentile(0.99) < 3 * STEP_S
+    assert 0.7 * BUDGET < stretch.added < BUDGET

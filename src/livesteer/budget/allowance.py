@@ -32,6 +32,9 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     commands_step: int = -1
     # The most ranks that take turns on any core.
     crowding: float = 1.0
+    # How many steps apart the ranks answer, and how many after they have voted on what to answer.
+    answer_steps: int = 1
+    lag_steps: int = 0
 
     @property
     def share(self) -> float:

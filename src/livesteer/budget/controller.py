@@ -7,7 +7,7 @@ have a floor. So a dear command or a slow view takes no more than its floor from
 A gateway knows what it admits only in the seconds that answers report, and one of those can cost the step nothing, or
 four seconds. So the rate of queries is found by feedback: it falls in proportion while their share is over its aim, and
 rises while it is under. It rises past its resting value only while a gateway is short, so it never winds up.
-Where the ranks answer, they see all that gateways admit, so the rate goes straight to what fits.
+Where the ranks answer, they see all that gateways admit, so the rate goes straight to what fits once they owe.
 An overload gets ahead before that acts, and then pays it back, so that the mean stays at the aim.
 An agent's pace for gathers is found in the same way.
 
@@ -20,9 +20,9 @@ from livesteer.budget.allowance import Allowance
 from livesteer.budget.orders import OrdersPace
 from livesteer.budget.reading import Reading, Spent
 
-# The margin is for what no clock shows, such as the solver's caches going cold. Much of that comes with each ballot.
+# The margin is for what no clock shows, such as the solver's caches going cold, and its reduction being wider.
 TARGET = 0.9  # of the budget
-UNSEEN_S = 1.5e-4  # comes off the target for each ballot, down to the next share of the budget
+UNSEEN_S = 2e-5  # comes off the target for each ballot, down to the next share of the budget
 TARGET_MIN = 0.7
 COMMANDS_TARGET = 0.8  # at most, for a storm of commands, since their reductions also leave ranks out of step
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
@@ -33,8 +33,9 @@ RECENT_S = 4.0  # shares are means over about this long
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
-_ROOM_MIN = 1.5  # times the rate that fits, while the load does
 _SAVING_S = 8.0  # queries that have been under their aim may use the last tenth too, for about this long
+_HICCUP = 1.5  # times their aim: what they take beyond it is not their doing, unless more of them have come
+_FLOOD_MARGIN = 1.07  # An overload settles lower by this factor, since its refusals also stir the machines.
 _OWING_S = 5.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
@@ -66,6 +67,7 @@ class Controller:
         self.allowance = Allowance(0, budget, RESTING_RATE * budget, Spent().shown, pace=TARGET * budget)
         self.recent = Spent()
         self.pressure = 0.0
+        self.savings = 0.0  # what queries have in hand, as a part of the most; negative while they owe
         self.orders = OrdersPace()
         self._last_cut = 1.0  # the factor by which the rate fell in the last period
         # What gateways have lately admitted for the ranks to answer, and what that has taken. Both fade.
@@ -110,15 +112,19 @@ class Controller:
         self._answering_s = kept * self._answering_s + reading.spent.quick * bool(reading.spent.answers)
         scale = budget / before.budget
         ranks_answer = self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick
-        if ranks_answer and (quick_load > 1 or signals.short):
-            rate = min(self._rate_that_fits(quick_aim), scale * before.rate * (1 if quick_load > 1 else 2))
+        if ranks_answer and self.savings < 0:
+            rate = min(self._rate_that_fits(quick_aim), 2 * scale * before.rate)
+        elif ranks_answer:  # Where boundaries have a fixed cost, more fits than a light load's mean cost suggests.
+            most = (
+                RESTING_RATE * budget * _RANGE
+                if signals.short
+                else max(RESTING_RATE * budget, self._rate_that_fits(quick_aim))
+            )
+            rate = min(scale * before.rate * (1 + self.savings), most)
         else:
             if signals.short:  # gateways hear of a cut late and have savings, so it has yet to show
                 quick_load = max(quick_load * self._last_cut, min(quick_load, 1.0))
             rate = follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short)
-            if ranks_answer:  # A light load says little about a heavy one, so it leaves more room.
-                room = max(_ROOM_MIN, quick_aim / recent.quick)
-                rate = min(rate, room * self._rate_that_fits(quick_aim))
         rate = max(rate, RESTING_RATE * budget / _RANGE)
         self._last_cut = min(rate / (scale * before.rate), 1.0)
         pace = follow(scale * before.pace, threads_aim, threads_load, elapsed_s, signals.pressed)
@@ -137,9 +143,15 @@ class Controller:
     def _balance(self, reading: Reading, aim: float, own_s: float, budget: float) -> float:
         """By how much queries may now pass their aim. They pay back what they were let in beyond it, but no hiccup."""
         too_many = reading.admitted_s and reading.admitted_s * self._answering_s >= aim * own_s * self._admitted_s
-        least_s = -_OWING_S * aim if too_many or reading.signals.short else min(self._saved_s, 0.0)
-        saved_s = max(self._saved_s + aim * own_s - reading.spent.quick, least_s)
-        self._saved_s = saved_s = min(saved_s, (1 - TARGET) * budget * _SAVING_S)
+        spent_s = reading.spent.quick
+        if reading.signals.short:
+            spent_s *= _FLOOD_MARGIN
+        elif not too_many:
+            spent_s = min(spent_s, _HICCUP * aim * own_s)
+        saved_s = max(self._saved_s + aim * own_s - spent_s, -_OWING_S * aim)
+        most_s = (1 - TARGET) * budget * _SAVING_S
+        self._saved_s = saved_s = min(saved_s, most_s)
+        self.savings = saved_s / most_s
         return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s), -aim / 2)
 
     def _rate_that_fits(self, aim: float) -> float:

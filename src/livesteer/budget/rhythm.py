@@ -30,6 +30,7 @@ _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes te
 _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
+_SAVINGS_LOW, _SAVINGS_FLOODED = 0.25, -2.0
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -48,6 +49,9 @@ class Rhythm:
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.overdrawn = False  # commands have taken far more than their rate
         self._lane = LaneChoice()
+        self._in_pairs = False  # the queries of two steps share a boundary
+        self._flooded = False
+        self._savings = 0.0
         self._blocking_owes_s = 0.0  # what the last ballots that blocked have cost
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
         self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
@@ -68,6 +72,7 @@ class Rhythm:
         self._follow_steps(reading)
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
+        self._plan_pairs(reading, controller.savings)
         self._plan_answers(reading, allowance.budget, step_s)
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
@@ -104,11 +109,22 @@ class Rhythm:
             span = min(span, self.span_steps - (reading.drift < share))
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
 
+    def _plan_pairs(self, reading: Reading, savings: float) -> None:
+        """Much of a boundary's cost is the same for one query as for twenty, so refusing half saves little.
+
+        A load that is a little too much is answered at every other step instead, until its savings are whole again.
+        A flood is refused anyway, and must not make modest users wait longer.
+        """
+        before, self._savings = self._savings, savings
+        self._flooded = savings < _SAVINGS_FLOODED or (self._flooded and reading.signals.short)
+        is_low = savings < (1.0 if self._in_pairs else min(_SAVINGS_LOW, before))
+        self._in_pairs = is_low and not self._flooded
+
     def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
         """Fetching the solver's arrays costs the same for one query as for a hundred, so it has a share of its own."""
         share = FOLLOWED_SHARE if reading.signals.followed else FETCHING_SHARE
         fetching_s = min(reading.fetch_s / (share * budget), _SPAN_S_MAX)
-        self.answer_steps = max(math.ceil(fetching_s / step_s), 1)
+        self.answer_steps = max(math.ceil(fetching_s / step_s), 1 + (self._in_pairs and 2 * step_s < _SPAN_S_MAX))
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""

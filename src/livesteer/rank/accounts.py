@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 from collections.abc import Sequence
 from operator import sub
@@ -80,16 +81,23 @@ class Accounts:
         if starting := controller.allowance.period < STARTING_PERIODS:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands))
         controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget)
-        controller.allowance = replace(controller.allowance, commands_step=self._voted_step, crowding=-votes[2])
         blocked = not rhythm.span_steps
         rhythm.settle(reading, controller)
         if blocked != (not rhythm.span_steps):
             self.sensor.forget_drift()
-        ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps * (not in_step), 1))
+        lag_steps = rhythm.span_steps * (not in_step)
+        ballot_steps = rhythm.skipped_steps + max(lag_steps, 1)
+        controller.allowance = replace(
+            controller.allowance,
+            commands_step=self._voted_step,
+            crowding=-votes[2],
+            answer_steps=math.ceil(rhythm.answer_steps / ballot_steps) * ballot_steps,
+            lag_steps=lag_steps,
+        )
         # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
         period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
         period_s = period_s if reading.signals.watched else PERIOD_S
-        self.due_s = 0.0 if starting else period_s - 1.5 * ballots_apart_s
+        self.due_s = 0.0 if starting else period_s - 1.5 * rhythm.step_s * ballot_steps
 
     def _keeps_no_frames(self, now: float) -> bool:
         """For tests on a small run: LIVESTEER_LANE is `boundary`, or `both` to change lanes every few seconds."""

@@ -12,6 +12,7 @@ from __future__ import annotations
 import math
 from collections import deque
 
+from livesteer.budget.allowance import Allowance
 from livesteer.wire import tree
 
 _STEPS_KEPT, _STEPS_MIN = 48, 3
@@ -44,7 +45,8 @@ class Timetable:
             self._ordinal = 0
             self._steps_s.clear()
             self._aimed.clear()
-        if self._shows_a_miss(answers, mark):
+        allowance = answers.allowance or Allowance()
+        if self._shows_a_miss(answers, mark.ordinal - allowance.lag_steps):
             self._leads = min(self._leads * _GROWTH, 1 / _LEAD_STEPS)
             self._aimed.clear()
         if (steps := mark.ordinal - self._ordinal) <= 0:
@@ -54,18 +56,19 @@ class Timetable:
         self._ordinal = mark.ordinal
         self._heard_at = now
         self._leads = max(self._leads * _SHRINKING, 1.0)
-        is_steady = steps == 1 and len(self._steps_s) >= _STEPS_MIN
-        return tree.Departures(self._attempt, mark.ordinal + 1, self._waits_s() if is_steady else [])
+        stride = allowance.answer_steps
+        is_steady = steps == stride and len(self._steps_s) >= _STEPS_MIN
+        return tree.Departures(self._attempt, mark.ordinal + stride, self._waits_s(stride) if is_steady else [])
 
-    def _shows_a_miss(self, answers: tree.Answers, mark: tree.Mark) -> bool:
+    def _shows_a_miss(self, answers: tree.Answers, voted_at: int) -> bool:
         batch = self._aimed.get(answers.gateway)
         if not batch or answers.serial != tree.BOUNDARY or answers.asked[1] < batch.number:
             return False
         del self._aimed[answers.gateway]
-        return mark.ordinal > batch.aim or answers.answered[1] < batch.number
+        return voted_at > batch.aim or answers.answered[1] < batch.number
 
-    def _waits_s(self) -> list[float]:
-        steps_s = sorted(self._steps_s)
+    def _waits_s(self, stride: int) -> list[float]:
+        steps_s = sorted([stride * it for it in self._steps_s])
         shortest_s, quick_s = steps_s[0], steps_s[len(steps_s) // 4]
         lead_s = self._leads * (_LEAD_STEPS * quick_s + _LEAD_S)
         waits_s = [max(shortest_s - lead_s, 0.0)]
