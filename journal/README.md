@@ -114,6 +114,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [What each way in costs](client-paths.md)
 - [Sending only what the user meant](console-intent.md)
 - [How the console stays current](console-updates.md)
+- [The run's past in the console](console-past.md)
 
 ## Gathers and scatters
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import csv
+import json
 from dataclasses import dataclass
 from pathlib import Path
 from re import Pattern
@@ -71,6 +72,9 @@ class Console:
     def form(self, target: str, action: str, **values: object) -> None:
         self.page.select_option("#target", target)
         self.page.select_option("#action", action)
+        self.fill(**values)
+
+    def fill(self, **values: object) -> None:
         for name, value in values.items():
             control = self.page.locator(f"#arguments [name={name}]")
             if control.evaluate("control => control.tagName") == "SELECT":
@@ -100,6 +104,18 @@ class Console:
     def table(self, within: str) -> list[dict[str, str]]:
         with open(self.save(within, "CSV"), newline="", encoding="utf-8") as file:
             return list(csv.DictReader(file))
+
+    def show_expression(self, text: str) -> None:
+        self.page.select_option("#field", label="an expression…")
+        self.page.fill("#expression", text)
+        self.page.keyboard.press("Enter")
+
+    def contours(self, levels: str) -> object:
+        self.press("Contours")
+        self.page.fill("#levels", levels)
+        saved = self.save("#gis", "GeoJSON")
+        self.press("Close")
+        return json.loads(saved.read_text())
 
     def shows(self, selector: str, text: str | Pattern[str]) -> None:
         expect(self.page.locator(selector)).to_contain_text(text)

@@ -36,6 +36,13 @@ def test_triangles_are_drawn_probed_and_written_and_an_island_is_not_missing(sta
     assert console.colours((1, 7)) != console.colours((7, 1)) != console.colours((4, 4))
     console.hover((4, 4))
     console.shows("#readout", "no cell here")
+    with cluster.connect(timeout=60) as run:
+        run["bed"].track("hottest", "heat", shape=(8, 8)).wait()
+    page.select_option("#field", "track/hottest")
+    console.hover((1.2, 6.8))
+    console.shows("#readout", re.compile(r"x 1.5\D+6.5\D+greatest heat = 2.75 K"))
+    page.select_option("#field", "heat")
+    console.drawn()
 
     console.click((1.5, 6.5))
     console.form("bed", "set", value=42)

@@ -80,6 +80,43 @@ def test_after_a_resume_nothing_says_that_the_run_has_stopped(cluster, command, 
     assert {row["attempt"] for row in console.table("figure")} == {"1", "2"}
 
 
+def test_a_dead_run_can_be_asked_about_its_last_kept_step(start_cluster, page):
+    # These steps are far too short for each to be kept.
+    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=["--patches", "256", "--frames", "copied"])
+    console = Console(page).open(cluster)
+    console.shows("figure:first-of-type output", " m")  # This takes a kept step.
+    for _ in range(3):
+        page.locator("figure").first.get_by_role("button", name="Close").click()
+    with cluster.connect(timeout=60) as run:
+        step = run.status().step
+        wait_until(lambda: run.status().step > step + 500)
+        console.form("water", "views/max")
+        console.send("Step")
+        cluster.kill("rank0")
+        console.shows("#state", "dead")
+        console.send("last_kept")
+        page.click("#last-kept")
+        console.shows("#fate", f"Step {run['water'].max('level', last_kept=True).step},")
+
+
+def test_a_records_plot_outlasts_a_death_and_follows_the_resume(cluster, command, console, page):
+    with cluster.connect(timeout=60) as run:
+        run.record("pier", "pond", "probe", {"field": "depth", "at": (4, 4)}).wait()
+        console.shows("figure output", "depth 1 m")
+        wait_until(lambda: run.status().step > 100)
+        cluster.kill("simulation")
+        console.shows("#state", "dead")
+        page.reload()
+        console.shows("figure output", "depth 1 m")
+        cluster.start_command(command)
+        wait_until(lambda: (status := run.status()).attempt == 2 and status.state == "running")
+    with cluster.connect(timeout=60) as run:
+        run["pond"].set("depth", 2).wait()
+    console.shows("figure output", "depth 2 m")
+    steps = [int(row["step"]) for row in console.table("figure")]
+    assert steps == list(range(steps[0], steps[-1] + 1))
+
+
 def test_a_command_that_is_overtaken_by_a_resume_is_refused(cluster, command, page):
     line = Line(page, ["Submit"])
     console = Console(page).open(cluster)

@@ -254,3 +254,16 @@ def test_the_csv_of_a_slice_says_where_it_was_cut(show, page, axis, middle):
     console.shows("#shown", f"{axis} = {middle}")
     rows = console.table("#saving")
     assert {"x (m)", "y (m)", "z (m)"} < set(rows[0]) and {row[f"{axis} (m)"] for row in rows} == {middle}
+
+
+def test_an_upright_track_brings_its_plane_and_can_be_stretched(cluster, run, page):
+    run["base"].track("wall", "heat + 3", axis="y", offset=2.5, shape=(8, 32)).wait()
+    console = Console(page, (32, 8)).open(cluster)
+    console.press("wall")
+    console.shows("#shown", "y = 2.5 m")
+    console.hover((20.4, 7.4))
+    console.shows("#readout", re.compile(r"x 20.\d+ m, z 7.\d+ m · greatest heat \+ 3 = 3"))
+    page.check("#stretch")
+    console.hover((20.4, 7.4))  # The same pixel is now nearer the middle.
+    console.shows("#readout", re.compile(r"x 20.\d+ m, z 5.\d+ m"))
+    run.forget("wall").wait()

@@ -9,6 +9,8 @@ const TEXTS = ["object", "field", "track", "record", "axis", "outlines", "palett
 const NUMBERS = ["step", "layer", "x", "y", "zoom"];
 const FLAGS = ["when", "stretch", "bare"];
 
+let written = "";
+
 /** The view in the address, or null if it has none. */
 export function viewInAddress() {
   const given = new URLSearchParams(location.hash.slice(1));
@@ -37,15 +39,14 @@ export function writeAddress(view) {
   const fields = new URLSearchParams(given.filter(([, value]) => value || value === 0));
   const hash = String(fields) && `#${fields}`;
   if (hash !== location.hash) history.replaceState(null, "", location.pathname + hash);
+  written = location.hash;
 }
 
 /** `viewOf` gives the view, or null while there is none. */
 export function keepAddress(viewOf) {
-  let written = location.hash;
   setInterval(() => {
-    // An address that the user has just entered must last until its event has come.
+    // An address that the user has just entered is not written over.
     const view = location.hash === written && viewOf();
     if (view) writeAddress(view);
-    written = location.hash;
   }, WRITE_MS);
 }

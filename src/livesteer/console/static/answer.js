@@ -117,7 +117,12 @@ function factTable(facts) {
 }
 
 function firstRows({ headings, length, row }) {
-  return [headings, ...Array.from({ length: Math.min(length, ROWS_MAX) }, (_, i) => row(i).map((it) => number(it, 6)))];
+  return [
+    headings,
+    ...Array.from({ length: Math.min(length, ROWS_MAX) }, (_, i) =>
+      row(i).map((it) => (typeof it === "string" ? it : number(it, 6))),
+    ),
+  ];
 }
 
 function grid([headings, ...rows]) {

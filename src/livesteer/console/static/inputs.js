@@ -47,6 +47,7 @@ export function inputFor(name, param, context) {
   // Text that has been cleared is sent empty, since leaving it out would bring its default back.
   if (param.type === "str" && name === "where") control.placeholder = "such as depth > 0.01";
   if (param.type === "str") {
+    if (param.hint) control.placeholder = param.hint;
     const untouched = preset && param.default ? control.value : null; // a <textarea> turns CR LF into LF
     const read = () =>
       control.value === untouched ? param.default : control.value || (untouched === null ? undefined : "");

@@ -56,6 +56,7 @@ const records = poll(link, 3000, async () => {
 });
 
 const catalogue = poll(link, 3000, async () => {
+  if (!link.status) return 0;
   const { objects } = await link.ask("Describe", { timeout_s: 5 });
   const timeUnit = objects.find((spec) => spec.time_unit)?.time_unit ?? ""; // A run has one clock.
   for (const spec of objects) Object.assign(spec, { time_unit: timeUnit, traits: link.session.traits[spec.kind] });
@@ -77,7 +78,7 @@ const catalogue = poll(link, 3000, async () => {
 
 /** Only a command or a resume can change them. */
 async function listOrders() {
-  const { attempt, applied = 0, state } = link.status ?? {};
+  const { attempt, applied, state } = link.status;
   const version = [attempt, applied, state].join();
   if (version === listed.version) return listed;
   const { orders } = await link.ask("ListOrders", { timeout_s: 5 });

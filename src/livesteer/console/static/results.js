@@ -9,7 +9,14 @@ const PLACES = ["position", "positions", "nonfinite_position", "start", "end", "
 const SINGULAR = { ids: "id", positions: "position", steps: "step" };
 const UNSHOWN = ["unit", "units", "mask", "unreachable"];
 
-const isArray = (value) => ArrayBuffer.isView(value?.data);
+/** The names of a table's rows, which come as a list. */
+class Names {
+  constructor(data) {
+    Object.assign(this, { data, shape: [data.length] });
+  }
+}
+
+const isArray = (value) => ArrayBuffer.isView(value?.data) || value instanceof Names;
 const isRecord = (value) => Boolean(value) && typeof value === "object" && !isArray(value) && !Array.isArray(value);
 
 export const isWindow = ({ value, extent }) => isArray(value) && value.shape.length === 2 && extent?.length === 4;
@@ -69,6 +76,8 @@ function unitOf(name, { spec, view, args, result }) {
 
 /** The results, with those inside a `value` that is a record brought up beside the others. */
 function entriesOf({ value, ...others }) {
+  if (Array.isArray(value?.name) && isArray(value.value) && value.value.shape[0] === value.name.length)
+    value = { ...value, name: new Names(value.name.map(String)) };
   const rest = Object.entries(others).filter(([name]) => !UNSHOWN.includes(name));
   return [...(isRecord(value) && !value.coordinates ? Object.entries(value) : [["value", value]]), ...rest];
 }
@@ -120,7 +129,7 @@ export function tableOf(answer) {
 }
 
 function listed(answer, valueHeading) {
-  const rank = ([name]) => (["id", "ids", "steps"].includes(name) ? 0 : name.startsWith("position") ? 1 : 2);
+  const rank = ([name]) => (["id", "ids", "name", "steps"].includes(name) ? 0 : name.startsWith("position") ? 1 : 2);
   const arrays = columnsOf(answer).sort((a, b) => rank(a) - rank(b));
   const columns = arrays.flatMap(([name, { data, shape }]) => {
     const width = shape.slice(1).reduce((product, size) => product * size, 1);

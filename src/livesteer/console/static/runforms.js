@@ -24,7 +24,11 @@ export function runCommands(spec, mayPause) {
   const commands = {
     define: spec.traits.spatial && {
       doc: "Give an expression a name, so that it is a field for everybody.",
-      params: { name: NAME, expression: needed("str", "Such as depth * speed."), unit: param("str", "Such as m2/s.") },
+      params: {
+        name: NAME,
+        expression: needed("str", "Of other fields.", { hint: "such as depth * speed" }),
+        unit: param("str", "Of its values.", { hint: "such as m2/s, optional" }),
+      },
     },
     track: spec.traits.windows && track(spec),
     follow: followable(spec).length && follow(spec),
@@ -62,7 +66,7 @@ function track(spec) {
 }
 
 function follow(spec) {
-  const column = param("str", "Its heading, or its place from 1, if the file has over two columns.");
+  const column = param("str", "Its heading, or its place from 1.", { hint: "if there are over two" });
   const times = spec.time_unit ? `model times in ${spec.time_unit}` : "model times";
   const params = {
     parameter: needed("str", "What follows the series.", { choices: followable(spec) }),

@@ -189,7 +189,7 @@ export class Steer {
     try {
       await (form.isCommand ? this.#command(form) : this.#ask(form, form.read(), turn, lastKept));
     } catch (error) {
-      const mayBeStopped = ["rank_died", "unavailable"].includes(error.code) && this.link.up;
+      const mayBeStopped = ["rank_died", "unavailable", "ended"].includes(error.code) && this.link.up;
       if (turn === this.#turn) byId("last-kept").hidden = form.isCommand || lastKept || !mayBeStopped;
       if (form.isCommand || turn === this.#turn) this.#fates.say(error.message, "bad");
     }
