@@ -121,7 +121,8 @@ def test_a_long_past_is_thinned_without_losing_a_peak_or_joining_a_gap(flood, pa
             const data = Float64Array.from({ length: last - first + 1 }, (_, i) => first + i)
                 .filter((step) => !(step >= gap[0] && step <= gap[1]));
             const values = { data: data.map((step) => (step === 123_457 ? 9 : Math.sin(step))) };
-            const more_from = last < until_step ? last + 1 : null, gaps = gap[0] <= last && gap[1] >= first ? [gap] : [];
+            const more_from = last < until_step ? last + 1 : null;
+            const gaps = gap[0] <= last && gap[1] >= first ? [gap] : [];
             return { steps: { data }, times: { data }, values, gaps, more_from, columns: [] };
         };
         const curve = new Recorded({ spec: {}, order: { name: "a", args: { args: {} } } }, { ask });
