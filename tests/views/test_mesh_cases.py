@@ -229,6 +229,17 @@ def test_where_leaves_out_the_no_data_values_of_float32(marker):
     assert ask(on_nodes(spec, parts, 1), "area", where=f"level != {marker}")["count"] == 59
 
 
+@pytest.mark.parametrize("name", ["level", "water depth", "a-b"])
+def test_only_a_plain_condition_rounds_to_float32_and_takes_any_name(name):
+    spec, parts = plain(8, 2, 1)
+    spec = replace(spec, fields={name: Field(dtype="float32")})
+    parts[0].fields[name] = np.full_like(parts[0].fields.pop("level"), 0.1, np.float32)
+    nodes = on_nodes(spec, parts, 1)
+    assert ask(nodes, "area", where=f"{name} <= 0.1 and {name}!=-1e3")["count"] == 64
+    assert ask(nodes, "area", where=f"`{name}` <= 0.1 or 0")["count"] == 0
+    assert ask(nodes, "min", field=f"`{name}` > 0.1")["value"] == 1
+
+
 def test_a_whole_threshold_is_exact_however_it_is_written():
     spec = ObjectSpec("p", "points", domain=(0, 0, 1, 1), fields={"n": Field(dtype="int64")})
     assert read_field(spec, "n > 1e18", lambda _: np.array([10**18, 10**18 + 1])).tolist() == [False, True]

@@ -10,6 +10,7 @@ makes. So a field with a mask is read by a program too.
 from __future__ import annotations
 
 import operator
+import re
 import struct
 from collections.abc import Iterable
 from functools import reduce
@@ -32,6 +33,7 @@ Source = str | bytes
 _BLANK = struct.pack("Q", 0x7FFD5A << 40)
 _KEPT_MAX = 4096
 _FLOAT32_END = 2.0**128 - 2.0**103  # From here on, numbers round to infinity.
+_PLAIN_TERM = re.compile(r"([^<>=]+?)((?:[<>=!]=|<|>)\s*[-+]?[0-9_.]+(?:[eE][-+]?[0-9]+)?)")
 _WEIGHTS = {Op.POWER: 20.0, Op.HYPOT: 2.0, Op.NORM: 1.0, Op.SQRT: 1.0, Op.DIVIDE: 1.0}  # of others, a quarter
 _WIDE = {"int64": (INT64, Op.ORDER_SIGNED, "q", -(1 << 63)), "uint64": (UINT64, Op.ORDER_UNSIGNED, "Q", 0)}
 
@@ -49,15 +51,16 @@ class Formula(Struct, frozen=True):
     masks: tuple[str, ...] = ()  # the fields that say where it has a value
 
 
-_kept: dict[tuple[int, Source], tuple[ObjectSpec, Formula]] = {}  # by the identity of a declaration, kept alive
+_kept: dict[tuple[int, Source, bool], tuple[ObjectSpec, Formula]] = {}  # by the identity of a declaration, kept alive
 
 
-def resolve(spec: ObjectSpec, text: Source) -> Formula:
+def resolve(spec: ObjectSpec, text: Source, is_where: bool = False) -> Formula:
     """Of a user's text, or of a source. Raises BadRequest."""
-    if not (found := _kept.get((id(spec), text))):
+    if not (found := _kept.get((id(spec), text, is_where))):
         if len(_kept) >= _KEPT_MAX:
             _kept.clear()
-        found = _kept[id(spec), text] = spec, _placed(spec, _resolve(spec, text))
+        formula = (is_where and _plain_condition(spec, str(text))) or _resolve(spec, text)
+        found = _kept[id(spec), text, is_where] = spec, _placed(spec, formula)
     return found[1]
 
 
@@ -104,6 +107,18 @@ def _masks_of(spec: ObjectSpec, inputs: Iterable[str]) -> list[str]:
     return sorted({spec.fields[name].valid for name in _stored_in(spec, inputs)} - {""})
 
 
+def _plain_condition(spec: ObjectSpec, where: str) -> Formula | None:
+    """If it only compares fields with numbers, as `water depth > 0.01 and speed < 2` does."""
+    terms = []
+    for term in re.split(r"\sand\s", where):
+        if not (found := _PLAIN_TERM.fullmatch(term.strip())) or (name := found[1].strip(" \t`")) not in spec.fields:
+            return None
+        terms.append(f"`{name}` {found[2]}")
+    builder = _Builder(spec, rounds_to_float32=True)
+    program = builder.program(builder.parse(" and ".join(terms))).pack()
+    return _formula(spec, program, program, Field(writable=False, derive=where))
+
+
 def _resolve(spec: ObjectSpec, text: Source) -> Formula:
     if isinstance(text, bytes):
         return _formula(spec, text, text, Field(writable=False, derive="a program"))
@@ -139,8 +154,9 @@ class _Builder:
     Each is ("field", name, kind), ("number", bytes, the number as written), or an Op and its operands.
     """
 
-    def __init__(self, spec: ObjectSpec) -> None:
+    def __init__(self, spec: ObjectSpec, rounds_to_float32: bool = False) -> None:
         self._spec = spec
+        self._rounds_to_float32 = rounds_to_float32
         self._terms: list[tuple[Any, ...]] = []
         self._places: dict[tuple[Any, ...], int] = {}
 
@@ -201,7 +217,7 @@ class _Builder:
         """What to compare in place of a field and a number, so that `==` finds the cells that were set to it."""
         name, value = self._terms[field][1], self._terms[number][2]
         dtype = "" if self._spec.fields[name].derive else self._spec.fields[name].dtype
-        if dtype == "float32" and abs(value) < _FLOAT32_END:
+        if dtype == "float32" and self._rounds_to_float32 and abs(value) < _FLOAT32_END:
             return field, self.number(struct.unpack("f", struct.pack("f", value))[0])
         if dtype in _WIDE and value % 1 == 0:
             kind, op, code, least = _WIDE[dtype]

@@ -46,7 +46,7 @@ class PartsView(View):
 
 def condition(spec: ObjectSpec, where: str | None) -> Formula | None:
     """None for a blank one, which a form sends."""
-    return resolve(spec, where) if where and not where.isspace() else None
+    return resolve(spec, where, is_where=True) if where and not where.isspace() else None
 
 
 def likely_nodes(tiles: int | None, nodes: int) -> int:
