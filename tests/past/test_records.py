@@ -10,6 +10,7 @@ import pytest
 import livesteer
 from livesteer import BadRequest, Overloaded
 from livesteer.agent import backlog
+from livesteer.budget.orders import OrdersPace
 from livesteer.past import series as reading
 from livesteer.past.store import path_of
 from tests.simulator.toy import MODULUS, PATCHES, Lazy, shown, stirred
@@ -25,10 +26,19 @@ class Diarist(Lazy):
     def declare(self):
         super().declare()
         self.diary = self.steering.parameters("diary", notes=livesteer.Param(""), gain=livesteer.Param(1.5))
+        self.diary.view("gain", f"{__name__}:Gain")
 
         @self.diary.command
         def note(target):
             target["notes"] += f"{self.steering.step} "
+
+
+class Gain(livesteer.View):
+    def evaluate(self, pieces, args):
+        return pieces.values["gain"]
+
+    def merge(self, partials, args):
+        return max(partials)
 
 
 SHAPE = Shape(toy=Diarist)
@@ -199,6 +209,33 @@ def test_what_was_shown_survives_the_loss_of_a_gateway_and_any_other_serves_it(m
             check_exact(world, series, first)
 
 
+def test_a_new_disk_is_no_witness_that_a_step_was_never_shown(monkeypatch):
+    monkeypatch.setattr(backlog, "KEPT_S", 0.1)
+    with World(THREE) as world:
+        start(world)
+        user = world.user("ben", (0,)).ready()
+        do(user, "record", "quay", *PROBE)
+        world.run(1)
+        world.kill("gateway2")
+        world.run(3)
+        seen = read(user).steps.tolist()
+        world.kill("gateway0")
+        world.kill("gateway1")
+        path_of(world.folder, "sim", 0).unlink()
+        world.start("gateway0")
+        world.start("gateway2")
+        world.run(3)
+        readers = [world.user(f"reader{gateway}", (gateway,)) for gateway in (0, 2)]
+        for reader in readers:
+            with pytest.raises(livesteer.Unavailable, match="only on gateway1"):
+                read(reader, timeout=2)
+        world.start("gateway1")
+        world.run(3)
+        world.kill("gateway1")
+        for reader in readers:
+            assert read(reader, until_step=seen[-1]).steps.tolist() == seen
+
+
 def test_a_gateway_that_is_alone_of_three_shows_nothing():
     with World(THREE) as world:
         user = start(world)
@@ -230,6 +267,64 @@ def test_after_a_resume_a_series_follows_the_living_attempt_and_an_alarm_stays_f
         assert not after.gaps and after.values[len(before) - 1] != before.values[-1]
         assert (alarms(user), notes(world)) == ([fired], acted)
         assert world.replay(acted[0] + 5).ranks[0].diary["notes"] == f"{acted[0]} "
+
+
+@pytest.mark.parametrize("skips_its_cause", [False, True])
+def test_an_alarm_whose_firing_is_skipped_goes_by_the_new_past(skips_its_cause):
+    with World(SHAPE) as world:
+        user = start(world)
+        do(user, "alarm", "high", "diary", "gain", above=2, then=NOTE)
+        world.run(1)
+        checkpoint = world.job.checkpoints[-1]
+        cause = do(user, "command_all", [("diary", "set", {"gain": 3.0})])
+        world.run(2)
+        [fired], reached = alarms(user), world.job.step
+        world.job.kill()
+        world.run(1)
+        world.launch(checkpoint, skip=(cause.index, fired.index) if skips_its_cause else (fired.index,))
+        world.until(lambda: world.is_whole() and world.job.step > reached + 20, "no resume")
+        assert fired.step == cause.step and [it == fired for it in alarms(user)] == [not skips_its_cause]
+        later = do(user, "command_all", [("diary", "set", {"gain": 4.0})])
+        world.run(2)
+        assert [it.step for it in alarms(user)] == [later.step if skips_its_cause else cause.step]
+        assert len(notes(world)) == skips_its_cause
+
+
+def test_the_dearer_orders_yield_first_and_a_step_that_is_left_out_takes_no_turn(monkeypatch):
+    paces = [1.0]
+    monkeypatch.setattr(Diarist, "may_track", True)
+    monkeypatch.setattr(OrdersPace, "pace", property(lambda _: paces[-1], lambda *_: None), raising=False)
+    with World(SHAPE) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *PROBE).step
+        arm(user, 10**6)
+        do(user, "track", "row", "peak", "level", shape=(200, 600))
+        paces.append(0.25)
+        world.run(3)
+        assert user.call(lambda run: run["row"].tracked("peak")).steps_missed > 20
+        assert not (read(user).gaps or alarms(user)[0].steps_missed)
+        paces.append(1 / 16)
+        world.run(3)
+        assert "'wet' can't be tested: the budget was short" in str(user.call(lambda run: run.status()).problems)
+        paces.append(1.0)
+        world.run(2)
+        check_exact(world, series := read(user), first)
+        [(_, turns)] = world.roles["gateway0"].past.copies.holdings.turns[1]
+        assert turns == len(series)
+        assert alarms(user)[0].steps_missed == sum([high + 1 - low for low, high in series.gaps]) > 20
+        assert not user.call(lambda run: run.status()).problems
+
+
+def test_steps_too_short_for_any_turn_refuse_a_record_of_each_but_not_its_end():
+    with World(SHAPE) as world:
+        user = start(world)
+        do(user, "record", "early", *PROBE)
+        user.call(lambda run: run.set_budget(0.001))
+        world.run(2)
+        do(user, "forget", "early")
+        with pytest.raises(Overloaded, match="less often"):
+            do(user, "record", "quay", *PROBE)
+        do(user, "record", "quay", *PROBE, every=10)
 
 
 def test_the_oldest_go_first_and_a_long_series_comes_in_pages(monkeypatch):

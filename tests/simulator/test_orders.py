@@ -132,7 +132,7 @@ def test_what_can_be_refused_is_refused_before_it_is_logged():
                 user.call(lambda run, name=name: send(run, name))
         with pytest.raises(BadRequest, match="there is no definition"):
             user.call(lambda run: run.forget("b"))
-        with pytest.raises(Overloaded, match=r"about 0\.7 ms of each step"):
+        with pytest.raises(Overloaded, match=r"about 0\.73 ms of each step"):
             user.call(lambda run: send(run, "b", 700))
         assert user.call(lambda run: run.status()).logged == 1
         user.call(lambda run: asyncio.gather(send(run, "b"), send(run, "c")))

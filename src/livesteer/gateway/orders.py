@@ -7,7 +7,7 @@ import math
 from livesteer.budget import orders as budget
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
-from livesteer.model.entries import Command
+from livesteer.model.entries import DEFINE, FORGET, Command
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.orders import NAME_CHARS_MAX, NOUNS
 
@@ -16,7 +16,9 @@ RETRY_AFTER_S = 30.0  # Only a change of the budget, or of the other orders, mak
 
 def admit(run_state: RunState, command: Command) -> None:
     check_name(run_state, command)
-    if command.cost_us and command.cost_us > room_us(run_state):
+    if command.name in (DEFINE, FORGET):
+        return
+    if command.cost_us + turns_us(run_state, command) > room_us(run_state):
         raise overload(run_state, command, "ask for less, or less often")
 
 
@@ -26,6 +28,8 @@ def check_name(run_state: RunState, command: Command) -> None:
         raise BadRequest(
             f"a name is 1 to {NAME_CHARS_MAX} printable characters with no space at either end, not {brief(name)}"
         )
+    if name in (".", ".."):
+        raise BadRequest(f"{name!r} can't be a name, since no address could hold it")
     if objection := run_state.expected_orders().objection(command):
         raise BadRequest(objection)
     if (spec := run_state.specs.get(command.args.get("object", ""))) and name in spec.fields.keys() - spec.defined:
@@ -40,9 +44,17 @@ def room_us(run_state: RunState) -> float:
     return budget.room_us(allowance.budget, step_s, run_state.expected_orders().cost_us)
 
 
+def turns_us(run_state: RunState, command: Command) -> float:
+    """What all orders would share with this one, which goes by the one that is due most often."""
+    others = [it.command for it in run_state.expected_orders().live.values() if it.kind != DEFINE and not it.state]
+    every: int = min([it.args.get("every", 1) for it in (command, *others)])
+    return budget.TURN_US * max(run_state.allowance.crowding, 1.0) / every
+
+
 def overload(run_state: RunState, command: Command, cure: str) -> Overloaded:
+    cost_us = command.cost_us + turns_us(run_state, command)
     return Overloaded(
-        f"this {NOUNS[command.name]} would take about {command.cost_us / 1e3:.2g} ms of each step, and the budget has "
+        f"this {NOUNS[command.name]} would take about {cost_us / 1e3:.2g} ms of each step, and the budget has "
         f"{room_us(run_state) / 1e3:.2g} ms left for tracks, records and alarms; {cure}, forget another, or raise the "
         "budget",
         RETRY_AFTER_S,

@@ -53,7 +53,7 @@ def make(run_state: RunState, call: api.Call) -> Command:
     orders.check_name(run_state, command)
     if samples + sum(map(windows.samples_in, others)) > windows.ALL_SAMPLES_MAX:
         raise BadRequest(f"a run's tracks may have {windows.ALL_SAMPLES_MAX:,} samples in all; forget one first")
-    if command.cost_us > (room_us := orders.room_us(run_state)):
+    if command.cost_us > (room_us := orders.room_us(run_state) - orders.turns_us(run_state, command)):
         raise orders.overload(run_state, command, _cure(args["shape"], (0.8 * room_us - fixed_us) / samples_us))
     return command
 

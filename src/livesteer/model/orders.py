@@ -48,6 +48,9 @@ class Order(Struct, frozen=True, omit_defaults=True):
     def args(self) -> dict[str, Any]:
         return self.command.args
 
+    def __repr__(self) -> str:
+        return f"<{NOUNS[self.kind]} {self.name!r} of {self.object}, by {self.command.user} since step {self.step}>"
+
 
 class Orders(Struct, omit_defaults=True):
     live: dict[str, Order] = {}  # by name, in the order of the log
@@ -60,7 +63,7 @@ class Orders(Struct, omit_defaults=True):
 
     @property
     def cost_us(self) -> int:
-        return sum([it.command.cost_us for it in self.live.values()])
+        return sum([it.command.cost_us for it in self.live.values() if not it.state])  # A fired alarm is free.
 
     def copy(self) -> Orders:
         return replace(self, live=dict(self.live), ended=dict(self.ended))

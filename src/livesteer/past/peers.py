@@ -3,6 +3,9 @@
 Nothing in a store ever changes, so to agree is to hold the same things. A read first takes what a majority of gateways
 hold, and is answered only once a majority holds what it has read. So what one client has been shown is on a majority of
 disks, and any later read finds it. Between reads, each gateway takes what it lacks from the others.
+
+A store that is begun in mid-run may stand in for a lost one. So it counts towards the first of those majorities only
+once it has taken all that was held by a majority of those that do count, or by all the others.
 """
 
 from __future__ import annotations
@@ -98,7 +101,9 @@ class Peer:
 class Copies:
     """This gateway's store, and the others'. No file or thread exists until it is used."""
 
-    def __init__(self, cluster: Cluster, index: int, folder: Path) -> None:
+    def __init__(self, cluster: Cluster, index: int, folder: Path, is_from_start: bool) -> None:
+        """`is_from_start` says that the run has recorded nothing yet."""
+        self._is_from_start = is_from_start
         self.holdings = Holdings()  # on this disk
         self.problem = ""
         self.seed: Path | None = None  # the backup that the run has been restored from
@@ -149,7 +154,12 @@ class Copies:
 
     async def read(self, work: Callable[[Store], T]) -> T:
         """What this returns is on a majority of the gateways' disks, and lacks nothing that an earlier read had."""
-        await self._with_majority(self._pull, _STRAGGLER_S)
+        if unheard := await self.catch_up():
+            names = ", ".join([f"gateway{it.index}" for it in unheard])
+            raise Unavailable(f"a gateway's disk is new, so some records may be only on {names}; start or replace that")
+        return await self._share(work)
+
+    async def _share(self, work: Callable[[Store], T]) -> T:
         result = await self.here(work)
         read = self.holdings
         if sum([not lacking(it.holdings, read) for it in self._peers]) < self._others_needed:
@@ -159,14 +169,26 @@ class Copies:
     async def put(self, name: str, version: Version, data: bytes) -> None:
         """Keep a note on a majority of the gateways, unless there is one of that name and a greater version."""
         assert len(data) <= NOTE_BYTES_MAX
-        await self.read(lambda store: store.take(Parcel(notes=[Note(name, version, data)])))
+        await self._share(lambda store: store.take(Parcel(notes=[Note(name, version, data)])))
 
     async def get(self, name: str) -> Note | None:
         return await self.read(lambda store: store.note(name))
 
-    async def catch_up(self) -> None:
-        """Raises Unavailable unless a majority has been heard."""
-        await self._with_majority(self._pull, _STRAGGLER_S)
+    async def catch_up(self) -> list[Peer]:
+        """Raises Unavailable unless a majority has been heard. Returns those that may alone have what was shown."""
+        counts = self.holdings.counts or (await self.here(Store.holdings)).counts
+        heard: dict[Peer, bool] = {}
+
+        async def pull(peer: Peer) -> None:
+            heard[peer] = await self._pull(peer)
+
+        await self._with_majority(pull, _STRAGGLER_S)
+        unheard = [it for it in self._peers if it not in heard]
+        if unheard and counts + sum(heard.values()) <= self._others_needed:
+            return unheard
+        if not counts:
+            await self.here(Store.begin_to_count)
+        return []
 
     async def serve(self, link: Link, trade: tree.Trade) -> None:
         def work(store: Store) -> Traded:
@@ -205,6 +227,9 @@ class Copies:
                 if self.seed and self.seed.exists():
                     with reading_store(self.seed) as backup:
                         self._store.copy_from(backup or self._store)
+                if self._is_from_start:
+                    self._store.begin_to_count()
+                    self._is_from_start = False
             if turns:
                 self._store.take(Parcel(turns))
             return work(self._store), self._store.holdings()
@@ -232,13 +257,15 @@ class Copies:
             for task in [it for it in tasks if not it.done()]:
                 self._loop.call_later(_SILENCE_S, task.cancel)
 
-    async def _pull(self, peer: Peer) -> None:
+    async def _pull(self, peer: Peer) -> bool:
+        """Returns whether its store counts."""
         await peer.trade(Holdings(), Parcel())
         theirs = peer.holdings
         while wanted := peer.offers(self.holdings, theirs) and peer.offers(await self.here(Store.holdings), theirs):
             parcel = await peer.trade(wanted, Parcel())
             await self.here(lambda store, parcel=parcel: store.take(parcel))  # type: ignore[misc]
         peer.is_late = False
+        return theirs.counts
 
     async def _push(self, peer: Peer, ours: Holdings) -> None:
         while wanted := lacking(peer.holdings, ours):

@@ -40,6 +40,7 @@ _TABLES = (
     "TABLE IF NOT EXISTS past_stretches (segment INT, ordered INT, "
     "attempt INT, first_step INT, last_step INT, head BLOB, data BLOB, mask BLOB, rest BLOB)",
     "TABLE IF NOT EXISTS past_notes (name TEXT PRIMARY KEY, major INT, minor INT, data BLOB)",
+    "TABLE IF NOT EXISTS past_counts (counts INT)",
     "INDEX IF NOT EXISTS past_by_order ON past_stretches (ordered, attempt, first_step, last_step)",
     "INDEX IF NOT EXISTS past_by_segment ON past_stretches (segment)",
 )
@@ -88,6 +89,7 @@ class Store:
         self._recent_bytes = self._sealed_bytes = 0
         for table in _TABLES:
             database.execute(f"CREATE {table}")
+        self._counts = bool(database.execute("SELECT * FROM past_counts").fetchone())
         notes = database.execute("SELECT name, major, minor FROM past_notes")
         self._notes: dict[str, Version] = {name: (major, minor) for name, major, minor in notes}
         for id, attempt, last_step, size, turns in database.execute("SELECT * FROM past_segments"):
@@ -123,7 +125,13 @@ class Store:
             ownership.release()
 
     def holdings(self) -> Holdings:
-        return Holdings(dict(self._turns), dict(self._notes))
+        return Holdings(dict(self._turns), dict(self._notes), self._counts)
+
+    def begin_to_count(self) -> None:
+        if not self._counts:
+            with self._database:
+                self._database.execute("INSERT INTO past_counts VALUES (1)")
+            self._counts = True
 
     def dropped(self) -> tuple[int, int] | None:
         """The last attempt and step that have gone."""

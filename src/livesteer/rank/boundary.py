@@ -562,11 +562,13 @@ class Boundary:
     def _serve(self, step: int, time: float) -> bool:
         """True if the orders have left something for the agent."""
         mark = int(step), time, self._ledger.applied, self._ordinal
-        may_look = self._duties.looking and not self._waits and self.accounts.controller.orders.affords()
-        for duty in self._duties.busy:
+        busy = self._duties.busy
+        afforded = self.accounts.controller.orders.affords(len(busy)) if self._duties.looking and not self._waits else 0
+        for duty in busy:
             duty.step_s = self._rhythm.step_s
-        news = self._lane.serve(self._node, mark, may_look)
-        self._sensor.end_orders()
+        news = self._lane.serve(self._node, mark, afforded)
+        if afforded:  # Other steps count as upkeep, since leaving more out would save none of their time.
+            self._sensor.end_orders()
         return news
 
     def _answer(self, step: int, time: float) -> None:

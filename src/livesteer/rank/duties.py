@@ -18,6 +18,7 @@ class Duty:
     """All ranks call each method at the same moments. `saved` is what `save` gave the checkpoint."""
 
     name: ClassVar[str]  # under which checkpoints keep what it saves
+    kinds: ClassVar[tuple[str, ...]] = ()  # of the orders that it serves
     step_s = 0.0  # how long steps take, alike on all ranks
     step = -1  # the last boundary, when it is asked to save
 
@@ -30,6 +31,9 @@ class Duty:
     def saves_together(self) -> bool:
         """Whether `save` is collective."""
         return False
+
+    def cost_us(self) -> int:
+        return sum([it.command.cost_us for it in self.orders.live.values() if it.kind in self.kinds])
 
     def follow(self) -> bool:
         """The orders have changed, or the run has been resumed. Returns whether it has any to serve."""

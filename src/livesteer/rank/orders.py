@@ -22,7 +22,7 @@ DUTIES: list[type[Duty]] = [Recording, Tracks]
 
 class Duties:
     def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: dict[str, bytes]) -> None:
-        self.busy: list[Duty] = []  # those that have orders to serve
+        self.busy: list[Duty] = []  # those that have orders to serve, the cheapest first
         self.looking = False  # whether any needs the objects at the next `publish`
         self._orders = orders
         self._objects = objects
@@ -46,19 +46,19 @@ class Duties:
         """Call it when the orders may have changed."""
         if self._revision != self._orders.revision:
             together = self.saves_together
-            self.busy = [it for it in self._all if it.follow()]
+            self.busy = sorted([it for it in self._all if it.follow()], key=Duty.cost_us)
             if self.saves_together and not together:
                 self._compare_saves()
             self._revision = self._orders.revision
             self._objects.list_orders(self._orders)
             self.looking = any([it.looks() for it in self.busy])
 
-    def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
-        """A step that is published twice counts once. True if there is news for the agent."""
+    def serve(self, mark: Mark, pieces_of: PiecesOf, afforded: int, node: Node | None) -> bool:
+        """The first `afforded` may look. A step that is published twice counts once. True if the agent has news."""
         if mark[0] == self._step:
             return False
         self._step = mark[0]
-        news = [it.serve(mark, pieces_of if self.looking else None, node) for it in self.busy]
+        news = [it.serve(mark, pieces_of if at < afforded else None, node) for at, it in enumerate(self.busy)]
         self._orders.published += 1
         if self._saves_alone and not self._orders.published % _COMPARE_STEPS:  # A resumed solver may have been mended.
             self._compare_saves()

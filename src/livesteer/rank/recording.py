@@ -2,6 +2,9 @@
 
 Orders that are always due together share a beat, so a thousand gauges cost a step a few lines of Python. With its
 answers, rank 0 gives the roll: which orders were due, and when each beat was due before.
+
+A turn with no answers costs nearly as much as one with a few. So a step that the budget leaves out takes no turn if the
+next roll will soon show the gap.
 """
 
 from __future__ import annotations
@@ -25,6 +28,7 @@ from livesteer.views import unattended
 from livesteer.wire import codec, tree
 
 _WAKE_S, _WAKE_STEPS = 0.06, 12  # Waking the agent costs more than a turn does, so short steps share a wake.
+_SOON_STEPS = 16
 _ROLL = batches.pack(unattended.ROLL, "", unattended.ROLL_PATH, Plan({}))
 _ROUNDING = 1e-9  # of an interval of model time. A step that falls short of its end by less has reached it.
 
@@ -50,6 +54,7 @@ class _Members(Struct):
 
 class Recording(Duty):
     name = "records"
+    kinds = (RECORD, ALARM)
 
     def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
         super().__init__(orders, objects, comm, saved)
@@ -58,13 +63,14 @@ class Recording(Duty):
         self._plans: dict[int, tuple[str, Any]] = {}  # by order, each with its query key
         self._finer = FinerLevels(comm)
         self._is_timed = False
+        self._is_short = False  # True if a due step has been left out since the last turn.
         self._turn = 0
         self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
 
     def follow(self) -> bool:
         beats: dict[str, _Beat] = {}
         self._members = {}
-        served = [it for it in self.orders.live.values() if it.kind in (RECORD, ALARM) and not it.state]
+        served = [it for it in self.orders.live.values() if it.kind in self.kinds and not it.state]
         for order in served:
             every, every_time = order.args.get("every", 1), order.args.get("every_time", 0.0)
             key = f"{every_time}@{order.born}" if every_time else f"{every}+{order.born % every}"
@@ -89,6 +95,7 @@ class Recording(Duty):
             self.comm.minimum(times := np.array([time if math.isfinite(time) else -math.inf], np.float64))
             time = float(times[0])
         roll, questions = [], []
+        takes_turn = False
         for key, beat in self._beats.items():
             if published % beat.every != beat.phase or (beat.count and step <= beat.previous):
                 continue
@@ -97,16 +104,20 @@ class Recording(Duty):
             members = self._members[key]
             if pieces_of:
                 questions.append(self._ask(members, pieces_of))
+            if pieces_of or beat.count < 2 or beat.every_time or beat.every > _SOON_STEPS:
+                takes_turn = True
             if beat.count:
                 beat.spacing = min(beat.spacing or step - beat.previous, step - beat.previous)
             members.indices = members.indices or np.array([it.index for it in members.orders], "<i8").tobytes()
             roll.append((beat.count, beat.previous, beat.spacing, members.indices))
             beat.count += 1
             beat.previous = step
-        if roll:
+        if takes_turn:
             if node:
                 self._answer(node, mark, questions, roll, pieces_of)
             self._turn += 1
+        if roll:
+            self._is_short = not pieces_of
         self._quiet_steps += 1
         if self._turn == self._told or (self._quiet_steps * self.step_s < _WAKE_S and self._quiet_steps < _WAKE_STEPS):
             return False
@@ -123,7 +134,9 @@ class Recording(Duty):
             questions.insert(0, _ROLL)
 
         def find(key: str) -> Any:
-            return pieces_of(key) if key and pieces_of else {"dues": roll, "left_out": pieces_of is None}
+            if key and pieces_of:
+                return pieces_of(key)
+            return {"dues": roll, "left_out": pieces_of is None, "is_short": self._is_short}
 
         asked = [(tree.EVERY_GATEWAY, 0, self._turn, b"".join(questions))]
         batches.answer_staged(node.board, node.outbox, asked, mark, find)

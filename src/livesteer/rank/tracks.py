@@ -40,6 +40,7 @@ _Saved = dict[int, tuple[Account, list[memoryview]]]  # by the track's index
 
 class Tracks(Duty):
     name = TRACK
+    kinds = (TRACK,)
 
     def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
         super().__init__(orders, objects, comm, saved)

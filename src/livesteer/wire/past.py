@@ -80,6 +80,7 @@ class Note(Struct, array_like=True):
 class Holdings(Struct, array_like=True, tag=True):
     turns: Spans = {}
     notes: dict[str, Version] = {}
+    counts: bool = False  # towards a majority; see `past.peers`
 
     def __bool__(self) -> bool:
         return bool(self.turns or self.notes)

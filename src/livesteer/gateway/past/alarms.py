@@ -5,6 +5,9 @@ gateways can supply it, so the step that fires is the first that anybody can kno
 
 A firing is a group of the alarm's commands, whose arguments say what was seen. Every gateway submits it under the same
 name, so the log takes it once. It ends the alarm on the ranks.
+
+If a resume or a branch skips the firing, the alarm is tested anew. One that is beyond its limit by the same step has
+fired, and its action stays skipped. Otherwise it is armed again.
 """
 
 from __future__ import annotations
@@ -86,7 +89,13 @@ class Alarms:
     def _firing(self, alarm: Placed) -> dict[str, Any]:
         """The ranks know of it too, which counts if the log is from an older backup."""
         if index := self._book.firings.get(alarm.index):
-            return self._book.commands[index].args | {"index": index}
+            logged = self._book.commands[index].args | {"index": index}
+            if index not in self._log.skipped:
+                return logged
+            watch = self._watches.get(alarm.index) if self._attempt == self._log.attempt else None
+            if not watch or watch.value is None or (watch.tested_step or 0) > logged["step"]:
+                return {}
+            return logged | {"step": watch.tested_step, "value": watch.value, "steps_missed": watch.missed}
         order = self._run_state.orders.live.get(alarm.command.args["name"])
         return order.state if order and order.index == alarm.index else {}
 
@@ -118,7 +127,8 @@ class Alarms:
     async def _go_on(self, armed: list[Placed], settled: tuple[int, int], passes_gaps: bool) -> None:
         attempt = self._log.attempt
         known = self._watches if attempt == self._attempt else {}
-        watches = {it.index: replace(known.get(it.index, _Watch()), is_at_gap=False) for it in armed}
+        watched = {it.index for it in (*armed, *self._book.in_force(ALARM))}
+        watches = {it: replace(known.get(it, _Watch()), is_at_gap=False) for it in watched}
         lineage = series.lineage_of(self._log.origins, attempt)
 
         def work(store: Store) -> None:

@@ -37,10 +37,11 @@ class Finisher:
     """`on_alarm` is given each alarm's command and value."""
 
     def __init__(self, book: Book, run_state: RunState, on_alarm: Callable[[Command, Any], None]) -> None:
-        self.lacks: dict[int, str] = {}  # by order: why it had no reply when it was last due
+        self.lacks: dict[int, str] = {}  # by order: why it had no reply when it was last due, or just before
         self.specs: dict[str, ObjectSpec] = {}  # of the objects that have been asked about
         self._book, self._run_state, self._on_alarm = book, run_state, on_alarm
         self._plans: dict[int, _Planned] = {}
+        self._last_step = 0
 
     async def finish(self, turn: Answered) -> Turn:
         answers = batches.split([batches.join(turn.records)])
@@ -53,10 +54,13 @@ class Finisher:
                 result = due.results[order] = _LEFT_OUT if roll["left_out"] else self._result(order, answers)
                 if isinstance(result, str):
                     self.lacks[order] = result
+                elif roll["is_short"] and due.previous > self._last_step:
+                    self.lacks[order] = _LEFT_OUT
                 elif self.lacks:
                     self.lacks.pop(order, None)
                 if not (count := count + 1) % _IN_ONE_PASS:
                     await asyncio.sleep(0)
+        self._last_step = turn.mark.step
         return Turn(turn.attempt, turn.number, turn.mark.step, turn.mark.time, turn.mark.index, dues)
 
     def _result(self, order: int, answers: dict[int, batches.Answer]) -> bytes | str:

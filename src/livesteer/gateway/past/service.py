@@ -39,7 +39,7 @@ class Past:
     ) -> None:
         self._log, self._run_state = log, recorder.run_state
         self._book = Book(log, self._run_state)
-        self.copies = Copies(cluster, index, folder)
+        self.copies = Copies(cluster, index, folder, is_from_start=not log.with_orders)
         self.put, self.get = self.copies.put, self.copies.get
         self._finisher = Finisher(self._book, self._run_state, lambda *seen: self._alarms.notice(*seen))
         self.collector = Collector(index, children, self._run_state, self.copies, self._finisher.finish)
@@ -73,7 +73,8 @@ class Past:
         general = "not every rank is heard" if is_cut_off or self.collector.stalled_s > _STALLED_S else ""
         alarms: dict[str, list[str]] = {}
         for alarm in self._alarms.armed():
-            if why := self.copies.problem or general or self._alarms.trouble(alarm):
+            own = self._alarms.trouble(alarm) or self._finisher.lacks.get(alarm.index, "")
+            if why := self.copies.problem or general or own:
                 alarms.setdefault(why, []).append(repr(alarm.command.args["name"]))
         records: dict[str, list[str]] = {}
         for record in self._book.in_force(RECORD) if self._finisher.lacks else ():
