@@ -1,12 +1,17 @@
 """Views and writes on stretched, staggered and masked meshes, against a list of all the parts of their cells."""
 
+from contextlib import closing
+
 import numpy as np
 import pytest
 
+import livesteer
 from livesteer import BadRequest
 from tests.grids.worlds import FIELDS, TEXTS, World, under
 from tests.rank.device.libraries import LIBRARIES, treat_as_devices
+from tests.views.meshes import ask, on_nodes
 
+SIDES = {"x": 71, "y": 42, "z": 20}
 WORLDS = [(seed, None) for seed in range(36)] + [(seed, name) for name in LIBRARIES for seed in (3, 4, 8)]
 
 
@@ -108,3 +113,22 @@ def test_a_flux_is_summed_over_the_parts_that_the_line_crosses(seed):
     expected = shares @ (parts["q"] * parts["open"] * dy - parts["psi"] * dx)
     found = world.ask("flux", x="q", y="psi", start=start.tolist(), end=end.tolist())
     assert found["value"] == pytest.approx(expected, abs=1e-10)
+
+
+@pytest.mark.parametrize("stretched", ["", "x", "yz"])
+@pytest.mark.parametrize(("association", "on_edges"), [("element", ""), ("face_z", "z"), ("edge_z", "xy")])
+def test_a_patch_of_many_tiles_on_a_globe_has_true_volumes(stretched, association, on_edges):
+    edges = [80 * np.linspace(0, 1, count) ** (1 + (axis in stretched)) for axis, count in SIDES.items()]
+    bounds = [
+        np.array([it[0], *(it[1:] + it[:-1]) / 2, it[-1]]) if axis in on_edges else it
+        for axis, it in zip(SIDES, edges, strict=True)
+    ]
+    volumes = np.einsum("i,j,k->kji", *map(np.diff, (np.radians(bounds[0]), np.sin(np.radians(bounds[1])), bounds[2])))
+    values = np.random.default_rng(0).random(volumes.shape)
+    with closing(livesteer.attach()) as steering:
+        fields = {"it": livesteer.Field(association=association)}
+        mesh = steering.mesh("air", coordset=edges, fields=fields, crs="+proj=longlat +R=1000")
+        mesh.set_layout(0, (0, 0, 0), mesh.spec.cells)
+        mesh["it"] = lambda: values
+        total = ask(on_nodes(mesh.spec, [mesh.part()], 1), "sum", field="it")
+    assert total["value"] == pytest.approx(1e6 * (values * volumes).sum(), rel=1e-12)
