@@ -48,3 +48,21 @@ def test_what_blueprint_has_and_livesteer_lacks_is_refused():
 def test_the_manuals_solver_runs():
     exec(blocks("meshes.md", "python solver"), found := {})
     assert found["bay"].array("level").shape == (5,)
+
+
+@pytest.mark.parametrize(
+    "padded", [[[0, 0, 1, 2]], [[0, 1, 1, 2]], [[0, 1, 2, 2]], [[0, 1, 2, 0]], np.ma.masked_equal([[0, 1, 2, 3]], 3)]
+)
+def test_a_triangle_among_quadrilaterals_is_one_however_it_is_padded(padded):
+    bay = declared()
+    bay.set_topology(SQUARE, padded)
+    assert bay.topology.positions(False).tolist() == [[2 / 3, 1 / 3]]
+
+
+def test_a_cell_across_the_seam_is_refused_only_on_a_globe():
+    steering, across = livesteer.attach(), ([(179, 0), (-179, 0), (179, 1)], [(0, 1, 2)])
+    steering.unstructured("flat", domain=(-180, -90, 180, 90), fields=FIELDS, unit="m").set_topology(*across)
+    globe = steering.unstructured("globe", domain=(-180, -90, 182, 90), fields=FIELDS, crs="EPSG:4326")
+    with pytest.raises(UsageError, match=r"cell 0, .* crosses the seam"):
+        globe.set_topology(*across)
+    globe.set_topology([(179, 0), (181, 0), (179, 1), (-179, 0), (-170, 0), (-170, 1)], [(0, 1, 2), (3, 4, 5)])

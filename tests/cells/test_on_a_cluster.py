@@ -100,7 +100,7 @@ def test_one_forgotten_ghost_stops_sums_until_it_is_flagged(run):
 
     assert area() == 60
     slips.forget_ghosts(1).wait()
-    wait_until(lambda: "mark every copy of a cell as a ghost" in str(area()))
+    wait_until(lambda: "would count twice" in str(area()))
     wait_until(lambda: "is owned on rank 0 and on rank 1" in str(run.status().problems))
     slips.forget_ghosts(0).wait()
     wait_until(lambda: area() == 60 and "is owned" not in str(run.status().problems))

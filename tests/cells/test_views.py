@@ -214,6 +214,9 @@ SQUARE = [[0, 0], [1, 0], [1, 1], [0, 1]]
         ([[0, 0], [1.01, 0], [0, 1]], [[0, 1, 2]], {}, r"vertex 1, at \[1.01, 0.0\], is outside the domain"),
         ([[0, 0], [1, 0], [0, np.nan]], [[1, 2, 3]], {"origin": 1}, "vertex 3, .*nan.* is outside"),
         (SQUARE, [[0, 1, 2]], {"ghost": [0, 1]}, "ghost must have a flag for each of the 1 cells"),
+        (SQUARE, [[0, 1, 2]], {"ghost": 37}, "not a count, a row or a rank"),
+        (np.ma.masked_equal(SQUARE, 1), [[0, 1, 2]], {}, "nan.* is outside"),
+        (SQUARE, np.ma.masked_equal([[0, 1, 2]], 1), {}, "names vertices -1 to 2"),
         (SQUARE, [[0, 1, 2]], {"vertex_ghost": [1]}, "for each of the 4 vertices"),
     ],
 )

@@ -91,6 +91,8 @@ def test_a_river_has_one_axis(run, tmp_path):
     flow = river.gather("flow")
     assert flow.to_xarray()["x"].values.tolist() == list(range(0, 81, 10))
     assert river.probe("bed", [[5], [75]]).to_xarray().values.tolist() == [0, 7]
+    with pytest.raises(BadRequest, match="a point is one number"):
+        river.probe("bed", [0.2, 0.4])
     river.scatter("bed", xarray.DataArray([9.0, 8], {"x": [25, 35]})).wait()
     assert river.window("bed", shape=(1, 8)).value.tolist() == [[0, 1, 9, 8, 4, 5, 6, 7]]
     with pytest.raises(BadRequest, match="these are staggered"):

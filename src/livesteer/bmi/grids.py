@@ -68,7 +68,7 @@ class Grid:
 
     def _as_boxes(self, on_nodes: bool) -> dict[str, Any]:
         """Nothing, unless the grid is rectilinear and its axes rise. A node is the centre of a cell, as in a raster."""
-        if self.type == "uniform_rectilinear":
+        if self.type == "uniform_rectilinear" and (self._ask_axes("spacing") > 0).all():
             cells = self._shape - (not on_nodes)
             low = self._ask_axes("origin") - on_nodes * self._ask_axes("spacing") / 2
             return {"domain": (*low, *low + cells * self._ask_axes("spacing")), "cells": cells.tolist()}

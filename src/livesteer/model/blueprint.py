@@ -55,7 +55,7 @@ def _vertices(coordset: Any) -> np.ndarray:
         raise ValueError(
             f"coordset must have a row of x and y for each vertex, and is {vertices.dtype} of shape {vertices.shape}"
         )
-    return vertices
+    return np.where(coordset.mask, np.nan, vertices) if np.ma.is_masked(coordset) else vertices
 
 
 def _corners(connectivity: Any, sizes: Any, vertices: int, origin: int) -> np.ndarray:
@@ -64,6 +64,10 @@ def _corners(connectivity: Any, sizes: Any, vertices: int, origin: int) -> np.nd
         return np.empty((0, 3), np.int32)
     if given.dtype.kind not in "iu":
         raise ValueError(f"connectivity must hold whole numbers, not {given.dtype}")
+    if np.ma.is_masked(connectivity):  # as UGRID's files pad their triangles
+        given = np.where(connectivity.mask, origin - 1, given)
+        if given.shape[1:] == (4,):
+            given[:, 3] = np.where(connectivity.mask[:, 3], given[:, 2], given[:, 3])
     if max(len(given), vertices) > ROWS_MAX:
         raise ValueError(f"a rank may have {ROWS_MAX:,} cells and as many vertices at most")
     if sizes is not None:
@@ -79,6 +83,9 @@ def _corners(connectivity: Any, sizes: Any, vertices: int, origin: int) -> np.nd
             f"{vertices + origin - 1}"
         )
     corners = np.array(given, np.int32, order="C")
+    for at in (0, 1, 3) if corners.shape[1] == 4 else ():  # Whichever corner a triangle repeats, it is made the last.
+        rows = np.flatnonzero(corners[:, at] == corners[:, at - 3])
+        corners[rows] = np.roll(corners[rows], 2 - at, 1)
     return corners - origin if origin else corners
 
 
@@ -98,6 +105,8 @@ def _flags(name: str, given: Any, count: int, items: str) -> np.ndarray:
         raise ValueError(
             f"{name} must have a flag for each of the {count} {items}, and is {flags.dtype} of shape {flags.shape}"
         )
+    if flags.dtype.kind != "b" and flags.size and not -1 <= flags.min() <= flags.max() <= 1:
+        raise ValueError(f"{name} must be true or false for each of the {items}, not a count, a row or a rank")
     return np.broadcast_to(flags.astype(bool), count)
 
 

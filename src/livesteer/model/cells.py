@@ -8,12 +8,10 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import Source, resolve, stored_inputs
 from livesteer.model.parts import CellsPart
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import read_field
-from livesteer.model.topology import OVERLAP
 
 
 def is_on_vertices(spec: ObjectSpec, *sources: Source) -> bool:
@@ -37,8 +35,6 @@ class CellsPieces:
 
     def within(self, tiles: int, needs: Any) -> list[CellsPart]:
         """The parts in a cover, for a question that `needs` this key of `Topology.made`."""
-        if self.parts and self.parts[0].topology.has_copies:
-            raise BadRequest(f"{OVERLAP}. The status names such a cell")
         return [part for part in self.parts if part.topology.cover & tiles]
 
     def take(self, part: CellsPart, source: Source, rows: np.ndarray | slice, on_vertices: bool) -> np.ndarray:

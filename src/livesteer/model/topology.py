@@ -67,13 +67,13 @@ class Topology:
         own_cells: np.ndarray,  # bool
         own_vertices: np.ndarray,  # bool
         tiles: np.ndarray,  # uint64 (64,): the cover of what it owns
-        frame: np.ndarray,  # float64 (6,): its cells' bounds, the domain's largest coordinate, and `has_copies`
+        frame: np.ndarray,  # float64 (6,): its cells' bounds, the domain's largest coordinate, and `overlaps`
     ) -> None:
         self.columns = [connectivity, coordset, own_cells, own_vertices, tiles, frame]
         self.connectivity, self.coordset = connectivity, coordset
         self.owned = own_cells, own_vertices  # Index it by `on_vertices`.
         self.cover = int.from_bytes(tiles.tobytes(), "little")
-        *self.bounds, self._scale, self.has_copies = frame.tolist()  # Those may be on any rank.
+        *self.bounds, self._scale, self.overlaps = frame.tolist()  # Those may be on any rank.
         self.made: dict[Hashable, Any] = {}  # what serves every question
         self._kept: dict[Hashable, tuple[Any, int]] = {}  # with each one's bytes, and the latest used last
         self._kept_bytes = 0
@@ -94,8 +94,8 @@ class Topology:
                 self._kept_bytes -= self._kept.pop(next(iter(self._kept)))[1]
         return made
 
-    def marked(self, has_copies: bool) -> Topology:
-        return Topology(*[*self.columns[:-1], np.append(self.columns[-1][:-1], has_copies)])
+    def marked(self, overlaps: bool) -> Topology:
+        return Topology(*[*self.columns[:-1], np.append(self.columns[-1][:-1], overlaps)])
 
     def rim(self) -> np.ndarray:
         """The rows of its own cells that touch the outline of them all."""

@@ -88,7 +88,7 @@ def _by_axis(what: str, given: Any, axes: int) -> dict[str, Any]:
 
 
 def _edges(name: str, given: Any) -> np.ndarray:
-    edges = np.array(given, np.float64)
+    edges = np.array(np.where(given.mask, np.nan, given) if np.ma.is_masked(given) else given, np.float64)
     if edges.ndim > 1:
         raise UsageError(
             f"the coordset's {name} has shape {edges.shape}, and a mesh of boxes takes one row of edges for each axis. "

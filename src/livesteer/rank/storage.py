@@ -57,9 +57,13 @@ def checked_patches(patches: Any, dtype: np.dtype, unit: str, rows: np.ndarray |
     return patches
 
 
+def shares_cells(shape: tuple[int, ...], strides: tuple[int, ...]) -> bool:
+    return 0 in strides and 0 not in shape and any(n > 1 and not by for n, by in zip(shape, strides, strict=True))
+
+
 def is_writable(values: Any, used_rows: Callable[[], np.ndarray]) -> bool:
     if isinstance(values, np.ndarray):
-        return values.flags.writeable
+        return values.flags.writeable and not shares_cells(values.shape, values.strides)
     if isinstance(values, Remote):
         return values.is_writable
     return all([values[row].flags.writeable for row in used_rows().tolist()])

@@ -9,6 +9,7 @@ import numpy as np
 
 from livesteer._native import without_traps
 from livesteer.budget import clock
+from livesteer.model import crs
 from livesteer.model.blueprint import topology_of
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import CellsPart
@@ -18,6 +19,20 @@ from livesteer.rank.fielded import Fielded
 from livesteer.rank.steerable import Frames
 
 _AUDIT_S, _AUDIT_SHARE = 2.0, 0.002  # A mesh that keeps changing is audited no more often, and for no more of the time.
+
+
+def _check_seam(spec: ObjectSpec, topology: Topology, origin: int) -> None:
+    """On a globe, a cell that goes over half way round was meant to go the other way."""
+    left, bottom, right, top = topology.bounds
+    if right - left <= 180 or max(top, -bottom) > 91 or not len(topology.connectivity):
+        return
+    widths = np.ptp(topology.coordset[:, 0].take(topology.connectivity.T), axis=0)
+    if widths.max() > 180 and crs.globe_of(spec):  # in this order, since that may load PROJ
+        corners = topology.coordset[topology.connectivity[widths.argmax()]].tolist()
+        raise ValueError(
+            f"cell {widths.argmax() + origin}, with corners {corners}, crosses the seam of the map. Give it vertices "
+            "of its own on one side, such as 181 for -179, and widen the domain"
+        )
 
 
 class Unstructured(Fielded):
@@ -56,28 +71,29 @@ class Unstructured(Fielded):
                     raise ValueError("give vertex_ghost, which flags the vertices that other ranks own")
             flags = [False if it is None else it for it in (ghost, vertex_ghost)]
             topology = without_traps(topology_of, (self.spec.domain, coordset, connectivity, sizes, *flags, origin))
+            _check_seam(self.spec, topology, origin)
         except (ValueError, TypeError) as error:
             raise UsageError(f"cannot describe the cells of {name} on rank {self._rank}: {error}") from error
         self._is_audited = False
-        self._adopt(topology, self.topology.has_copies)
+        self._adopt(topology, self.topology.overlaps)
         self._publisher.binding_s += thread_time() - started
 
     @property
     def is_audit_due(self) -> bool:
         return not self._is_audited and clock.now_s() >= self._audit_at_s
 
-    def note_audit(self, finder: int, copy: str, took_s: float | None) -> None:
-        """`copy` names a cell that has two owners, if any has. `took_s` is None if no rank has cells yet."""
+    def note_audit(self, finder: int, fault: str, took_s: float | None) -> None:
+        """`fault` names a cell that overlaps another, if any does. `took_s` is None if no rank has cells yet."""
         self._is_audited = True
         self._audit_at_s = 0 if took_s is None else clock.now_s() + max(_AUDIT_S, took_s / _AUDIT_SHARE)
-        if bool(copy) != self.topology.has_copies:
-            self._adopt(self.topology, bool(copy))
-        if self._rank == finder or not copy:
+        if bool(fault) != self.topology.overlaps:
+            self._adopt(self.topology, bool(fault))
+        if self._rank == finder or not fault:
             name = self.spec.name
-            self._publisher.report(f"{name}'s ghosts", copy and f"in {name}, {copy}; mark one as a ghost")
+            self._publisher.report(f"{name}'s cells", fault and f"in {name}, {fault}")
 
-    def _adopt(self, topology: Topology, has_copies: bool) -> None:
-        self.topology = topology.marked(has_copies)
+    def _adopt(self, topology: Topology, overlaps: bool) -> None:
+        self.topology = topology.marked(overlaps)
         self._set_table(self.topology)
 
     def part(self) -> CellsPart:

@@ -77,6 +77,8 @@ class _OverCells(reductions.OverCells):
         (field, where), on_vertices, region = args["sources"], args["on_vertices"], args["region"]
         how, tallies = (on_vertices, not self.sign, args["globe"] and tuple(args["globe"])), []
         for part in pieces.within(int.from_bytes(args["tiles"], "little"), how):
+            if part.topology.overlaps and not self.sign:
+                raise BadRequest(f"cells of {pieces.spec.name} overlap, and would count twice; the status names one")
             choose = partial(_choose, part.topology, region, *how)
             rows, positions, keep, weights = part.topology.kept((codec.encode(region), *how), choose)
             if not len(keep):

@@ -62,6 +62,8 @@ def masked(values: np.ndarray, missing: np.ndarray | None) -> dict[str, Any]:
 def several_points(spec: ObjectSpec, at: Any) -> list[list[float]] | None:
     """The checked points, if `at` is a list of them."""
     if not (at.ndim > 1 if type(at) is np.ndarray else type(at) in _LISTS and at and type(at[0]) in _LISTS):
+        if spec.is_row and type(at) in _LISTS and np.ravel(np.array(at, object))[1:].tolist() not in ([], [0]):
+            raise BadRequest(f"{spec.name} is 1-D, so a point is one number; give several as [[x0], [x1]]")
         return None
     if not 0 < len(at) <= POINTS_MAX:
         raise BadRequest(f"at may have 1 to {POINTS_MAX} points, not {len(at)}")

@@ -19,8 +19,9 @@ from livesteer.rank.device.recipes import IN_C
 from livesteer.rank.live import LiveMesh
 from livesteer.rank.objects import Mesh
 from livesteer.rank.publisher import Publisher
+from livesteer.rank.storage import is_writable
 from livesteer.views import batch
-from tests.rank.device.libraries import LIBRARIES, treat_as_devices
+from tests.rank.device.libraries import LIBRARIES, OnlyDLPack, treat_as_devices
 from tests.views.meshes import carried
 
 POLYGON = {"type": "Polygon", "coordinates": [[[0.1, 0.1], [7.9, 0.2], [7.7, 3.9], [0.3, 3.5], [0.1, 0.1]]]}
@@ -304,3 +305,13 @@ def test_a_probe_of_triangles_fetches_only_its_cell(library, fetched, associatio
         answers = batch.answer(batch.pack(1, "bay", path, plan), lambda _: pieces)
         assert batch.finish(bay.spec, path, plan, batch.split([answers])[1], whole=True)["value"] == 3
         assert fetched[-1] == cells
+
+
+def test_a_write_to_an_array_whose_cells_share_memory_is_refused():
+    row = np.lib.stride_tricks.as_strided(np.zeros(4), (4, 4), (0, 8))
+    mesh = livesteer.attach().mesh("sea", domain=(0, 0, 4, 4), cells=(4, 4), fields={"u": ""})
+    mesh.set_layout(0, (0, 0), (4, 4))
+    mesh["u"] = lambda: OnlyDLPack(row)
+    with pytest.raises(UsageError, match="is broadcast"):
+        mesh.check_writable("u")
+    assert not is_writable(row, None) and is_writable(row[:1], None)

@@ -177,7 +177,7 @@ class Trace {
   constructor({ spec, id, at, field, flux }) {
     this.source = { object: spec.name, id, at, field: field || undefined, flux };
     field ||= flux ? "discharge" : keepsSeries(spec) ? null : Object.keys(spec.fields)[0];
-    Object.assign(this, { spec, id, field, flux, place: at, at });
+    Object.assign(this, { spec, id, field, flux, place: at && spec.is_row ? [at[0], 0] : at, at });
     this.key = flux ? encode(this.source) : this.name;
   }
 

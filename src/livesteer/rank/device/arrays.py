@@ -14,6 +14,7 @@ from livesteer.model.remote import SUMMARY, Reduction, Remote
 from livesteer.rank.binding import COPY, Binding, Unusable
 from livesteer.rank.device.libraries import adopt, is_foreign
 from livesteer.rank.device.reducing import summarise
+from livesteer.rank.storage import shares_cells
 
 _LOST = "has a setter after which its getter does not give the new values, so a write would not reach the solver"
 _FETCHED_CELLS_MAX = 12288  # Kernels fetch so many in one transfer, which is quicker than reducing them on a device.
@@ -48,17 +49,20 @@ class DeviceArrays(Remote):
                 if library is not self.library or getattr(array, "device", None) != getattr(first, "device", None):
                     raise Unusable("has patches of several libraries or devices")
                 if (held := library.dtype(array)) != dtype.name:
-                    raise Unusable(f"holds {held}, and is declared as {dtype}; declare it as Field(dtype={held!r})")
+                    cure = f"declare it as Field(dtype={held!r})" if hasattr(np, held) else "convert it as it is read"
+                    raise Unusable(f"holds {held}, and is declared as {dtype}; {cure}")
             self.library.wait(first)
+            if is_on_host := self.library.is_on_host(first):
+                self.library.download(first)
         except Unusable:
             raise
-        except Exception as error:  # such as an array that the solver has donated
+        except Exception as error:  # such as a sparse array, or one that the solver has donated
             raise Unusable(f"is in an array that can't be read: {error!r}") from error
         self._is_lone = not is_listed and first.ndim == lone_ndim
         shapes = tuple([(0,) if it is None else self._shape_of(it) for it in self._arrays])
         super().__init__(dtype, shapes if is_listed else (1,) * self._is_lone + shapes[0], is_listed)
         self.is_writable = self.library.is_mutable or binding.setter is not None
-        if self.library.is_on_host(first):
+        if is_on_host:
             self.fetch()
 
     def __getitem__(self, index: Any) -> np.ndarray:
@@ -78,6 +82,9 @@ class DeviceArrays(Remote):
     def check_writable(self) -> None:
         if not self._binding.setter and not self.is_at(self._binding.ask()):
             raise Unusable(COPY)
+        for array in [it for it in self._arrays if it is not None and self.library.is_mutable]:
+            if shares_cells(array.shape, self.library.address(array)[1]):
+                raise Unusable("is broadcast, so a write to one cell would change others; declare writable=False")
 
     def as_given(self) -> Any:
         arrays: list[Any] = [it if it is None or self._lone_ndim != 1 else it[..., None, :] for it in self._arrays]

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
 from functools import cache
 from importlib import import_module
@@ -14,6 +14,7 @@ import numpy as np
 from livesteer.rank.binding import Unusable
 
 _DLPACK_CPU = 1
+Address = tuple[int, tuple[int, ...]]  # of the first cell, and the strides
 
 
 class Library:
@@ -32,7 +33,7 @@ class Library:
         """Whether `download` costs nothing, so that kernels may as well read it in place."""
         return True
 
-    def address(self, array: Any) -> Hashable:
+    def address(self, array: Any) -> Address:
         raise NotImplementedError
 
     def wait(self, array: Any) -> None:
@@ -87,7 +88,7 @@ class CuPy(Library):
     def is_on_host(self, array: Any) -> bool:
         return False
 
-    def address(self, array: Any) -> Hashable:
+    def address(self, array: Any) -> Address:
         return array.data.ptr, array.strides
 
     def wait(self, array: Any) -> None:
@@ -115,7 +116,7 @@ class Torch(Library):
     def is_on_host(self, array: Any) -> bool:
         return array.is_cpu
 
-    def address(self, array: Any) -> Hashable:
+    def address(self, array: Any) -> Address:
         return array.data_ptr(), array.stride()
 
     def wait(self, array: Any) -> None:
@@ -217,5 +218,5 @@ class _Borrowed(Library):
 
     is_mutable = True
 
-    def address(self, array: Any) -> Hashable:
+    def address(self, array: Any) -> Address:
         return array.ctypes.data, array.strides
