@@ -3,6 +3,7 @@
 All ranks but the slowest wait in the reduction, and mostly the same ones from step to step. That wait is their core's
 slack, and what the agent takes within it delays nobody. So it runs on the core that has most slack left in this
 step, and so takes a little from each in turn, since the step waits only for the core that is furthest overdrawn.
+Where ranks share cores, it sends while they swap halos, and no core has slack for that.
 
 A transfer wants far more than the slack, so its threads take the same from every core that has ranks.
 """
@@ -14,7 +15,7 @@ import os
 from collections.abc import Iterable
 from time import monotonic
 
-_VISIT_S = 1e-3  # a move takes a tenth of this, so shorter visits cost more than they spread
+_VISIT_S = 5e-4  # a move takes a fifth of this, so shorter visits cost more than they spread
 
 
 class Slack:
@@ -49,7 +50,7 @@ class Slack:
 
     def deal(self, core: int, cpu_s: float, cores: frozenset[int], visit_s: float) -> None:
         """Count a transfer's time, and keep the calling thread on the core whose turn it is."""
-        self._turns += min(cpu_s / max(visit_s, _VISIT_S / 4), 1.0)
+        self._turns += min(cpu_s / max(visit_s, _VISIT_S / 2), 1.0)
         usable = sorted(cores & self._slack_s.keys())
         if usable and (due := usable[int(self._turns) % len(usable)]) != core:
             move([due])

@@ -17,7 +17,7 @@ Once a period they also vote what the time went on, which only divides that tota
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -95,9 +95,12 @@ class Sensor(Sums):
         """A step of the last period, less the waits for other ranks that the library can see."""
         return max(self._step_s - self._step_slack_s * waits_in_ballots, 0.0)
 
-    def peek(self) -> tuple[float, float]:
-        """The time since `begin`, by `held_s` and `cpu_s`."""
-        return clock.held_s() - self._began_s, clock.cpu_s() - self._began_cpu_s
+    def wait_for_ballot(self, wait: Callable[[], object]) -> None:
+        """Outside any timed call, but perhaps within a quick one."""
+        began_s = clock.held_s()
+        wait()
+        self._drift_s += clock.held_s() - began_s
+        self._aside_until = clock.now_s()
 
     @contextmanager
     def aside(self, kind: int) -> Iterator[None]:

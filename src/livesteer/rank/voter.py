@@ -239,9 +239,7 @@ class Voter(Votes):
                 self._writer.ints[VOTING] = 1
             sensor, began = self._sensor, clock.now_s()
             if not self._request.Test():
-                with sensor.aside(UPKEEP):
-                    self._request.Wait()
-                    sensor.note_wait(*sensor.peek())
+                sensor.wait_for_ballot(self._request.Wait)
             self._request = None
             self.under_way = False
             self.count(False)
