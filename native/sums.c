@@ -5,7 +5,7 @@
 #define ROW_WORDS 8
 #define CORES 512
 enum { RANKS, AGENT };
-enum { ELSEWHERE, LEFT_AT = 4, LONGEST_CALLS };
+enum { ELSEWHERE, LEFT_AT = 5, LONGEST_CALLS };
 enum { COMMANDS = 1, OWN_KINDS = 6 };
 
 static int read_clock(Sums *it, PyObject *name, double *reading) {

@@ -110,7 +110,7 @@ def test_the_rate_rises_by_at_most_double_in_a_period_and_falls_in_proportion():
 
 
 @seeded
-@given(st.sampled_from(["commands", "background", "copies"]), st.floats(0.02, 5))
+@given(st.sampled_from(["commands", "views", "transfers", "copies"]), st.floats(0.02, 5))
 def test_one_regrid_or_slow_view_takes_nothing_from_modest_queries(kind, cost_s):
     run = Run()
     run.run(10, 0.02)
@@ -142,9 +142,24 @@ def test_floods_of_all_three_kinds_fit_the_budget_together_and_each_is_served():
     for _ in range(100):
         heard = run.heard
         commands_s, background_s = PERIOD_S * heard.command_rate, PERIOD_S * heard.pace
-        added, _ = run.period(10.0, Signals(pressed=True), commands=commands_s, background=background_s)
+        added, _ = run.period(10.0, Signals(pressed=True), commands=commands_s, transfers=background_s)
     recent = run.controller.recent
     assert added < 0.92 * BUDGET and min(recent.quick, recent.commands, recent.background) > 0.005
+
+
+@pytest.mark.parametrize("nodes", [1, 16, 128])
+def test_a_gather_whose_nodes_each_hold_up_other_steps_is_held_to_its_part(nodes):
+    run, added = Run(), 0.0
+    for _ in range(60):
+        added, served = run.period(0.03, Signals(pressed=True), transfers=nodes * PERIOD_S * run.heard.pace)
+    assert 0.8 * BUDGET < added < 0.92 * BUDGET and served == 1
+
+
+def test_slow_views_never_stop_a_gather():
+    run = Run()
+    for _ in range(60):
+        run.period(0.0, Signals(pressed=True), views=PERIOD_S * BUDGET, transfers=PERIOD_S * run.heard.pace)
+    assert run.heard.pace > BUDGET / 6
 
 
 def test_a_new_budget_moves_every_rate_at_once():

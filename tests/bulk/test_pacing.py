@@ -53,14 +53,14 @@ def test_a_long_pause_buys_a_gather_no_burst_and_the_ranks_hear_that_it_waits(tm
     sender = Sender(tmp_path, monkeypatch, shared=True)
     spent_s = sender.send(2)
     assert 0.04 * 2 < spent_s < 0.04 * 2.6
-    assert sender.board.cores[cores.THREADS] == pytest.approx(spent_s)
+    assert sender.board.cores[cores.TRANSFERS] == pytest.approx(spent_s)
     assert sender.board.floats[board.PRESSED_UNTIL] > sender.now
 
 
 def test_on_a_core_of_its_own_only_a_small_part_of_its_time_counts(tmp_path, monkeypatch):
     sender = Sender(tmp_path, monkeypatch, shared=False)
     assert sender.send(2) == pytest.approx(2, rel=0.01)
-    assert sender.board.cores[cores.THREADS] == pytest.approx(2 * SPARE_SHARE, rel=0.01)
+    assert sender.board.cores[cores.TRANSFERS] == pytest.approx(2 * SPARE_SHARE, rel=0.01)
 
 
 def test_a_commands_array_does_not_wait_for_a_gather(tmp_path, monkeypatch):

@@ -45,7 +45,7 @@ def test_with_no_slack_it_takes_turns_and_the_step_loses_one_cores_share(monkeyp
 
 def test_it_moves_only_once_it_has_taken_enough_to_be_worth_a_move(monkeypatch):
     machine = Machine(monkeypatch, [])
-    assert machine.step(12, 2.6e-4)[0] == [0] * 4 + [1] * 4 + [2] * 4
+    assert machine.step(12, 1.3e-4)[0] == [0] * 4 + [1] * 4 + [2] * 4
 
 
 def test_work_beyond_all_slack_is_spread_evenly(monkeypatch):

@@ -16,7 +16,7 @@ from livesteer.agent.cores import Cores, ranks_in
 from livesteer.agent.ranks import NodeRanks
 from livesteer.agent.slack import Slack, move
 from livesteer.budget import clock, cores
-from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, REPORTS, THREADS
+from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, REPORTS, TRANSFERS, VIEWS
 from livesteer.budget.rhythm import PERIOD_S
 from livesteer.frames import board, life, outbox
 from livesteer.frames.reader import RankReader
@@ -102,11 +102,11 @@ class Meter:
 
     def charge_view(self) -> None:
         """From the thread of a slow view."""
-        self.charge(THREADS)
+        self.charge(VIEWS)
 
     def charge_bulk(self, upload: bool) -> None:
         """From the thread of a transfer. Later commands wait for an upload, so that never waits for a gather."""
-        cost_s = self.charge(THREADS, evenly=True)
+        cost_s = self.charge(TRANSFERS, evenly=True)
         if slack := self._slack:
             cost_s /= slack.count_among(self._ranks_cores)
         if self._pay():

@@ -28,6 +28,7 @@ COMMANDS_TARGET = 0.8  # at most, for a storm of commands, since their reduction
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
 COMMANDS_FLOOR = 1 / 3  # of what is left
 BACKGROUND_FLOOR = 1 / 6
+_BULK_FLOOR = 0.25  # of what threads may take, so that slow views never stop a gather
 RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
 RECENT_S = 4.0  # shares are means over about this long
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
@@ -103,42 +104,41 @@ class Controller:
         quick_aim += self._balance(reading, quick_aim, own_s, budget)
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
-        threads_load = reading.spent.background / own_s / threads_aim
+        bulk_aim = max(threads_aim - recent.views, _BULK_FLOOR * threads_aim)
+        bulk_load = reading.spent.transfers / own_s / bulk_aim
         pressure = (fixed + quick_load * quick_aim) / (target - left + quick_aim)
         self.pressure += (min(pressure, _FALL_MAX) - self.pressure) * min(elapsed_s / RESPONSE_S, 0.5)
-        if recent.quick < quick_aim and quick_load < _BURST_MAX:  # a burst that the last few seconds have room for
-            quick_load = min(quick_load, 1.0)
         self._admitted_s = kept * self._admitted_s + reading.admitted_s
         self._answering_s = kept * self._answering_s + reading.spent.quick * bool(reading.spent.answers)
         scale = budget / before.budget
-        ranks_answer = self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick
-        if ranks_answer and self.savings < 0:
-            rate = min(self._rate_that_fits(quick_aim), 2 * scale * before.rate)
-        elif ranks_answer:  # Where boundaries have a fixed cost, more fits than a light load's mean cost suggests.
-            most = (
-                RESTING_RATE * budget * _RANGE
-                if signals.short
-                else max(RESTING_RATE * budget, self._rate_that_fits(quick_aim))
-            )
-            rate = min(scale * before.rate * (1 + self.savings), most)
-        else:
-            if signals.short:  # gateways hear of a cut late and have savings, so it has yet to show
-                quick_load = max(quick_load * self._last_cut, min(quick_load, 1.0))
-            rate = follow(scale * before.rate, RESTING_RATE * budget, quick_load, elapsed_s, signals.short)
-        rate = max(rate, RESTING_RATE * budget / _RANGE)
-        self._last_cut = min(rate / (scale * before.rate), 1.0)
-        pace = follow(scale * before.pace, threads_aim, threads_load, elapsed_s, signals.pressed)
         self.allowance = Allowance(
             period=before.period + 1,
             budget=budget,
-            rate=rate,
+            rate=self._next_rate(scale * before.rate, RESTING_RATE * budget, quick_aim, quick_load, reading),
             shares=recent.shown,
             command_rate=command_rate,
             background_rate=background_rate,
             clock_s=before.clock_s + elapsed_s,
             commands_s=before.commands_s + reading.spent.commands,
-            pace=max(pace, threads_aim / _FALL_MAX),  # slow views are in threads too, and must not stop gathers
+            pace=follow(scale * before.pace, bulk_aim, bulk_load, elapsed_s, signals.pressed),
         )
+
+    def _next_rate(self, before: float, resting: float, aim: float, load: float, reading: Reading) -> float:
+        short = reading.signals.short
+        if not (self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick):
+            if self.recent.quick < aim and load < _BURST_MAX:  # a burst that the last few seconds have room for
+                load = min(load, 1.0)
+            if short:  # gateways hear of a cut late and have savings, so it has yet to show
+                load = max(load * self._last_cut, min(load, 1.0))
+            rate = follow(before, resting, load, reading.elapsed_s, short)
+        elif self.savings < 0:
+            rate = min(self._rate_that_fits(aim), 2 * before)
+        else:  # Where boundaries have a fixed cost, more fits than a light load's mean cost suggests.
+            most = resting * _RANGE if short else max(resting, self._rate_that_fits(aim))
+            rate = min(before * (1 + self.savings), most)
+        rate = max(rate, resting / _RANGE)
+        self._last_cut = min(rate / before, 1.0)
+        return rate
 
     def _balance(self, reading: Reading, aim: float, own_s: float, budget: float) -> float:
         """By how much queries may now pass their aim. They pay back what they were let in beyond it, but no hiccup."""

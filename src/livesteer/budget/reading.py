@@ -15,7 +15,8 @@ class Spent(NamedTuple):
     answers: float = 0.0  # the ranks' own
     orders: float = 0.0  # tracks, records and alarms
     agents: float = 0.0  # their quick answers, and sending those of the ranks
-    background: float = 0.0  # their threads: slow views, gathers and uploads
+    views: float = 0.0  # their slow ones
+    transfers: float = 0.0  # their gathers and uploads
     reports: float = 0.0  # their reports, beats and staging of commands
 
     @property
@@ -27,6 +28,11 @@ class Spent(NamedTuple):
     def quick(self) -> float:
         """The part that follows the rate of queries."""
         return self.answers + self.agents
+
+    @property
+    def background(self) -> float:
+        """The part that is in the agents' threads."""
+        return self.views + self.transfers
 
     @property
     def shown(self) -> tuple[float, ...]:

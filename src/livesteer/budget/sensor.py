@@ -74,7 +74,7 @@ class Sensor(Sums):
         self.cast_at = self.left_at = clock.now_s()  # when it entered its last ballot's reduction, and left it
         self.busy_from = self.left_at  # when its node did
         self._core = clock.core()
-        self._period_seen = [0.0] * 3  # the agent's totals by what they were for, as the period began
+        self._period_seen = [0.0] * (REPORTS + 1 - QUERIES)  # the agent's totals by purpose, as the period began
         self._queued_s = 0.0  # the kernel's count, as it began
         self._felt = 1.0  # the part of others' work on its core for which it had to wait, in the last period
         self._spent_s: Any = memoryview(bytearray(8 * len(_OWN_KINDS))).cast("d")
