@@ -14,10 +14,12 @@ from mpi4py import MPI
 
 import livesteer
 from livesteer import Param
+from livesteer.rank import orders
 
 options, comm, signals = json.loads(sys.argv[1]), MPI.COMM_WORLD, []
 signal.signal(signal.SIGTERM, lambda *_: signals.append(1))
 home = Path(options["home"])
+orders.SAVERS_WAIT_S = 600 if len(options.get("savers", ())) == comm.size else 0.2
 step, height, saved = pickle.loads((home / options["resume"]).read_bytes()) if "resume" in options else (0, 0.0, None)
 steering = livesteer.attach(comm, resume=saved, replay=options.get("replay"))
 water = steering.mesh("water", domain=(0, 0, comm.size, 1), cells=(64 * comm.size, 64), fields={"level": "m"})
@@ -43,6 +45,10 @@ while not last:
     steering.publish(step, now)
     if "marks" in options:
         (home / f"reached{step}").touch()
+    if "savers" in options and comm.allreduce((home / "save").exists(), MPI.LAND) and step % 50 == 0:
+        state = steering.checkpoint() if comm.rank in options["savers"] else None
+        if comm.rank == options["savers"][0]:
+            (home / f"saved{step}").write_bytes(pickle.dumps((step, level[0, 0], state)))
 
 steering.close()
 (height,) = set(comm.allgather(level[0, 0]))

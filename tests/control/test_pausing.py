@@ -57,6 +57,19 @@ def test_a_paused_run_answers_applies_and_advances_and_its_replay_does_not_wait(
         assert cluster.wait_simulation() == last
 
 
+def test_a_resumed_run_takes_commands_while_it_is_paused(tmp_path):
+    with cluster_of(tmp_path) as cluster:
+        ended = cluster.end_simulation()["steps"]
+        cluster.start_command(basin(tmp_path, resume=f"step{ended}"), ranks=2)
+        with cluster.connect(timeout=60) as run:
+            wait_until(lambda: (run.status().step or 0) > ended)
+            step = run.pause().wait().step
+            assert run["sea"].set(tide=2.0).wait().step == run.advance(3).wait().step == step
+            assert run.proceed().wait().step == step + 3
+        last = cluster.end_simulation()
+        assert replayed(cluster, tmp_path, last["steps"]) == last
+
+
 def test_a_pause_is_no_stall_and_ends_by_itself_while_all_steering_is_frozen(tmp_path):
     with cluster_of(tmp_path, marks=True) as cluster:
         with cluster.connect(timeout=60) as run:

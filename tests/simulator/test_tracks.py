@@ -203,7 +203,7 @@ class Tracking(Trial):
 
 
 def test_every_whole_reply_is_exact_among_random_faults(monkeypatch):
-    monkeypatch.setattr(OrdersPace, "affords", lambda _: True)  # Some shapes' reductions would make ranks skip steps.
+    monkeypatch.setattr(OrdersPace, "affords", lambda _, duties: duties)  # Some shapes would leave steps out.
     checked = resumed = 0
     for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
         print("seed", seed)

@@ -396,7 +396,7 @@ class Run:
     ) -> Reply:
         """As an object's `tracked`."""
         how = {"stride": stride, "timeout": timeout, "allow_partial": allow_partial, "last_kept": last_kept}
-        if object and object not in self._inner.known:
+        if object and object not in self._inner.known and self.status(timeout=timeout).state != "waiting":
             self.objects(timeout)
         return self._worker.call(self._inner.tracked, object, name, **how)
 

@@ -42,7 +42,8 @@ async def read(
     result = first.result
     del result["rows"], result["shape"]
     result.setdefault("when", result["value"] if result["how"] == "first" else None)
-    spec = specs.get(result["object"]) or ObjectSpec(result["object"], "mesh")
+    space = result.pop("space")
+    spec = specs.get(result["object"]) or ObjectSpec(result["object"], "mesh", **space)
     return Reply(first, spec, api.TRACKED, {"field": result["name"], "axis": result.get("axis", "z")})
 
 

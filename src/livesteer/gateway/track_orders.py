@@ -43,6 +43,7 @@ def make(run_state: RunState, call: api.Call) -> Command:
     args["unit"] = formula.field.unit if args["how"] in ("max", "min") else spec.time_unit
     args |= {"extent": plan.args["frame"], "form": windows.form_of(spec)}
     args |= {"reads": list(formula.stored), "calls": list(formula.calls)}
+    args["space"] = {it: getattr(spec, it) for it in ("domain", "crs", "unit", "time_unit")}  # for when no rank is left
     units = {it: spec.fields[it].unit for it in formula.stored} | {COORDINATES: spec.unit}
 
     samples, others = math.prod(args["shape"]), run_state.expected_orders().of(TRACK)

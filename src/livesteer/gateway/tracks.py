@@ -58,7 +58,7 @@ class Tracks:
         elif query.last_kept and (run_state.stuck or not run_state.is_current):
             sheet = await self._from_store(asked.name, Unavailable(_NO_COPY), last_kept=True)
         else:
-            sheet = await self._newest(caller, query, asked.name, deadline)
+            sheet = await self._final(asked.name) or await self._newest(caller, query, asked.name, deadline)
         if asked.object not in ("", sheet.order.object):
             raise BadRequest(f"the track {asked.name!r} is of {sheet.order.object}, not of {brief(asked.object)}")
         self._hold(sheet)
@@ -99,6 +99,11 @@ class Tracks:
             return await self.fetch(caller, order, seen, deadline)
         names = ", ".join([it.name for it in run_state.orders.of(TRACK)]) or "none"
         return await self._from_store(name, BadRequest(f"there is no track {brief(name)}; the run has {names}"))
+
+    async def _final(self, name: str) -> Sheet | None:
+        """The copy from the run's last step, if that run's ranks are gone."""
+        sheet = await self.stored(name) if self.stored and not self._run_state.is_current else None
+        return sheet if sheet and sheet.ended and sheet.attempt >= self._run_state.newest_attempt else None
 
     async def _from_store(self, name: str, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
         sheet = await self.stored(name) if self.stored else None

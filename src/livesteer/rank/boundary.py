@@ -220,9 +220,10 @@ class Boundary:
             short, alone = self._reduces and self._skips > 0, not (self._reduces or voter.under_way)
             voter.part(parting.SAVING, 0.0, short, alone)
 
-    @property
     def saves_together(self) -> bool:
+        """Call it once for each checkpoint."""
         commands = self._commands
+        self._duties.find_savers(commands.step)
         return commands.saves_together or (self._duties.saves_together and commands.may_meet)
 
     def save_duties(self) -> dict[str, bytes]:

@@ -386,12 +386,17 @@ class Commands:
             return repeats.is_due(self._step, self._closing) and not self._waits_for_publish()
         if ledger.applied >= last:
             return False
-        if self._attempt > 1 and self._step + self._draining > self._held_until:  # the first can't be behind a client
+        if self._attempt > 1 and self._unseen_step > self._held_until:  # the first can't be behind a client
             self._held_until = repeats.held_until(ledger.pending[0])
         return self._is_past(self._held_until)
 
+    @property
+    def _unseen_step(self) -> int:
+        """The first that no client can have seen. They see this one while the run stands or ends."""
+        return self._step + (self._draining or self.pauses.standing)
+
     def _is_past(self, held_until: float) -> bool:
-        return self._step + self._draining > max(held_until, self._repeated_at, self._repeats.acted_step)
+        return self._unseen_step > max(held_until, self._repeated_at, self._repeats.acted_step)
 
     def _has_come_to_skip(self, last: int) -> bool:
         """Passing the entry saves its skip for good. So it waits for its own turn, or until it holds up another."""

@@ -8,7 +8,7 @@ import numpy as np
 
 from livesteer.model.orders import Orders
 from livesteer.rank.catalogue import Objects
-from livesteer.rank.comm import Communicator
+from livesteer.rank.comm import Communicator, have_all_come
 from livesteer.rank.duties import Duty, Mark, PiecesOf
 from livesteer.rank.node import Node
 from livesteer.rank.recording import Recording
@@ -16,6 +16,7 @@ from livesteer.rank.tracks import Tracks
 
 _ALONE = "alone"  # marks a checkpoint that the ranks did not take together
 _COMPARE_STEPS = 64
+SAVERS_WAIT_S = 10.0
 
 DUTIES: list[type[Duty]] = [Recording, Tracks]
 
@@ -32,6 +33,8 @@ class Duties:
         self._comm = comm
         self._saves = 0
         self._saves_alone = _ALONE in saved  # The solver has been seen to take checkpoints on only some ranks.
+        self._knows_savers = self._saves_alone or not hasattr(comm, "post_message")  # or has no way to find out
+        self._came_alone = False  # Unlike those, this may differ between ranks.
         self._last_saved: dict[str, bytes] | None = None  # once the run has ended
         self.follow()
 
@@ -40,14 +43,24 @@ class Duties:
 
     @property
     def saves_together(self) -> bool:
+        return self._would_meet and not self._came_alone
+
+    @property
+    def _would_meet(self) -> bool:
         return self._last_saved is None and not self._saves_alone and any([it.saves_together for it in self._all])
+
+    def find_savers(self, step: int) -> None:
+        """Before a checkpoint. The solver may take its first on only some ranks, which must not wait for ever."""
+        if self.saves_together and not self._knows_savers:
+            self._knows_savers = have_all_come(self._comm, step, SAVERS_WAIT_S)
+            self._came_alone = not self._knows_savers
 
     def follow(self) -> None:
         """Call it when the orders may have changed."""
         if self._revision != self._orders.revision:
-            together = self.saves_together
+            together = self._would_meet
             self.busy = sorted([it for it in self._all if it.follow()], key=Duty.cost_us)
-            if self.saves_together and not together:
+            if self._would_meet and not together:
                 self._compare_saves()
             self._revision = self._orders.revision
             self._objects.list_orders(self._orders)
@@ -60,7 +73,7 @@ class Duties:
         self._step = mark[0]
         news = [it.serve(mark, pieces_of if at < afforded else None, node) for at, it in enumerate(self.busy)]
         self._orders.published += 1
-        if self._saves_alone and not self._orders.published % _COMPARE_STEPS:  # A resumed solver may have been mended.
+        if not self._orders.published % _COMPARE_STEPS and self._doubts_savers():
             self._compare_saves()
         self.follow()
         self.looking = any([it.looks() for it in self.busy])
@@ -86,10 +99,16 @@ class Duties:
         saving = [it for it in self._all if self.saves_together or not it.saves_together]
         return self._save(saving, step) | (self._last_saved or {}) | ({_ALONE: b""} if self._saves_alone else {})
 
+    def _doubts_savers(self) -> bool:
+        """A resumed solver that had saved alone may have been mended."""
+        return self._saves_alone or (self._would_meet and not self._knows_savers)
+
     def _compare_saves(self) -> None:
         self._comm.minimum(saves := np.array([self._saves, -self._saves], float))
         if saves[1]:
             self._saves_alone = bool(saves[0] != -saves[1])
+            self._knows_savers = True
+            self._came_alone = False
 
     def _save(self, duties: list[Duty], step: int) -> dict[str, bytes]:
         for it in duties:

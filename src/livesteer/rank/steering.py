@@ -334,7 +334,7 @@ class Steering:
         self._boundary.catch_up()
         units = {key: it for key, it in self._commands.resumed.units.items() if key in self._saved_values}
         units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
-        if self._boundary.saves_together:
+        if self._boundary.saves_together():
             self._boundary.meet_to_save(self.step)
         return self._commands.checkpoint(values, units, self._boundary.save_duties)
 

@@ -58,7 +58,7 @@ class Sheet(Struct, eq=False):
         left, bottom, right, top = args["extent"]
         right -= (right - left) * (args["shape"][1] % stride / args["shape"][1])
         top -= (top - bottom) * (args["shape"][0] % stride / args["shape"][0])
-        result |= {name: args[name] for name in ("name", "object", "field", "how", "unit")}
+        result |= {name: args[name] for name in ("name", "object", "field", "how", "unit", "space")}
         result |= {name: args[name] for name in ("axis", "offset") if args["offset"] is not None}
         result |= {
             "extent": [left, bottom, right, top],

@@ -77,8 +77,8 @@ contains
     real(c_double), asynchronous :: values(count)
     type(state), pointer :: own
     call c_f_pointer(data, own)
-    if (sends /= 0) call MPI_Isend(values, count, MPI_DOUBLE_PRECISION, rank, 0, own%comm, own%request, post)
-    if (sends == 0) call MPI_Irecv(values, count, MPI_DOUBLE_PRECISION, rank, 0, own%comm, own%request, post)
+    if (sends /= 0) call MPI_Isend(values, count, MPI_DOUBLE_PRECISION, rank, count, own%comm, own%request, post)
+    if (sends == 0) call MPI_Irecv(values, count, MPI_DOUBLE_PRECISION, rank, count, own%comm, own%request, post)
   end function
 
   integer(c_int) function finish(data, wait, done) bind(c, name="livesteer_fortran_finish")

@@ -27,8 +27,8 @@ static inline int livesteer_mpi_start(void *data, double *values, int count) {
 
 static inline int livesteer_mpi_post(void *data, double *values, int count, int rank, int sends) {
     livesteer_mpi_state *state = (livesteer_mpi_state *)data;
-    if (sends) return MPI_Isend(values, count, MPI_DOUBLE, rank, 0, state->comm, &state->request);
-    return MPI_Irecv(values, count, MPI_DOUBLE, rank, 0, state->comm, &state->request);
+    if (sends) return MPI_Isend(values, count, MPI_DOUBLE, rank, count, state->comm, &state->request);
+    return MPI_Irecv(values, count, MPI_DOUBLE, rank, count, state->comm, &state->request);
 }
 
 static inline int livesteer_mpi_finish(void *data, int wait, int *done) {
