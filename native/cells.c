@@ -4,13 +4,17 @@
  * among quadrilaterals repeats its last corner.
  *
  * The index is a packed tree of boxes over the cells in the order of a Hilbert curve. Its size and depth depend only on
- * the number of cells, however the mesh is graded.
+ * the number of cells, however the mesh is graded. A leaf has a sketch of each of its cells, in 16 bits. These settle
+ * nearly all samples, eight cells at a time, so the mesh itself is seldom read.
  */
 #include "cells.h"
 
 #define FAN 8
+#define ALL ((1 << FAN) - 1)
 #define DEPTH_MAX 12
-#define QUEUE 128        /* cells whose memory is asked for together, before any is tested */
+#define QUEUE 128        /* leaves whose memory is asked for together, before any is tested */
+#define AHEAD 16         /* cells whose memory is asked for before it is needed */
+#define TICKS 16000      /* across a leaf's box */
 #define NUDGE 0x1p-40    /* These are shares of the domain's largest coordinate. */
 #define ROUNDED_BY 0x1p-48
 #define SLOPE 0.7548776662466927 /* of the nudge. No mesh generator favours this direction. */
@@ -34,6 +38,11 @@ typedef struct {
 typedef struct {
     float low[2][FAN], high[2][FAN];
 } Node;
+
+/* One corner of each of a leaf's sketches, as y above x. A sketch runs anticlockwise. */
+typedef struct {
+    int32_t at[FAN];
+} Corners;
 
 /* The arrays of one call. */
 typedef struct {
@@ -83,6 +92,11 @@ INLINE Cell cell_of(const Topology *topology, int32_t row) {
     return (Cell){{at[within(corners[0], count)], at[within(corners[1], count)], at[within(corners[2], count)],
                    at[within(last, count)]},
                   last == corners[2] ? 3 : 4};
+}
+
+INLINE void ask_ahead(const Topology *topology, int32_t soon, int32_t later) {
+    __builtin_prefetch(corners_of(topology, later));
+    for (int at = 0; at < 3; at++) __builtin_prefetch(topology->vertices + corners_of(topology, soon)[at]);
 }
 
 INLINE double lower(double a, double b) { return a < b ? a : b; }
@@ -185,8 +199,8 @@ PyObject *py_weigh_cells(PyObject *module, PyObject *args) {
     return let_go(&held, 0);
 }
 
-/* At each vertex, adds a hash of each edge that leaves it anticlockwise round a chosen cell, and takes off one of each that
- * arrives. These cancel except on the rim. */
+/* At each vertex, adds a hash of each edge that leaves it anticlockwise round a chosen cell, and takes off one of
+ * each that arrives. These cancel except on the rim. */
 PyObject *py_sum_edges(PyObject *module, PyObject *args) {
     PyObject *connectivity, *coordset, *choice, *out;
     if (!PyArg_ParseTuple(args, "OOOO", &connectivity, &coordset, &choice, &out)) return NULL;
@@ -297,12 +311,12 @@ static void resample(const Cell *cell, const Array *values, Slots xs, Slots ys, 
         }
     }
     double total = shares[0] + shares[1];
-    if (total) mean = lower(higher((sums[0] + sums[1]) / total, lowest), highest); /* so it keeps to the field's range */
+    if (total) mean = lower(higher((sums[0] + sums[1]) / total, lowest), highest); /* whatever the rounding */
     found[0] = sign ? best : mean, found[1] = total ? sums[1] / total : 0, found[2] = total ? shares[1] / total : 0;
 }
 
-/* For each cell: its mean, or with a sign the number of its extreme element; its mean with zeros beyond the raster; and the
- * share of it that the raster covers. */
+/* For each cell: its mean, or with a sign the number of its extreme element; its mean with zeros beyond the raster;
+ * and the share of it that the raster covers. */
 PyObject *py_resample_cells(PyObject *module, PyObject *args) {
     PyObject *corners, *coordset, *given, *across, *up, *out;
     int sign;
@@ -374,62 +388,116 @@ typedef struct {
     Topology topology;
     Vertex origin;
     double side, scale;
-    const int32_t *order;
+    int32_t *order;
+    Corners *sketches;
     Node *nodes;
     int64_t count, firsts[DEPTH_MAX + 1]; /* each level's first node, from the leaves up */
     int depth;
 } Index;
 
 static Index index_of(Held *held, PyObject *given) {
-    PyObject *connectivity, *coordset, *order, *nodes;
+    PyObject *connectivity, *coordset, *order, *sketches, *nodes;
     Index it = {0};
-    if (!PyArg_ParseTuple(given, "OO(ddd)dOO", &connectivity, &coordset, &it.origin.x, &it.origin.y, &it.side,
-                          &it.scale, &order, &nodes))
+    if (!PyArg_ParseTuple(given, "OO(ddd)dOOO", &connectivity, &coordset, &it.origin.x, &it.origin.y, &it.side,
+                          &it.scale, &order, &sketches, &nodes))
         return it;
     it.topology = topology_of(held, connectivity, coordset);
     it.order = hold(held, order, I4, -1, &it.count);
     if (!PyErr_Occurred() && (!it.count || it.count > least(it.topology.cells, INT32_MAX))) malformed();
     if (PyErr_Occurred()) return it;
-    for (int64_t count = it.count; count > 1 || !it.depth; it.depth++)
+    int64_t leaves = (it.count + FAN - 1) / FAN;
+    it.sketches = hold(held, sketches, I4, leaves * it.topology.width * FAN, NULL);
+    for (int64_t count = leaves; count > 1 || !it.depth; it.depth++)
         it.firsts[it.depth + 1] = it.firsts[it.depth] + (count = (count + FAN - 1) / FAN);
     it.nodes = hold(held, nodes, F4, it.firsts[it.depth] * 4 * FAN, NULL);
     return it;
 }
 
 INLINE int64_t children_of(const Index *index, int level) {
-    return level ? index->firsts[level] - index->firsts[level - 1] : index->count;
+    return level ? index->firsts[level] - index->firsts[level - 1] : (index->count + FAN - 1) / FAN;
 }
 
 /* By which boxes are widened, for points that are only near a cell and for arithmetic in 32 bits. */
 INLINE double margin_of(const Index *index) { return 0x1p-19 + 16 * NUDGE * index->scale / index->side; }
 
-static void fill_box(const Index *index, int level, int64_t child) {
-    Vertex low = {INFINITY, INFINITY}, high = {-INFINITY, -INFINITY};
-    if (!level && child < index->count) {
-        Cell cell = cell_of(&index->topology, index->order[child]);
-        double margin = margin_of(index), density = 1 / index->side;
-        bounds_of(&cell, &low, &high);
-        low = minus(low, index->origin), high = minus(high, index->origin);
-        low = (Vertex){low.x * density - margin, low.y * density - margin};
-        high = (Vertex){high.x * density + margin, high.y * density + margin};
-    } else if (child < children_of(index, level)) {
-        const Node *below = &index->nodes[index->firsts[level - 1] + child];
-        for (int at = 0; at < FAN; at++) {
-            low = (Vertex){lower(low.x, below->low[0][at]), lower(low.y, below->low[1][at])};
-            high = (Vertex){higher(high.x, below->high[0][at]), higher(high.y, below->high[1][at])};
-        }
-    }
+/* How places are counted in a leaf: in ticks from the low corner of its box. */
+typedef struct {
+    Vertex start, pace;
+} Ticks;
+
+INLINE Ticks ticks_of(const Index *index, uint32_t leaf) {
+    const Node *node = &index->nodes[leaf / FAN];
+    Vertex low = {node->low[0][leaf % FAN], node->low[1][leaf % FAN]};
+    Vertex size = minus((Vertex){node->high[0][leaf % FAN], node->high[1][leaf % FAN]}, low);
+    return (Ticks){{index->origin.x + low.x * index->side, index->origin.y + low.y * index->side},
+                   {TICKS / (size.x * index->side), TICKS / (size.y * index->side)}};
+}
+
+INLINE void set_box(const Index *index, int level, int64_t child, Vertex low, Vertex high) {
     Node *node = &index->nodes[index->firsts[level] + child / FAN];
     node->low[0][child % FAN] = low.x, node->low[1][child % FAN] = low.y;
     node->high[0][child % FAN] = high.x, node->high[1][child % FAN] = high.y;
+}
+
+INLINE void widen(Vertex *low, Vertex *high, Vertex from, Vertex to) {
+    *low = (Vertex){lower(low->x, from.x), lower(low->y, from.y)};
+    *high = (Vertex){higher(high->x, to.x), higher(high->y, to.y)};
+}
+
+/* A cell that rounding has bent or flattened is sketched by a triangle round it, and its row is stored inverted. */
+static void fill_leaf(const Index *index, int64_t leaf) {
+    Cell cells[FAN];
+    Vertex low = {INFINITY, INFINITY}, high = {-INFINITY, -INFINITY};
+    int count = least(index->count - leaf * FAN, FAN), width = index->topology.width;
+    int32_t *rows = index->order + leaf * FAN;
+    for (int it = 0; it < count; it++) {
+        cells[it] = cell_of(&index->topology, rows[it]);
+        for (int at = 0; at < 4; at++) widen(&low, &high, cells[it].at[at], cells[it].at[at]);
+    }
+    double margin = margin_of(index), density = 1 / index->side;
+    low = minus(low, index->origin), high = minus(high, index->origin);
+    set_box(index, 0, leaf, (Vertex){low.x * density - margin, low.y * density - margin},
+            (Vertex){high.x * density + margin, high.y * density + margin});
+    Ticks ticks = ticks_of(index, leaf);
+    for (int it = 0; it < count; it++) {
+        Cell cell = cells[it];
+        for (int at = 0; at < 4; at++) {
+            Vertex off = minus(cell.at[at], ticks.start);
+            cell.at[at] = (Vertex){(int)(off.x * ticks.pace.x + 0.5), (int)(off.y * ticks.pace.y + 0.5)};
+        }
+        double area = area_of(&cell);
+        bool is_convex = area != 0;
+        for (int at = 0; cell.sides == 4 && at < 4; at++) is_convex &= area * corner_area(&cell, at) > 0;
+        if (!is_convex) {
+            bounds_of(&cell, &low, &high);
+            Vertex top = {low.x, 2 * high.y - low.y + 1};
+            cell = (Cell){{low, {2 * high.x - low.x + 1, low.y}, top, top}}, area = 1, rows[it] = ~rows[it];
+        }
+        for (int at = 0; at < width; at++) {
+            Corners *corners = index->sketches + leaf * width + (area > 0 ? at : width - 1 - at);
+            corners->at[it] = (int32_t)cell.at[at].y << 16 | (int32_t)cell.at[at].x;
+        }
+    }
 }
 
 PyObject *py_index_cells(PyObject *module, PyObject *args) {
     Held held = {0};
     Index index = index_of(&held, args);
     Py_BEGIN_ALLOW_THREADS;
-    for (int level = 0; index.nodes && level < index.depth; level++)
-        for (int64_t child = 0; child < FAN * children_of(&index, level + 1); child++) fill_box(&index, level, child);
+    for (int64_t leaf = 0; index.nodes && leaf < children_of(&index, 0); leaf++) {
+        for (int64_t at = (leaf + 1) * FAN; at < least((leaf + 2) * FAN, index.count - AHEAD); at++)
+            ask_ahead(&index.topology, index.order[at], index.order[at + AHEAD]);
+        fill_leaf(&index, leaf);
+    }
+    for (int level = 1; index.nodes && level < index.depth; level++)
+        for (int64_t child = 0; child < children_of(&index, level); child++) {
+            const Node *it = &index.nodes[index.firsts[level - 1] + child];
+            Vertex low = {INFINITY, INFINITY}, high = {-INFINITY, -INFINITY};
+            for (int at = 0; at < least(children_of(&index, level - 1) - child * FAN, FAN); at++)
+                widen(&low, &high, (Vertex){it->low[0][at], it->low[1][at]},
+                      (Vertex){it->high[0][at], it->high[1][at]});
+            set_box(&index, level, child, low, high);
+        }
     Py_END_ALLOW_THREADS;
     return let_go(&held, 0);
 }
@@ -445,7 +513,9 @@ typedef struct {
 } Ruler;
 
 typedef struct {
-    int32_t row, first[2], end[2];
+    int32_t leaf, first[2], end[2];
+    float doubt; /* In ticks. A sketch is out by half of one, and the rule for edges reaches a little further. */
+    Ticks ticks;
 } Candidate;
 
 typedef struct {
@@ -470,54 +540,136 @@ static bool is_later(const Topology *topology, const Cell *cell, int32_t other) 
     return a.y > b.y || (a.y == b.y && a.x > b.x);
 }
 
-INLINE void claim(Search *search, const Candidate *it, const Cell *cell, int sides) {
+/* The exact test, for a sample that a cell's sketch leaves in doubt. */
+static __attribute__((noinline, cold)) void claim(Search *search, int32_t row, int32_t i, int32_t j) {
     double nudge = NUDGE * search->index->scale, rounding = ROUNDED_BY * search->index->scale;
-    double area = area_of(cell), sign = copysign(1, area);
-    if (!area) return;
-    for (int32_t j = it->first[1]; j < it->end[1]; j++)
-        for (int32_t i = it->first[0]; i < it->end[0]; i++) {
-            Vertex at = {search->rulers[0].at[i] + nudge, search->rulers[1].at[j] + SLOPE * nudge}, low, high;
-            bool firm = true, near = true;
-            for (int side = 0; side < sides; side++) {
-                Vertex edge = minus(cell->at[(side + 1) % sides], cell->at[side]);
-                double depth = sign * cross(edge, minus(at, cell->at[side]));
-                firm &= depth >= rounding * length(edge), near &= depth >= -2 * nudge * length(edge);
-            }
-            if (!near) continue;
-            int64_t sample = (int64_t)j * search->rulers[0].count + i;
-            uint8_t before = search->claims[sample];
-            if (firm) {
-                search->overlaps += before == FIRM;
-            } else { /* Beyond a sharp corner, a point may be near every side's line and yet far from the cell. */
-                bounds_of(cell, &low, &high);
-                if (higher(higher(low.x - at.x, at.x - high.x), higher(low.y - at.y, at.y - high.y)) > 2 * nudge ||
-                    before == FIRM || (before && !is_later(&search->index->topology, cell, search->rows[sample])))
-                    continue;
-            }
-            search->rows[sample] = it->row, search->claims[sample] = firm ? FIRM : NEAR;
-        }
+    Vertex at = {search->rulers[0].at[i] + nudge, search->rulers[1].at[j] + SLOPE * nudge}, low, high;
+    Cell cell = cell_of(&search->index->topology, row);
+    double area = area_of(&cell), sign = copysign(1, area);
+    bool firm = true, near = area != 0;
+    for (int side = 0; side < 4; side++) {
+        Vertex edge = minus(cell.at[(side + 1) % 4], cell.at[side]);
+        double depth = sign * cross(edge, minus(at, cell.at[side]));
+        firm &= depth >= rounding * length(edge), near &= depth >= -2 * nudge * length(edge);
+    }
+    if (!near) return;
+    int64_t sample = (int64_t)j * search->rulers[0].count + i;
+    uint8_t before = search->claims[sample];
+    if (firm) {
+        search->overlaps += before == FIRM;
+    } else { /* Beyond a sharp corner, a point may be near every side's line and yet far from the cell. */
+        bounds_of(&cell, &low, &high);
+        if (higher(higher(low.x - at.x, at.x - high.x), higher(low.y - at.y, at.y - high.y)) > 2 * nudge ||
+            before == FIRM || (before && !is_later(&search->index->topology, &cell, search->rows[sample])))
+            return;
+    }
+    search->rows[sample] = row, search->claims[sample] = firm ? FIRM : NEAR;
 }
 
-static void drain(Search *search) {
-    const Topology *topology = &search->index->topology;
-    Candidate *first = search->queue, *end = first + search->queued;
-    for (Candidate *it = first; it < end; it++)
-        __builtin_prefetch(corners_of(topology, it->row = search->index->order[it->row]));
-    for (const Candidate *it = first; it < end; it++)
-        for (int at = 0; at < topology->width; at++)
-            __builtin_prefetch(topology->vertices + corners_of(topology, it->row)[at]);
-    for (const Candidate *it = first; it < end; it++) {
-        Cell cell = cell_of(topology, it->row);
-        cell.sides == 3 ? claim(search, it, &cell, 3) : claim(search, it, &cell, 4);
+/* One number for each cell of a leaf. */
+typedef float Floats __attribute__((vector_size(4 * FAN)));
+typedef int32_t Ints __attribute__((vector_size(4 * FAN)));
+typedef float Four __attribute__((vector_size(16)));
+
+INLINE unsigned signs_of(const Ints *it) {
+#ifdef __SSE2__
+    return __builtin_ia32_movmskps(LOAD(Four, it)) | __builtin_ia32_movmskps(LOAD(Four, (Four *)it + 1)) << 4;
+#else
+    unsigned signs = 0;
+    for (int at = 0; at < FAN; at++) signs |= ((*it)[at] < 0) << at;
+    return signs;
+#endif
+}
+
+/* How far a place lies inside one side of each sketch is `run * y - rise * x + base`. It is in doubt within `band`. */
+typedef struct {
+    Floats run, rise, base, band;
+} Side;
+
+INLINE void sides_of(const Corners *corners, int count, float doubt, Side sides[4]) {
+    Floats x[4], y[4];
+    for (int at = 0; at < count; at++) {
+        Ints both = LOAD(Ints, corners + at);
+        x[at] = __builtin_convertvector(both & 0xffff, Floats), y[at] = __builtin_convertvector(both >> 16, Floats);
     }
+    for (int at = 0; at < count; at++) {
+        Floats run = x[(at + 1) % count] - x[at], rise = y[(at + 1) % count] - y[at];
+        Floats length = (Floats)((Ints)run & INT32_MAX) + (Floats)((Ints)rise & INT32_MAX);
+        sides[at] = (Side){run, rise, rise * x[at] - run * y[at], doubt * length};
+    }
+}
+
+/* A bit for each sketch that a place may be in, and above those one for each that it isn't surely in. */
+INLINE unsigned met_at(const Side *sides, int count, float x, float y) {
+    Ints not_within = {0}, beyond = {0};
+    for (int at = 0; at < count; at++) {
+        Floats depth = sides[at].run * y + sides[at].base - sides[at].rise * x;
+        not_within |= (Ints)(depth - sides[at].band), beyond |= (Ints)(depth + sides[at].band);
+    }
+    return signs_of(&not_within) << FAN | (signs_of(&beyond) ^ ALL);
+}
+
+typedef struct {
+    int32_t leaf, i, j, sketches; /* Until it has been tested, its leaf is a place in the queue. */
+} Hit;
+
+INLINE void settle(Search *search, Hit hit) {
+    for (unsigned near = hit.sketches & ALL; near; near &= near - 1) {
+        int64_t at = __builtin_ctz(near), place = (int64_t)hit.leaf * FAN + at;
+        if (place >= search->index->count) return;
+        int64_t row = search->index->order[place], sample = (int64_t)hit.j * search->rulers[0].count + hit.i;
+        if (row < 0 || hit.sketches >> (FAN + at) & 1) {
+            claim(search, row < 0 ? ~row : row, hit.i, hit.j);
+            continue;
+        }
+        search->overlaps += search->claims[sample] == FIRM;
+        search->rows[sample] = row, search->claims[sample] = FIRM;
+    }
+}
+
+/* Leaves that have few samples all go through one loop with no branch, since loops of their own would be
+ * mispredicted. */
+INLINE void search_leaves(Search *search, int width) {
+    const Index *index = search->index;
+    const double *xs = search->rulers[0].at, *ys = search->rulers[1].at;
+    Side sides[4];
+    Hit hits[(QUEUE + FAN) * 4 + 1], *end = hits, *found = hits;
+    for (int32_t at = 0; at < search->queued; at++) {
+        Candidate *it = search->queue + at;
+        Ticks ticks = it->ticks = ticks_of(index, it->leaf);
+        it->doubt = 1 + 16 * NUDGE * index->scale * higher(ticks.pace.x, ticks.pace.y);
+        int32_t left = it->first[0], bottom = it->first[1], wide = it->end[0] - left, high = it->end[1] - bottom;
+        if (((wide - 1) | (high - 1)) < 2) {
+            for (int j = 0; j < 2; j++)
+                for (int i = 0; i < 2; i++) *end = (Hit){at, left + i, bottom + j}, end += (i < wide) & (j < high);
+            continue;
+        }
+        sides_of(index->sketches + (int64_t)it->leaf * width, width, it->doubt, sides);
+        for (int32_t j = bottom; j < bottom + high; j++) {
+            float y = (ys[j] - ticks.start.y) * ticks.pace.y;
+            for (int32_t i = left; i < left + wide; i++)
+                settle(search, (Hit){it->leaf, i, j, met_at(sides, width, (xs[i] - ticks.start.x) * ticks.pace.x, y)});
+        }
+    }
+    for (const Hit *hit = hits; hit < end; hit++) {
+        const Candidate *it = search->queue + hit->leaf;
+        sides_of(index->sketches + (int64_t)it->leaf * width, width, it->doubt, sides);
+        Vertex off = minus((Vertex){xs[hit->i], ys[hit->j]}, it->ticks.start);
+        unsigned met = met_at(sides, width, off.x * it->ticks.pace.x, off.y * it->ticks.pace.y);
+        *found = (Hit){it->leaf, hit->i, hit->j, met}, found += (met & ALL) != 0;
+    }
+    for (const Hit *hit = hits; hit < found; hit++) settle(search, *hit);
     search->queued = 0;
+}
+
+FOR_EACH_CPU static void drain(Search *search) {
+    search->index->topology.width == 3 ? search_leaves(search, 3) : search_leaves(search, 4);
 }
 
 /* How many samples lie before each of a node's edges. */
 INLINE void samples_before(const Ruler *ruler, const float *restrict edges, int32_t *restrict counts) {
     float start = ruler->start, pace = ruler->pace, slots = ruler->slots;
 #ifdef __SSE2__
-    typedef float Four __attribute__((vector_size(16)));
     for (int at = 0; at < FAN; at += 4) {
         Four count = __builtin_ia32_maxps((LOAD(Four, edges + at) - start) * pace + 1, (Four){0});
         __auto_type whole = __builtin_ia32_cvttps2dq(__builtin_ia32_minps(count, (Four){0} + slots));
@@ -540,11 +692,15 @@ static void descend(Search *search, int level, int64_t number) {
     for (int at = 0; at < FAN; at++) met |= ((first[0][at] < end[0][at]) & (first[1][at] < end[1][at])) << at;
     for (met &= (1u << least(children_of(index, level) - number * FAN, FAN)) - 1; met; met &= met - 1) {
         int at = __builtin_ctz(met);
-        if (level)
-            descend(search, level - 1, number * FAN + at);
-        else
-            search->queue[search->queued++] = (Candidate){
-                number * FAN + at, {first[0][at] * across, first[1][at] * up}, {end[0][at] * across, end[1][at] * up}};
+        int64_t child = number * FAN + at;
+        if (level) {
+            descend(search, level - 1, child);
+            continue;
+        }
+        search->queue[search->queued++] =
+            (Candidate){child, {first[0][at] * across, first[1][at] * up}, {end[0][at] * across, end[1][at] * up}};
+        const Corners *corners = index->sketches + child * index->topology.width;
+        __builtin_prefetch(corners), __builtin_prefetch(corners + 2), __builtin_prefetch(index->order + child * FAN);
     }
     if (search->queued >= QUEUE) drain(search);
 }
@@ -577,7 +733,7 @@ PyObject *py_locate(PyObject *module, PyObject *args) {
 /* ---- Values between vertices ---- */
 
 /* Each corner's share in the value at a point: linear in a triangle, and bilinear in a quadrilateral. */
-static void shares_at(const Cell *cell, Vertex at, double shares[4]) {
+INLINE void shares_at(const Cell *cell, Vertex at, double shares[4]) {
     Vertex a = minus(cell->at[0], at), b = minus(cell->at[1], at), c = minus(cell->at[2], at);
     if (cell->sides == 3) {
         shares[0] = cross(b, c), shares[1] = cross(c, a), shares[2] = cross(a, b), shares[3] = 0;
@@ -602,21 +758,36 @@ static void shares_at(const Cell *cell, Vertex at, double shares[4]) {
     shares[0] = (1 - u) * (1 - v), shares[1] = u * (1 - v), shares[2] = u * v, shares[3] = (1 - u) * v;
 }
 
-/* Each point has a row of `corners`. It is turned to begin with the greatest share, and the others' are written. */
+/* Writes the corners of each point's cell, beginning with the one that has the greatest share, and the others' shares.
+ * The points are numbered as for `locate`. */
 PyObject *py_share_corners(PyObject *module, PyObject *args) {
-    PyObject *corners, *coordset, *across, *up, *out;
-    if (!PyArg_ParseTuple(args, "OOOOO", &corners, &coordset, &across, &up, &out)) return NULL;
+    PyObject *connectivity, *coordset, *numbers, *cells, *across, *up, *named, *out;
+    int is_grid;
+    if (!PyArg_ParseTuple(args, "OOOOOOpOO", &connectivity, &coordset, &numbers, &cells, &across, &up, &is_grid, &named,
+                          &out))
+        return NULL;
     Held held = {0};
-    Topology topology = topology_of(&held, corners, coordset);
-    const double *xs = hold(&held, across, F8, topology.cells, NULL), *ys = hold(&held, up, F8, topology.cells, NULL);
-    double *others = hold(&held, out, F8, topology.cells * (topology.width - 1), NULL), shares[4];
-    for (int64_t row = 0; others && row < topology.cells; row++) {
-        Cell cell = cell_of(&topology, row);
-        int32_t *own = (int32_t *)corners_of(&topology, row), best = 0, first = own[0];
-        shares_at(&cell, (Vertex){xs[row], ys[row]}, shares);
-        for (int at = 1; at < cell.sides; at++) best = shares[at] > shares[best] ? at : best;
-        own[0] = own[best], own[best] = first, shares[best] = shares[0];
-        for (int at = 1; at < topology.width; at++) *others++ = shares[at];
+    Topology topology = topology_of(&held, connectivity, coordset);
+    int64_t count = 0, columns = 0, lines = 0, width = topology.width;
+    const int64_t *samples = hold(&held, numbers, I8, -1, &count), *rows = hold(&held, cells, I8, count, NULL);
+    const double *xs = hold(&held, across, F8, -1, &columns), *ys = hold(&held, up, F8, -1, &lines);
+    int32_t *own = hold(&held, named, I4, count * width, NULL);
+    if (!PyErr_Occurred() && count && !(columns && lines && topology.cells)) malformed();
+    double *others = hold(&held, out, F8, count * (width - 1), NULL), shares[4];
+    for (int64_t it = 0; others && it < count; it++, own += width, others += width - 1) {
+        ask_ahead(&topology, rows[least(it + AHEAD, count - 1)], rows[least(it + 2 * AHEAD, count - 1)]);
+        uint32_t sample = samples[it], j = is_grid ? sample / (uint32_t)columns : sample, best = 0;
+        Cell cell = cell_of(&topology, rows[it]);
+        Vertex point = {xs[within(is_grid ? sample - j * columns : j, columns)], ys[within(j, lines)]};
+        shares_at(&cell, point, shares);
+        double most = higher(higher(shares[0], shares[1]), higher(shares[2], shares[3]));
+        for (int at = 0, is_later = 1; at < width - 1; at++) best += is_later &= shares[at] < most;
+        const int32_t *corners = corners_of(&topology, rows[it]);
+        own[0] = corners[best];
+        for (int at = 1; at < width; at++) {
+            int from = at & -(at != best);
+            own[at] = corners[from], others[at - 1] = shares[from];
+        }
     }
     return let_go(&held, 0);
 }

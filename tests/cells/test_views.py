@@ -86,6 +86,18 @@ def test_a_hanging_vertex_leaves_neither_a_crack_nor_an_overlap():
         np.testing.assert_allclose(line["value"], plane(np.linspace(a, b, 3001)), rtol=1e-14)
 
 
+@pytest.mark.parametrize("seed", range(16))
+def test_a_point_just_inside_a_cell_is_found_there_however_thin_the_cell(seed):
+    random = np.random.default_rng(seed)
+    mesh = make_mesh(12, random, (0, 0, 1, 10.0 ** -(seed % 5)), grading=1 + seed % 3, split=seed // 8)
+    mesh.vertices = (mesh.vertices.view(complex) * np.exp(1j * seed)).view(float)
+    found = topology_of((-2, -2, 2, 2), mesh.vertices, [it[:: random.choice([1, -1])] for it in mesh.cells])
+    rows = random.integers(len(mesh.cells), size=4000)
+    shares = 10 ** random.uniform(-3 - (seed % 5 < 2) * 2, 0, (len(rows), len(mesh.cells[0]), 1))
+    xs, ys = ((mesh.vertices[mesh.cells][rows] * shares).sum(1) / shares.sum(1)).T.copy()
+    np.testing.assert_array_equal(found.locate(xs, ys, False).rows, rows)
+
+
 @pytest.mark.parametrize("width", [1e-14, 1e-9, 1e-6, 1e-4, 1e12])
 def test_windows_of_any_size_find_their_cells(width):
     random = np.random.default_rng(0)

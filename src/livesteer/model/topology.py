@@ -175,11 +175,9 @@ class Topology:
 
     def blend(self, located: Located, xs: np.ndarray, ys: np.ndarray, is_grid: bool) -> Blend:
         """For the samples that `locate` found among these."""
-        up = located.samples // len(xs) if is_grid else located.samples
-        across = located.samples - up * len(xs) if is_grid else up
-        corners = self.connectivity.take(located.rows, 0)
+        corners = np.empty((len(located.rows), self.connectivity.shape[1]), np.int32)
         shares = np.empty((len(corners), corners.shape[1] - 1))
-        _native.share_corners(corners, self.coordset, xs[across], ys[up], shares)
+        _native.share_corners(self.connectivity, self.coordset, *located[:2], xs, ys, is_grid, corners, shares)
         return Blend(corners, shares)
 
     def corner_means(self, values: np.ndarray, rows: np.ndarray | slice) -> np.ndarray:
@@ -204,11 +202,12 @@ class Topology:
         _native.key_cells(self.connectivity, self.coordset, square, bits, keys)
         keys.sort()
         keys &= np.uint64((1 << bits) - 1)
-        levels = [-(-len(keys) // _FAN)]
+        sketches = np.zeros((-(-len(keys) // _FAN), self.connectivity.shape[1], _FAN), np.int32)
+        levels = [-(-len(sketches) // _FAN)]
         while levels[-1] > 1:
             levels.append(-(-levels[-1] // _FAN))
-        nodes = np.empty((sum(levels), 4, _FAN), np.float32)
-        index = self.connectivity, self.coordset, square, self._scale, keys.astype(np.int32), nodes
+        nodes = np.zeros((sum(levels), 4, _FAN), np.float32)
+        index = self.connectivity, self.coordset, square, self._scale, keys.astype(np.int32), sketches, nodes
         _native.index_cells(*index)
         return index
 
