@@ -14,6 +14,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | Who answers when copying a step costs too much? | [boundary-lane](boundary-lane.md), [frames-in-place](frames-in-place.md), [frames-every-step](frames-every-step.md), [private-arrays-in-place](private-arrays-in-place.md) |
 | What does `applied` say of a command's input? | [inputs-that-arrive](inputs-that-arrive.md) |
 | How do triangles get one answer, however they are cut up? | [unstructured-cells](unstructured-cells.md) |
+| Do other solvers get their own answers, and how cheap can a new window on triangles be? | [solvers-testing](solvers-testing.md) |
 | How does a value on a face go with one in a cell? | [staggered-grids](staggered-grids.md) |
 | How is the 5% kept? | [measured-budget](measured-budget.md), [fair-scheduler](fair-scheduler.md), and before them [grant](grant.md), [queue](queue.md), [overload-reserve](overload-reserve.md), [agent-placement](agent-placement.md) |
 | How is a query routed while patches move? | [flood](flood.md), [tree](tree.md) |

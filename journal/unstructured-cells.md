@@ -8,6 +8,7 @@ another's branch in each. They now ask one table, `model/kinds.py`.
 
 The aim was that a window on a million triangles should cost a rank at most three times one on boxes. **That is met only for a window of the whole mesh that
 is asked again** (2.0 to 2.8 times, in the last two runs). Closer windows cost 2.8 to 7.5 times, since boxes send each cell once. New ones cost 20 to 60 times.
+[Later work](solvers-testing.md) changed the search, and added a check of ghosts.
 
 ## One answer on an edge
 

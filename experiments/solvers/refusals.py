@@ -1,4 +1,4 @@
-"""Prints what becomes of bad meshes, declarations and bindings. Run it under `livesteer run`."""
+"""Prints what becomes of bad meshes, declarations and bindings."""
 
 import jax.numpy as jnp
 import numpy as np
