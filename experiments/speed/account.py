@@ -20,6 +20,8 @@ from collections import Counter
 from functools import cache
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from bench.desk import confined, livesteer_system, scratch
 from bench.load import run_load
 from bench.setting import Setting, warm_up
@@ -82,13 +84,14 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str
         build = ["cc", "-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), HERE / "sampler.c"]
         subprocess.run([*build, "-o", folder / "sampler.so"], check=True)
         os.environ.update(SAMPLES=str(folder), SAMPLES_NS=str(PERIOD_NS), PYTHONPATH=str(HERE))
-        solver = setting.solver(1, step_log=folder / "steps", pad_ms=22.5)
+        solver = setting.solver(1, step_log=folder / "steps", pad_ms=float(os.environ.get("PAD_MS", "22.5")))
         with livesteer_system(setting, solver, folder / "run") as served, confined(setting.cores()["load"]):
             maps = {pid: mapped(pid) for pids in served.pids.values() for pid in pids}
             for pid in maps:
                 os.kill(pid, signal.SIGRTMIN + 4)
             if float(rate):
                 load = Load(1, float(seconds), warm_up_s=4, processes=1, rate=float(rate), exact=False)
+                load = replace(load, command_rate=float(os.environ.get("COMMAND_RATE", "4")))
                 span = run_load(served.connection, load, folder / "load").header.measured
             else:
                 span = time.time() + 4, time.time() + 4 + float(seconds)

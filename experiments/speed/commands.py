@@ -10,11 +10,14 @@ from __future__ import annotations
 import sys
 import tempfile
 import time
+from collections import Counter
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
 import livesteer
+from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
 from livesteer.rank.comm import Alone
@@ -22,7 +25,7 @@ from livesteer.rank.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 SIDE, CELLS, ROUNDS = 22, 32, 31
-BOXES = {"elsewhere": (30, 30, 34, 34), "1 patch": (0.2, 0.2, 0.7, 0.7), "25": (0.5, 0.5, 4.5, 4.5)}
+BOXES = {"elsewhere": (30, 30, 34, 34), "1 patch": (0.2, 0.2, 0.7, 0.7), "25": (0.5, 0.5, 4.5, 4.5), "all": (0, 0, 30, 30)}
 OTHER_WORK = np.zeros(12_000_000)
 NEWEST = {"format": 4} if "format" in Command.__struct_fields__ else {}
 
@@ -34,8 +37,8 @@ class Counted(Alone):
         self.reductions += 1
 
 
-def measure(command: Command, count: int, vouches: bool, folder: str) -> tuple[float, float]:
-    """The microseconds and the reductions, for each. Steps with and without `count` commands alternate."""
+def measure(command: Command, count: int, vouches: bool, folder: str, tracer: Any = None) -> tuple[float, float]:
+    """The microseconds and the reductions, for each. Every third step has `count`, and the next one their fates."""
     digest, comm = genesis("run"), Counted()
     whole = {"region": [0.0, 0.0, 88.0, 88.0]} if "region" in command.args else {}  # A field is trusted once written.
     bodies = map(codec.encode, [replace(command, args=command.args | whole), *[command] * (ROUNDS * count - 1)])
@@ -52,19 +55,35 @@ def measure(command: Command, count: int, vouches: bool, folder: str) -> tuple[f
         getattr(steering, "vouch_for_writes", int)()
     rhythm = steering._boundary.accounts.rhythm
     rhythm._plan_commands = rhythm._plan_ballots = lambda *_: None  # No batch waits, whatever it costs.
-    ledger, spent = steering._commands.ledger, []
-    for step in range(2 * ROUNDS):
+    box, staged, spent = Mailbox(steering._boundary._writer.folder.path), 0, []
+    for step in range(3 * ROUNDS):
         water.set_layout(np.zeros(len(lo)), lo, lo + CELLS)
+        if step % 3 == 1:
+            box.append(entries[staged : (staged := staged + count)])
         OTHER_WORK[...] += 1
         reductions, started = comm.reductions, time.thread_time()
-        ledger.take(entries[ledger.have : ledger.have + count * (step % 2)])
+        sys.settrace(tracer if step >= 3 * ROUNDS - 2 else None)
         steering.agree(1.0)
         steering.apply(step, float(step))
         steering.publish(step, float(step))
+        sys.settrace(None)
         spent.append((1e6 * (time.thread_time() - started), comm.reductions - reductions))
     assert steering.index == len(entries)
-    microseconds, reductions = np.median(spent[1::2], 0) - np.median(spent[::2], 0)
+    microseconds, reductions = np.array([-2, 1, 1]) @ np.median(np.reshape(spent, (-1, 3, 2)), 0)
     return microseconds / count, reductions / count
+
+
+def count_bytecodes(command: Command) -> None:
+    counts: Counter[str] = Counter()
+
+    def tracer(frame: Any, event: str, _: object) -> Any:
+        frame.f_trace_opcodes = True
+        counts[frame.f_code.co_qualname] += event == "opcode"
+        return tracer
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        measure(command, 1, True, folder, tracer)
+    print(f"{counts.total()} bytecodes in {len(counts)} functions:", ", ".join(f"{k} {n}" for k, n in counts.items()))
 
 
 def main(*wanted: str) -> None:
@@ -73,7 +92,10 @@ def main(*wanted: str) -> None:
         for label, box in BOXES.items():
             args = {"field": "level", "value": 2.0, "region": list(map(float, box))}
             commands[f"{name} {label}"] = Command("water#0", name, args, stock=True, after_step=0, **NEWEST)
-    for label in [it for it in wanted if it != "--wary"] or commands:
+    for label in [it for it in wanted if it[0] != "-"] or commands:
+        if "--bytecodes" in wanted:
+            count_bytecodes(commands[label])
+            continue
         figures = []
         for count in (1, 5, 50):
             with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
