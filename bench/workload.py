@@ -47,6 +47,7 @@ class Load(Struct, frozen=True):
     exact: bool = True  # senders spin until a request is due, since timers are good only to a millisecond
     refine: bool = True  # whether some commands refine, which causes work in the solver
     solver: str = "saltmarsh"  # or "stencil": examples/stencil.py, which has one field
+    reach: float = 1.0  # scales the commands' boxes; at 9 they cover whole ranks of a small run, as in a large one
 
     @property
     def mesh(self) -> str:
@@ -198,12 +199,12 @@ class Schedule:
         if kind == "refine" and not (self.load.refine and self.load.solver == "saltmarsh"):
             return self._order()
         if kind in ("refine", "reset"):
-            box = self._box(0.01, 0.02)
+            box = self._box(0.01 * self.load.reach, 0.02 * self.load.reach)
             return Order(kind, box, box[0])
         source = (1, 20) if self.load.solver == "stencil" else (100, 400)
         low, high = {"add": (-10, 25), "set": (0, 50), "breach": source}[kind]
         mark = int(self.random.integers(low << 30, high << 30)) / 2**30
-        return Order(kind, self.lattice.around(self._box(0.02, 0.1)), mark)
+        return Order(kind, self.lattice.around(self._box(0.02 * self.load.reach, 0.1 * self.load.reach)), mark)
 
 
 def sample_points(question: Question) -> tuple[np.ndarray, np.ndarray]:

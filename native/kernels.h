@@ -445,6 +445,12 @@ int selection_visit(const Selection *selection, const Patch *patch, Visit *visit
 int32_t selection_mask(const Selection *selection, const Job *job, uint8_t *keep);
 bool selection_has(const Selection *selection, const Patch *patch);
 PyObject *py_select(PyObject *module, PyObject *args);
+
+/* A patch's cells in a box: the first and the end along each axis, x first, from the patch's corner. */
+typedef struct {
+    int64_t patch, level, cells[3][2];
+} Cut;
+
 PyObject *py_cut(PyObject *module, PyObject *args);
 
 /* ---- writes.c ---- */

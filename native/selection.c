@@ -254,12 +254,12 @@ static PyObject *cut_patches(const Grid *grid, const Array *levels, const Array 
                 Marks marks = {grid, level, axis, has_axis(stagger, axis) ? LOW_EDGE : CENTRE};
                 range[number][axis][side] = first_from(marks, box[axis + 3 * side], 0, count);
             }
-    PyObject *found = PyList_New(0);
-    for (Py_ssize_t patch = 0; found && patch < levels->view.shape[0]; patch++) {
-        long long level = LOAD(int64_t, (char *)levels->view.buf + patch * levels->view.strides[0]), cut[6] = {0};
+    Output found = {0};
+    for (Py_ssize_t patch = 0; patch < levels->view.shape[0]; patch++) {
+        int64_t level = LOAD(int64_t, (char *)levels->view.buf + patch * levels->view.strides[0]);
+        Cut cut = {patch, level};
         if (level < 0 || level >= grid->levels) {
             usage_error("a patch is not on one of the declared levels");
-            Py_CLEAR(found);
             break;
         }
         int axis = 0;
@@ -270,15 +270,11 @@ static PyObject *cut_patches(const Grid *grid, const Array *levels, const Array 
             end += has_axis(stagger, axis);
             int64_t from = most(range[level][axis][0], first), to = least(range[level][axis][1], end);
             if (from >= to) break;
-            cut[2 * axis] = from - first, cut[2 * axis + 1] = to - first;
+            cut.cells[axis][0] = from - first, cut.cells[axis][1] = to - first;
         }
-        if (axis < grid->dim) continue;
-        const char *format = grid->dim == 2 ? "n(LLLLL)" : "n(LLLLLLL)";
-        PyObject *item = Py_BuildValue(format, patch, level, cut[0], cut[1], cut[2], cut[3], cut[4], cut[5]);
-        if (!item || PyList_Append(found, item)) Py_CLEAR(found);
-        Py_XDECREF(item);
+        if (axis == grid->dim && output_add(&found, &cut, sizeof cut)) break;
     }
-    return found;
+    return output_finish(&found);
 }
 
 /* For a write: it reads a rank's layout as it is, since making a table would cost more than the search. */

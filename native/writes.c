@@ -10,67 +10,109 @@ typedef struct {
     bool unordered;
 } Sweep;
 
-#define SWEEP_LINE(type)                                                                                               \
-    INLINE void sweep_##type(Sweep *sweep, char *at, Py_ssize_t count, Py_ssize_t stride) {                            \
-        Sweep own = *sweep;                                                                                            \
-        for (; count > 0; count--, at += stride) {                                                                     \
-            type cell = LOAD(type, at);                                                                                \
-            if (own.action == READ) {                                                                                  \
-                own.least = cell < own.least ? cell : own.least;                                                       \
-                own.most = cell > own.most ? cell : own.most;                                                          \
-                own.unordered |= cell != cell;                                                                         \
-            } else {                                                                                                   \
-                cell = own.action == SET ? own.value : cell + own.value;                                               \
-                memcpy(at, &cell, sizeof cell);                                                                        \
-            }                                                                                                          \
-        }                                                                                                              \
-        *sweep = own;                                                                                                  \
-    }
+#define AHEAD_BYTES 2048 /* The processor's own prefetching stops at each page's end. */
 
-SWEEP_LINE(double)
-SWEEP_LINE(float)
+typedef double Two __attribute__((vector_size(16)));
+typedef int64_t TwoFlags __attribute__((vector_size(16)));
+
+/* These give `b` if `a` is NaN. */
+#ifdef __SSE2__
+#define LESSER __builtin_ia32_minpd
+#define GREATER __builtin_ia32_maxpd
+#else
+#define CHOSEN(flags, a, b) ((Two)(((TwoFlags)(a) & (TwoFlags)(flags)) | ((TwoFlags)(b) & ~(TwoFlags)(flags))))
+#define LESSER(a, b) CHOSEN((a) < (b), a, b)
+#define GREATER(a, b) CHOSEN((a) > (b), a, b)
+#endif
+
+/* Compilers don't vectorise a range by themselves. */
+INLINE void read_line(Sweep *sweep, Kind kind, const char *line, Py_ssize_t count, Py_ssize_t stride) {
+    Two lows[4], highs[4];
+    TwoFlags unordered = {0};
+    for (int lane = 0; lane < 4; lane++) lows[lane] = (Two){sweep->least, sweep->least};
+    for (int lane = 0; lane < 4; lane++) highs[lane] = (Two){sweep->most, sweep->most};
+    for (; count >= 8; count -= 8) {
+        __builtin_prefetch(line + AHEAD_BYTES, 0, 2);
+        for (int lane = 0; lane < 4; lane++, line += 2 * stride) {
+            Two cells = {load(kind, line), load(kind, line + stride)};
+            lows[lane] = LESSER(cells, lows[lane]), highs[lane] = GREATER(cells, highs[lane]);
+            unordered |= (TwoFlags)(cells != cells);
+        }
+    }
+    Two low = LESSER(LESSER(lows[0], lows[1]), LESSER(lows[2], lows[3]));
+    Two high = GREATER(GREATER(highs[0], highs[1]), GREATER(highs[2], highs[3]));
+    for (; count > 0; count--, line += stride) {
+        Two cells = {load(kind, line), load(kind, line)};
+        low = LESSER(cells, low), high = GREATER(cells, high), unordered |= (TwoFlags)(cells != cells);
+    }
+    sweep->least = low[0] < low[1] ? low[0] : low[1], sweep->most = high[0] > high[1] ? high[0] : high[1];
+    sweep->unordered |= unordered[0] || unordered[1];
+}
+
+INLINE void store(Kind kind, char *at, double value) {
+    if (kind == F8)
+        memcpy(at, &value, 8);
+    else
+        memcpy(at, &(float){value}, 4);
+}
+
+INLINE void sweep_cells(Sweep *sweep, Kind kind, char *line, Py_ssize_t count, Py_ssize_t stride) {
+    const double value = sweep->value;
+    if (sweep->action == READ)
+        read_line(sweep, kind, line, count, stride);
+    else if (sweep->action == SET)
+        for (; count > 0; count--, line += stride) store(kind, line, value);
+    else
+        for (; count > 0; count--, line += stride) store(kind, line, load(kind, line) + value);
+}
+
+/* Each call is compiled for its own constants. */
+FOR_EACH_CPU static void sweep_line(Sweep *sweep, Kind kind, char *line, Py_ssize_t count, Py_ssize_t stride) {
+    if (kind == F8)
+        stride == 8 ? sweep_cells(sweep, F8, line, count, 8) : sweep_cells(sweep, F8, line, count, stride);
+    else
+        stride == 4 ? sweep_cells(sweep, F4, line, count, 4) : sweep_cells(sweep, F4, line, count, stride);
+}
 
 static int misfit(void) {
     PyErr_SetString(PyExc_IndexError, "a field's array does not fit its patches");
     return -1;
 }
 
-/* `row` is negative if the array is a single patch. `cut` has the first cell and the end along each axis, x first. */
-static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const long long *cut, int dim,
-                       const int64_t *ghosts) {
+/* `row` is negative if the array is a single patch. */
+static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const Cut *cut, int dim, const int64_t *ghosts) {
     const Py_buffer *view = &array->view;
     if (array->kind > F4 || view->ndim != dim + (row >= 0) || row >= view->shape[0]) return misfit();
     if (view->readonly && sweep->action != READ) return usage_error("a field's array is read-only");
     char *corner = (char *)view->buf + most(row, 0) * view->strides[0];
     Py_ssize_t count[3] = {1, 1, 1}, stride[3] = {0};
     for (int axis = 0; axis < dim; axis++) {
-        long long first = cut[2 * axis] + ghosts[axis], end = cut[2 * axis + 1] + ghosts[axis];
-        if (first < 0 || end > view->shape[view->ndim - 1 - axis]) return misfit();
+        int64_t first = cut->cells[axis][0] + ghosts[axis], end = cut->cells[axis][1] + ghosts[axis];
+        if (first < 0 || first >= end || end > view->shape[view->ndim - 1 - axis]) return misfit();
         count[axis] = end - first, stride[axis] = view->strides[view->ndim - 1 - axis];
         corner += first * stride[axis];
     }
-    for (Py_ssize_t z = 0; z < count[2]; z++)
-        for (Py_ssize_t y = 0; y < count[1]; y++) {
-            char *line = corner + z * stride[2] + y * stride[1];
-            if (array->kind == F8)
-                sweep_double(sweep, line, count[0], stride[0]);
-            else
-                sweep_float(sweep, line, count[0], stride[0]);
+    for (int axis = 1; axis < dim; axis++) /* Lines run along whichever axis is closest in memory, as in Fortran's order. */
+        if (labs(stride[axis]) < labs(stride[0])) {
+            Py_ssize_t its_count = count[axis], its_stride = stride[axis];
+            count[axis] = count[0], stride[axis] = stride[0], count[0] = its_count, stride[0] = its_stride;
         }
+    for (int axis = 1; axis < dim; axis++) /* Those that lie end to end are one. */
+        if (stride[axis] == count[0] * stride[0]) count[0] *= count[axis], count[axis] = 1;
+    for (Py_ssize_t z = 0; z < count[2]; z++)
+        for (Py_ssize_t y = 0; y < count[1]; y++)
+            sweep_line(sweep, array->kind, corner + z * stride[2] + y * stride[1], count[0], stride[0]);
     return 0;
 }
 
-static int sweep_patches(Sweep *sweep, PyObject *storage, Array *array, const Array *rows, PyObject *cuts,
+static int sweep_patches(Sweep *sweep, PyObject *storage, Array *array, const Array *rows, const Cut *cuts,
                          const int64_t *ghosts) {
     bool stacked = PyObject_CheckBuffer(storage);
     if (stacked && array_open(array, storage)) return -1;
-    for (Py_ssize_t at = 0; at < rows->view.shape[0]; at++) {
+    for (Py_ssize_t done = 0, count = rows->view.shape[0]; done < count; done++) {
+        Py_ssize_t at = sweep->action == ADD ? count - 1 - done : done; /* What was read last is still in the cache. */
         int64_t row = LOAD(int64_t, (char *)rows->view.buf + at * rows->view.strides[0]);
-        long long patch, level, cut[6];
-        PyObject *cells, *item = PyList_GetItem(cuts, at);
-        if (!item || !PyArg_ParseTuple(item, "LO!", &patch, &PyTuple_Type, &cells) ||
-            !PyArg_ParseTuple(cells, "LLLLL|LL", &level, cut, cut + 1, cut + 2, cut + 3, cut + 4, cut + 5))
-            return -1;
+        Cut cut = LOAD(Cut, cuts + at);
         if (row < 0) return misfit();
         if (!stacked) {
             PyBuffer_Release(&array->view);
@@ -79,7 +121,7 @@ static int sweep_patches(Sweep *sweep, PyObject *storage, Array *array, const Ar
             Py_XDECREF(own);
             if (failed) return -1;
         }
-        if (sweep_patch(sweep, array, stacked ? row : -1, cut, (PyTuple_Size(cells) - 1) / 2, ghosts)) return -1;
+        if (sweep_patch(sweep, array, stacked ? row : -1, &cut, cut.cells[2][1] ? 3 : 2, ghosts)) return -1;
     }
     return 0;
 }
@@ -90,11 +132,11 @@ PyObject *py_sweep(PyObject *module, PyObject *args) {
     Sweep sweep = {.least = INFINITY, .most = -INFINITY};
     Array rows = {0}, array = {0};
     int64_t ghosts[3];
-    if (!PyArg_ParseTuple(args, "OOO!O&id", &storage, &given, &PyList_Type, &cuts, by_axis, ghosts, &sweep.action,
+    if (!PyArg_ParseTuple(args, "OOO!O&id", &storage, &given, &PyBytes_Type, &cuts, by_axis, ghosts, &sweep.action,
                           &sweep.value) ||
-        array_open_as(&rows, given, I8, 1, PyList_Size(cuts)))
+        array_open_as(&rows, given, I8, 1, PyBytes_GET_SIZE(cuts) / sizeof(Cut)))
         return NULL;
-    int failed = sweep_patches(&sweep, storage, &array, &rows, cuts, ghosts);
+    int failed = sweep_patches(&sweep, storage, &array, &rows, (const Cut *)PyBytes_AS_STRING(cuts), ghosts);
     PyBuffer_Release(&rows.view), PyBuffer_Release(&array.view);
     if (sweep.unordered) sweep.least = sweep.most = NAN;
     return failed ? NULL : Py_BuildValue("dd", sweep.least, sweep.most);

@@ -5,6 +5,7 @@
 CASE is one of `bench table`'s, on one node, with the budget lifted. With a RATE of 0 there is no client. Unlike timers,
 samples add nothing to small functions. Kernel time goes to the place that entered the kernel.
 SEALED=1 makes the links as they are between machines. ROLES and SHOWN_US_MIN say what to print.
+COMMAND_RATE and REACH are as in the load, and PAD_MS as in the solver.
 """
 
 from __future__ import annotations
@@ -32,6 +33,8 @@ from bench.workload import Load
 HERE = Path(__file__).with_name("sampler")
 PERIOD_NS = 200_000
 SHOWN_US_MIN = float(os.environ.get("SHOWN_US_MIN", "3"))
+COMMAND_RATE, REACH = float(os.environ.get("COMMAND_RATE", "4")), float(os.environ.get("REACH", "1"))
+PAD_MS = float(os.environ.get("PAD_MS", "22.5"))
 
 
 @cache
@@ -84,14 +87,14 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str
         build = ["cc", "-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), HERE / "sampler.c"]
         subprocess.run([*build, "-o", folder / "sampler.so"], check=True)
         os.environ.update(SAMPLES=str(folder), SAMPLES_NS=str(PERIOD_NS), PYTHONPATH=str(HERE))
-        solver = setting.solver(1, step_log=folder / "steps", pad_ms=float(os.environ.get("PAD_MS", "22.5")))
+        solver = setting.solver(1, step_log=folder / "steps", pad_ms=PAD_MS)
         with livesteer_system(setting, solver, folder / "run") as served, confined(setting.cores()["load"]):
             maps = {pid: mapped(pid) for pids in served.pids.values() for pid in pids}
             for pid in maps:
                 os.kill(pid, signal.SIGRTMIN + 4)
             if float(rate):
                 load = Load(1, float(seconds), warm_up_s=4, processes=1, rate=float(rate), exact=False)
-                load = replace(load, command_rate=float(os.environ.get("COMMAND_RATE", "4")))
+                load = replace(load, command_rate=COMMAND_RATE, reach=REACH)
                 span = run_load(served.connection, load, folder / "load").header.measured
             else:
                 span = time.time() + 4, time.time() + 4 + float(seconds)

@@ -138,8 +138,8 @@ def guard_forks(ranges: _Buffer, /) -> object:
 
 def cut(
     grid: object, level: np.ndarray, lo: np.ndarray, hi: np.ndarray, box: Sequence[float], stagger: int = 0, /
-) -> list[tuple[int, tuple[int, ...]]]:
-    """Each patch that has a centre in a box, with its level and then its first and end cells along each axis."""
+) -> bytes:
+    """Eight int64 for each patch that has a centre in a box: itself, its level, and its first and end cells by axis."""
 
 def means(data: np.ndarray, out: np.ndarray, elements: np.ndarray, weights: np.ndarray, starts: np.ndarray, /) -> None:
     """Weighted means along the first of three axes. `data` begins at `elements[0]`: see commands/resampling.py."""
@@ -147,7 +147,7 @@ def means(data: np.ndarray, out: np.ndarray, elements: np.ndarray, weights: np.n
 def sweep(
     storage: Any,
     rows: np.ndarray,
-    cuts: list[tuple[int, tuple[int, ...]]],
+    cuts: bytes,
     ghosts: _ByAxis,
     action: int,
     value: float,

@@ -131,25 +131,34 @@ class Model:
         (self.patches.measure_changed if noted else self.patches.measure)()
         self.dt = self.least(self.stable_dt())
 
-    def _cells_in(self, region: Area) -> Iterator[tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]]:
+    def _near(self, region: Area) -> np.ndarray:
+        (x, y), side, (x0, y0, x1, y1) = self.patches.corner.T, self.patches.side, region.bounds
+        return ((x <= x1) & (y <= y1) & (x + side >= x0) & (y + side >= y0)).nonzero()[0]
+
+    def _cells_in(self, region: Area, among: np.ndarray) -> Iterator[tuple[np.ndarray, ...]]:
         """Blocks of the patches with a cell's centre in the region: their indices, cells' mask, and `Grid.axes`."""
-        patches, bounds = self.patches, np.array(region.bounds)
-        near = ((patches.corner <= bounds[2:]) & (patches.corner + patches.side[:, None] >= bounds[:2])).all(axis=1)
-        for block in patches.blocks(np.flatnonzero(near)):
+        patches = self.patches
+        for block in patches.blocks(among):
             x, y = self.grid.axes(patches.key[block], patches.level[block])
             inside = region.contains(x[:, None, :], y[:, :, None])
             hit = inside.any(axis=(1, 2))
             yield block[hit], inside[hit], x[hit], y[hit]
 
     def _patches_in(self, region: Area) -> np.ndarray:
-        return np.concatenate([np.zeros(0, np.int64), *(block for block, *_ in self._cells_in(region))])
+        """One cell settles it for all but those on the region's edge."""
+        if not len(near := self._near(region)):
+            return near
+        x, y = self.grid.axes(self.patches.key[near], self.patches.level[near])
+        hit = region.contains(x[:, 0], y[:, 0])
+        return np.concatenate([near[hit], *(block for block, *_ in self._cells_in(region, near[~hit]))])
 
     def hold(self, region: Area, hold_steps: int | None) -> int:
         """Ask the next regrid to make the region one level finer, and keep it so. Returns the patches touched here."""
         table, which = self.patches.table, self._patches_in(region)
-        table["floor"][which] = np.minimum(table["level"][which] + 1, FINEST)
         until = FOR_EVER if hold_steps is None else self.step + hold_steps
-        table["until"][which] = np.maximum(table["until"][which], until)
+        if len(which):
+            table["floor"][which] = np.minimum(table["level"][which] + 1, FINEST)
+            table["until"][which] = np.maximum(table["until"][which], until)
         self.holds = {box: end for box, end in self.holds.items() if end > self.step}
         self.holds[tuple(region.bounds)] = max(until, self.holds.get(tuple(region.bounds), 0))
         return len(which)
@@ -214,7 +223,7 @@ class Model:
     def reset(self, region: Area) -> int:
         """Put the level and the velocity back to their initial values. It leaves dt to be refreshed."""
         patches, touched = self.patches, 0
-        for block, inside, x, y in self._cells_in(region):
+        for block, inside, x, y in self._cells_in(region, self._near(region)):
             if not len(rows := patches.row[block]):
                 continue
             if patches.full:

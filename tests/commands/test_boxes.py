@@ -47,3 +47,14 @@ def test_with_limits_rounding_and_cells_that_are_not_finite(dtype, order):
         mesh = one_patch(cells, field=Field(dtype=dtype, low=-5, high=5))
         partial += bool(both_ways(*mesh, str(random.choice(["add", "set"])), field="f", value=value, region=box)[1])
     assert 5 < partial < 75
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("order", "CF")
+@pytest.mark.parametrize("odd", [np.nan, 4.9, -4.9])
+def test_an_odd_cell_is_noticed_at_every_place_in_a_long_line(dtype, order, odd):
+    for place in np.ndindex(3, 7):
+        cells = np.zeros((3, 7), dtype, order=order)
+        cells[place] = odd
+        mesh = one_patch(cells, field=Field(dtype=dtype, low=-5, high=5))
+        assert both_ways(*mesh, "add", field="f", value=-1.0 if odd < 0 else 1.0, region=[0, 0, 1000, 1000])[1]

@@ -8,6 +8,7 @@ vertex. Each patch that has one selects it alike, so all its copies are written,
 from __future__ import annotations
 
 import math
+import struct
 from bisect import bisect_left
 from collections.abc import Sequence
 from functools import partial
@@ -23,6 +24,7 @@ from livesteer.model.remote import Remote
 from livesteer.model.spec import ObjectSpec
 
 BLOCK_CELLS_MAX = 1 << 14  # unless one patch has more: they stay in a core's cache, and malloc keeps their pages
+CUT_WORDS = 8
 _NEARLY_HALF = 0.5 - 1e-9  # of a cell, so that one which only touches a box is not taken to overlap it
 Cut = tuple[int, ...]  # a level, then the first cell and the end along each axis, from a patch's corner and x first
 
@@ -82,8 +84,8 @@ class PatchCells:
             storage[(self.rows, *self._slices)] = cells
 
 
-def cuts(spec: ObjectSpec, layout: Layout, bounds: Sequence[float], stagger: int) -> list[tuple[int, Cut]]:
-    """Each patch that has a centre in a box, with its cells there."""
+def cuts(spec: ObjectSpec, layout: Layout, bounds: Sequence[float], stagger: int) -> bytes:
+    """Each patch that has a centre in a box, and then its `Cut`, in `CUT_WORDS` int64."""
     grid = grid_of(spec)
     return _native.cut(grid.native, layout.level, layout.lo, layout.hi, grid.box(bounds), stagger)
 
@@ -92,8 +94,8 @@ def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stag
     """Patches share a block only if the field is `stacked` in one array."""
     grid, found = grid_of(spec).staggered(stagger), []
     filling: dict[Cut, PatchCells] = {}
-    for patch, cut in cuts(spec, layout, region.bounds, stagger):
-        block = filling.get(cut)
+    for patch, *words in struct.iter_unpack(f"{CUT_WORDS}q", cuts(spec, layout, region.bounds, stagger)):
+        block = filling.get(cut := tuple(words[: 1 + 2 * grid.dim]))
         if block is None or len(block.rows) >= block.rows_max:
             found.append(block := PatchCells(spec, grid, layout, cut, stacked))
             filling[cut] = block

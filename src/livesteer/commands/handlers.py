@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from livesteer import _native
-from livesteer.commands.cells import PatchCells, blocks, cuts, overlapping
+from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, overlapping
 from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, SAMPLE, Stretched
 from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
 from livesteer.model.grid import grid_of
@@ -93,7 +93,7 @@ def _stage_number(target: Target, field: str, change: Change, value: float, regi
     if dtype is not None:
         if not (inside := cuts(spec, layout, region.bounds, stagger_of(spec, field))):
             return UNTOUCHED
-        rows = layout.row.take([patch for patch, _ in inside])
+        rows = layout.row.take(np.frombuffer(inside, np.int64)[::CUT_WORDS])
         target.announce(field, rows)
         cells, action = (rows, inside, spec.ghosts), _SET if change is put else _ADD
         if change is put or adds_plainly(

@@ -25,6 +25,8 @@ class Editor:
 
     def withdraw(self, edited: Fielded, field: str, values: Any, rows: Any) -> None:
         """Other fields in the same memory change too."""
+        if showing := self._showings.get(edited.key):
+            showing.lift_wire(field)
         if type(values) is np.ndarray:
             buffer = self._pool.find(values)
             buffers = [buffer] if buffer else []

@@ -163,6 +163,10 @@ class Showing:
             elif it.buffer.generation == it.generation and digest(it.cells, it.owned) != it.digest:
                 self._distrust(it.field, it.buffer)
 
+    def lift_wire(self, field: str) -> None:
+        """Before an edit. Otherwise each page that it writes to would cost a fault."""
+        self._wires.forget(field)
+
     def stop_watching(self, buffers: list[Buffer], array: Any, rows: np.ndarray | None) -> None:
         """The solver is about to write to these rows of an array that is lent from these buffers, or with None to any.
 
