@@ -92,7 +92,7 @@ static int sweep_patch(Sweep *sweep, const Array *array, int64_t row, const Cut 
         count[axis] = end - first, stride[axis] = view->strides[view->ndim - 1 - axis];
         corner += first * stride[axis];
     }
-    for (int axis = 1; axis < dim; axis++) /* Lines run along whichever axis is closest in memory, as in Fortran's order. */
+    for (int axis = 1; axis < dim; axis++) /* Lines run along the axis that is closest in memory. */
         if (labs(stride[axis]) < labs(stride[0])) {
             Py_ssize_t its_count = count[axis], its_stride = stride[axis];
             count[axis] = count[0], stride[axis] = stride[0], count[0] = its_count, stride[0] = its_stride;

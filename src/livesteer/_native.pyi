@@ -139,7 +139,7 @@ def guard_forks(ranges: _Buffer, /) -> object:
 def cut(
     grid: object, level: np.ndarray, lo: np.ndarray, hi: np.ndarray, box: Sequence[float], stagger: int = 0, /
 ) -> bytes:
-    """Eight int64 for each patch that has a centre in a box: itself, its level, and its first and end cells by axis."""
+    """Eight int64 for each patch that has a centre in a box: itself, its level, and first and end cells by axis."""
 
 def means(data: np.ndarray, out: np.ndarray, elements: np.ndarray, weights: np.ndarray, starts: np.ndarray, /) -> None:
     """Weighted means along the first of three axes. `data` begins at `elements[0]`: see commands/resampling.py."""

@@ -96,3 +96,11 @@ def test_a_child_that_writes_and_ends_leaves_the_parent_watching(tmp_path):
     assert not field(scene.publish(), "bed").any()
     bed[3, 200, 5] = 7
     assert field(scene.publish(), "bed").sum() == 7
+
+
+def test_an_edit_lifts_the_wire_so_that_its_pages_cost_no_faults(tmp_path):
+    scene, bed = settled(tmp_path)
+    assert any(it.array is bed for it in tripwire._WIRES)
+    scene.water.edit("bed")[...] = 1
+    assert not any(it.array is bed for it in tripwire._WIRES)
+    assert field(scene.publish(), "bed").min() == 1 and not scene.frames.problem()
