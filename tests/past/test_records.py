@@ -491,3 +491,27 @@ def test_a_record_is_judged_by_a_budget_that_has_only_just_been_raised():
             do(user, "record", "map", *large)
         user.call(lambda run: run.set_budget(1.0))
         do(user, "record", "map", *large)
+
+
+class Drifting(Diarist):
+    """Every twenty steps, another point takes the place of its only one."""
+
+    def declare(self):
+        super().declare()
+        self.floats = self.steering.points("floats", domain=(0, 0, 1, 1), fields={"u": "m"}, ids=True)
+        self.floats["u"] = lambda: self.speeds
+
+    def _show(self):
+        super()._show()
+        self.speeds = np.full(int(self.rank == 0), float(self.step // 20))
+        self.floats.set_rows(self.speeds.astype(int), np.full((len(self.speeds), 2), 0.5))
+
+
+def test_a_series_never_puts_two_points_in_one_column():
+    with World(replace(SHAPE, toy=Drifting, lends=False)) as world:
+        user = start(world)
+        first = do(user, "record", "quay", "floats", "values", {"field": "u"}).step // 20 + 1
+        world.run(4)
+        assert read(user, since_step=20 * first, until_step=20 * first + 19).values.tolist() == [[first]] * 20
+        with pytest.raises(BadRequest, match="ids"):
+            read(user)

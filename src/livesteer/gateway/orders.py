@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from hashlib import blake2b
 
 from livesteer.budget import orders as budget
 from livesteer.gateway.run_state import RunState
@@ -10,6 +11,7 @@ from livesteer.model.coordinates import brief
 from livesteer.model.entries import DEFINE, FORGET, Command
 from livesteer.model.errors import BadRequest, Overloaded, Unavailable
 from livesteer.model.orders import NAME_CHARS_MAX, NOUNS
+from livesteer.wire import api, codec
 
 RETRY_AFTER_S = 30.0  # Only a change of the budget, or of the other orders, makes room.
 
@@ -34,6 +36,11 @@ def check_name(run_state: RunState, command: Command) -> None:
         raise BadRequest(objection)
     if (spec := run_state.specs.get(command.args.get("object", ""))) and name in spec.fields.keys() - spec.defined:
         raise BadRequest(f"the name {name!r} is taken by a field of {spec.name}")
+
+
+def name_of(asked: api.Question | api.NewRecord | api.NewAlarm) -> bytes:
+    """Its key in `RunState.timed_views`."""
+    return blake2b(codec.encode((asked.object, asked.view, asked.args))).digest()
 
 
 def room_us(run_state: RunState) -> float:

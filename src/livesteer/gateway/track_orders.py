@@ -6,6 +6,7 @@ import math
 from typing import Any
 
 from livesteer.gateway import orders
+from livesteer.gateway.orders import name_of
 from livesteer.gateway.run_state import RunState
 from livesteer.model import cover, params
 from livesteer.model.definitions import with_definitions
@@ -47,9 +48,11 @@ def make(run_state: RunState, call: api.Call) -> Command:
     units = {it: spec.fields[it].unit for it in formula.stored} | {COORDINATES: spec.unit}
 
     samples, others = math.prod(args["shape"]), run_state.expected_orders().of(TRACK)
-    fixed_us, samples_us = _cost_us(run_state, args, formula.weight, plan.cover, others)
+    fixed_us, samples_us, folding_us = _cost_us(run_state, args, formula.weight, plan.cover, others)
+    timed_s = run_state.timed_views.get(name_of(window_of(call.args)))
     units = {name: unit for name, unit in units.items() if unit}
-    command = Command("", TRACK, args, cost_us=math.ceil(fixed_us + samples_us), units=units)
+    timed_us = folding_us + 1e6 * timed_s * max(run_state.allowance.crowding, 1.0) if timed_s else math.inf
+    command = Command("", TRACK, args, cost_us=math.ceil(fixed_us + min(samples_us, timed_us)), units=units)
 
     orders.check_name(run_state, command)
     if samples + sum(map(windows.samples_in, others)) > windows.ALL_SAMPLES_MAX:
@@ -61,15 +64,21 @@ def make(run_state: RunState, call: api.Call) -> Command:
 
 def _cost_us(
     run_state: RunState, args: dict[str, Any], weight: float, tiles: int | None, others: list[Order]
-) -> tuple[float, float]:
-    """What it adds to the others on a core: whatever its shape, and for its samples."""
+) -> tuple[float, float, float]:
+    """A guess at what it adds to the others on a core: whatever its shape, for its samples, and to fold those."""
     crowding, share = max(run_state.allowance.crowding, 1.0), (tiles or cover.ALL).bit_count() / cover.SIDE**2
     cores = max(share * run_state.everyone.bit_count() / crowding, 1.0)
     alike = [it for it in others if windows.sampling_of(it.args) == windows.sampling_of(args)]
     reads = set(args["reads"]).difference(*[it.args["reads"] for it in alike])
     cold = min(max(run_state.vitals.step_s / _WARM_S, 1.0), _COLD_MAX)
     sample_us = _FOLD_US + _READ_US * len(reads) + _WORK_US * max(weight - len(args["reads"]), 0.0)
-    return crowding * cold * (_TRACK_US + _SAMPLING_US * (not alike)), math.prod(args["shape"]) * sample_us / cores
+    samples = math.prod(args["shape"]) / cores
+    return crowding * cold * (_TRACK_US + _SAMPLING_US * (not alike)), samples * sample_us, samples * _FOLD_US
+
+
+def window_of(args: dict[str, Any]) -> api.Question:
+    """What a track with these arguments reads. That is far less than the guess if many samples share a cell."""
+    return api.Question(str(args.get("object")), "window", {it: args[it] for it in windows.SHARED if it in args})
 
 
 def _cure(shape: Any, share: float) -> str:

@@ -208,9 +208,9 @@ def _values(name: str, stretches: list[Stretch]) -> tuple[np.ndarray, Any]:
     forms = list(dict.fromkeys([it.form for it in stretches])) or [Form("<f8")]
     if not all([it.dtype for it in forms]):
         raise BadRequest(f"the value of {name!r} is not a number or an array; read each reply with recorded")
-    if len({(it.shape, it.unit, it.columns) for it in forms}) > 1:
+    if len({(it.shape, it.unit, it.columns, it.ids) for it in forms}) > 1:
         raise BadRequest(
-            f"the shape or unit of {name!r} changes within these steps; ask for fewer, or read each with recorded"
+            f"the ids, shape or unit of {name!r} change in these steps; ask for fewer, or read each with recorded"
         )
     shape = sum(map(len, stretches)), *forms[0].shape
     arrays = [np.frombuffer(it.values, it.form.dtype) for it in stretches]

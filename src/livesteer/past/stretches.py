@@ -66,6 +66,8 @@ def _part(turn: Turn, due: Due, result: bytes | str) -> _Parted:
         form, value, mask = Form("<f8", (), unit), math.nan, True
     elif isinstance(value, np.ndarray):
         form = Form(rest.pop("value").dtype.str, value.shape, unit)
+        if isinstance(ids := rest.get("ids"), np.ndarray):
+            form = Form(form.dtype, form.shape, unit, ids=zlib.crc32(ids.tobytes()))
         if isinstance(own := rest.get("mask"), np.ndarray) and own.shape == value.shape and own.dtype == bool:
             mask = rest.pop("mask")
     elif isinstance(value, list) and all([type(it) in _SCALARS for it in value]):

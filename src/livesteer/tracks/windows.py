@@ -22,7 +22,7 @@ ALL_SAMPLES_MAX = 8 * SAMPLES_MAX
 FORGOTTEN_MAX = 8  # Ranks keep so many forgotten tracks, if they have no more samples in all than one track may.
 NESTED = "nested"
 
-_SHARED = ("field", "region", "shape", "axis", "offset")  # the window's parameters that a track takes too
+SHARED = ("field", "region", "shape", "axis", "offset")  # the window's parameters that a track takes too
 
 
 def path_of(spec: ObjectSpec) -> str:
@@ -43,7 +43,7 @@ def form_of(spec: ObjectSpec) -> str:
 
 def params_of(spec: ObjectSpec) -> dict[str, Param]:
     """What `track` takes after the name, in order."""
-    shared = {name: it for name, it in view_of(spec).params.items() if name in _SHARED}
+    shared = {name: it for name, it in view_of(spec).params.items() if name in SHARED}
     return {
         "field": shared["field"],
         "how": Param("max", choices=HOWS, type="str"),
@@ -55,7 +55,7 @@ def params_of(spec: ObjectSpec) -> dict[str, Param]:
 
 def plan_of(spec: ObjectSpec, args: dict[str, Any]) -> Plan:
     view = view_of(spec)
-    checked = {name: args[name] if name in _SHARED else it.default for name, it in view.params.items()}
+    checked = {name: args[name] if name in SHARED else it.default for name, it in view.params.items()}
     if "program" in args:
         checked["field"] = bytes.fromhex(args["program"])
     plan: Plan = view.lay_out(spec, checked | {"by_level": args["min_level"] > 0, "halved": staggered_axes(spec)}, 1)

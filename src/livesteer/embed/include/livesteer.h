@@ -61,7 +61,8 @@ typedef struct {
 
 /* `comm` is NULL for one process. `resume` is NULL, or what livesteer_checkpoint gave. Collective. */
 int livesteer_attach(const livesteer_comm *comm, const void *resume, size_t resume_bytes, const char *options);
-/* Starts to send `values` to `rank`, or else to receive them from it, in order. finish_minimum finishes that too. */
+/* Starts to send `values` to `rank`, or else to receive them from it. Only messages of equal `count` may match, and
+ * those in order. finish_minimum finishes that too. */
 typedef int (*livesteer_post)(void *data, double *values, int count, int rank, int sends);
 /* livesteer_attach, for ranks that have messages, and so needn't meet while a schedule waits. Each start_minimum or
  * `post`, and its finish_minimum, gets a copy of the `data_bytes` at comm->data to keep its request in. */

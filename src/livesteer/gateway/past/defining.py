@@ -1,6 +1,7 @@
 """Checks a record or an alarm, and makes its command.
 
 A plan's guess at its cost can be a hundred times too high. So a view that seems dear is first timed, as a query.
+So is the window of a track that seems dear.
 """
 
 from __future__ import annotations
@@ -8,18 +9,19 @@ from __future__ import annotations
 import asyncio
 import math
 from collections.abc import Callable
-from hashlib import blake2b
 from typing import Any
 
 from msgspec import convert
 
+from livesteer.gateway import track_orders
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.flight import Flight
+from livesteer.gateway.orders import name_of, room_us
 from livesteer.gateway.past.finishing import RESULT_BYTES_MAX
 from livesteer.gateway.run_state import RunState
 from livesteer.model.definitions import with_definitions
-from livesteer.model.entries import ALARM, DEFINE, ENTRY_BYTES_MAX, RECORD, Command
-from livesteer.model.errors import BadRequest, SteeringError
+from livesteer.model.entries import ALARM, DEFINE, ENTRY_BYTES_MAX, RECORD, TRACK, Command
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError
 from livesteer.model.outlines import is_nested
 from livesteer.model.view import VIEW_ERRORS, View, blame
 from livesteer.views import batch as batches
@@ -30,25 +32,32 @@ from livesteer.wire import api, codec
 LOGGED_MAX = 100_000  # records and alarms, with their firings and ends, in the whole of a run
 _BYTE_S = 1e-9  # for a node to copy and send
 _CHEAP_S, _TRIAL_S, _TIMED_FOR_S = 2e-5, 2.0, 30.0
+_CHEAP_TRACK = 0.25  # of the room that the budget has left
 _TABLES = ("layout", "rows", "totals")  # stock views whose value is no number
 
 
 def wants_trial(run_state: RunState, request: api.Submit) -> bool:
-    if request.object or request.command not in (RECORD, ALARM) or request.void or not run_state.is_whole:
+    if request.object or request.command not in (RECORD, ALARM, TRACK) or request.void or not run_state.is_whole:
         return False
     try:
-        asked = _question(request.args)
-        spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
-        is_plain = view.in_ranks and not view.plans_slowly
-        is_cheap = is_plain and view.plan(spec, asked.args, run_state.everyone.bit_count()).cost_s < _CHEAP_S
+        asked = _question(request)
+        if request.command == TRACK:
+            guess_us = track_orders.make(run_state, api.Call("", TRACK, request.args, request.incarnation)).cost_us
+            is_cheap = guess_us < _CHEAP_TRACK * room_us(run_state)
+        else:
+            spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
+            is_plain = view.in_ranks and not view.plans_slowly
+            is_cheap = is_plain and view.plan(spec, asked.args, run_state.everyone.bit_count()).cost_s < _CHEAP_S
+    except Overloaded:
+        is_cheap = False
     except VIEW_ERRORS:  # It is about to be refused.
         return False
-    return not is_cheap and _name_of(asked) not in run_state.timed_views
+    return not is_cheap and name_of(asked) not in run_state.timed_views
 
 
 async def time_view(run_state: RunState, submit: Callable[..., Flight], caller: Caller, request: api.Submit) -> None:
     """The quicker of two counts, since the first may load code. If neither is answered, the guess stands."""
-    asked, costs_s = _question(request.args), []
+    asked, costs_s = _question(request), []
     for _ in range(2):
         answered = asyncio.get_running_loop().create_future()
         query = api.Query(0, asked.object, asked.view, asked.args, _TRIAL_S)
@@ -58,16 +67,15 @@ async def time_view(run_state: RunState, submit: Callable[..., Flight], caller: 
         by_agents = run_state.regular or flight.needs_frame  # Each of those does the work of all its ranks.
         share = len(run_state.members) / run_state.everyone.bit_count() if by_agents else 1.0
         costs_s.append(share * sum(flight.bill.costs_s.values()))
-    run_state.timed_views[name := _name_of(asked)] = min(costs_s, default=0.0)
+    run_state.timed_views[name := name_of(asked)] = min(costs_s, default=0.0)
     asyncio.get_running_loop().call_later(_TIMED_FOR_S, run_state.timed_views.pop, name, None)
 
 
-def _question(args: dict[str, Any]) -> api.Question:
+def _question(request: api.Submit) -> api.Question:
+    if request.command == TRACK:
+        return track_orders.window_of(request.args)
+    args = request.args
     return convert({name: args[name] for name in ("object", "view", "args") if name in args}, api.Question)
-
-
-def _name_of(asked: api.Question | api.NewRecord | api.NewAlarm) -> bytes:
-    return blake2b(codec.encode((asked.object, asked.view, asked.args))).digest()
 
 
 def record(run_state: RunState, asked: api.NewRecord) -> Command:
@@ -110,7 +118,7 @@ def _order(
         raise BadRequest(f"the arguments of a {kind} may take {ENTRY_BYTES_MAX} bytes; simplify its polygons")
     try:
         _, path, plan = unattended.plan_of(spec, args)
-        cost_s = run_state.timed_views.get(_name_of(asked)) or view.plan(spec, given, ranks).cost_s
+        cost_s = run_state.timed_views.get(name_of(asked)) or view.plan(spec, given, ranks).cost_s
         if "nested" not in args:
             args |= unattended.ready_made(key, path, plan)
     except SteeringError:
