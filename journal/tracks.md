@@ -60,7 +60,7 @@ Added time by turns was 4.7 ± 1.9 and 2.6 ± 2.9, too wide to confirm the statu
 - On a nested mesh the ranks meet at each step, to learn whether any finer patch has moved. A solver with no reduction then pays for its ranks' unevenness. At first that wait was taken for drift,
   which lengthened ballots to 74 steps and thinned nothing. It is now charged to the orders.
 - A checkpoint must collect the shares. If the ranks have been seen to call `checkpoint()` unequally often, they save no tracks, and a resumed one counts its earlier steps as missed.
-  A solver that saves on rank 0 alone, and has not yet done so when the first track is defined, ends with a `UsageError` or by the watchdog. Sparing it would need a meeting that can time out, which the communicator's interface lacks.
+  A solver that saves on rank 0 alone, and has not yet done so when the first track is defined, ends with a `UsageError` or by the watchdog if its communicator is its own. Under MPI [the meeting times out](history-testing.md).
 - Only mpi4py's communicator hands tiles over directly. Others broadcast from each rank in turn, which has not been timed at scale.
 
 In the simulator, random faults found one real fault: after a checkpoint had sent tiles home, old routes still led into them.

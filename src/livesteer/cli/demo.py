@@ -150,7 +150,7 @@ def demo(folder: Path, duration: float | None, shared_cores: bool | None, shm_di
         del given["allow_pause"]
         past = False  # Its log says what it keeps.
     if past:
-        given["saltmarsh"] = (*demo_past.pace(given["ranks"]), *given["saltmarsh"])
+        given["saltmarsh"] = (*demo_past.PACE, *given["saltmarsh"])
     cluster = LocalCluster(folder, pins=pins, settings=settings | given.pop("settings", {}), **given)
     click.echo(f"Starting {cluster.ranks} ranks on {cluster.nodes} nodes.")
     with suppress(_Interrupted), _started(cluster) as terminal:

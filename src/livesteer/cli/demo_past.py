@@ -2,24 +2,17 @@
 
 from __future__ import annotations
 
-import os
 from collections.abc import Callable
 
 from livesteer.launch import LocalCluster
 from livesteer.model.errors import Overloaded, SteeringError
 
-_PACE_MS = 90  # Unpaced steps take a few milliseconds, whose budget would carry no track.
-_CROWDED_PACE_MS = 120
+PACE = ("--pace-ms", "120")  # Its budget then has room for two more tracks of 400 by 600. Unpaced, it carries none.
 _GAUGES = {"breach gauge": (4100, 4000), "marsh gauge": (4900, 4300)}
 _SHAPE = (120, 180)
 _MAP = {"field": "depth", "shape": _SHAPE, "dtype": "float32"}
 _MAP_STEPS = 50
 _TIMEOUT_S = 10.0
-
-
-def pace(ranks: int) -> tuple[str, str]:
-    """Saltmarsh's option for steps that leave room for two more tracks of 400 by 600, even if ranks share cores."""
-    return "--pace-ms", str(_CROWDED_PACE_MS if ranks > len(os.sched_getaffinity(0)) else _PACE_MS)
 
 
 def begin(cluster: LocalCluster, say: Callable[[str], None]) -> None:
