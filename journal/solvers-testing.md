@@ -11,16 +11,16 @@ Each solver runs as real processes, and each reply is compared with its own valu
 |---|---|---|
 | scikit-fem round an island, refined, moving and repartitioned, in NumPy, JAX and PyTorch | 3 | Samples, integrals, regions, expressions, tracks, records, GDAL, VTK, writes and their ghosts, a frozen and then killed agent. A resume on 2 ranks and a replay on 1, to the bit |
 | Two nested levels that regrid, in JAX and PyTorch, stacked and listed | 2 | Twelve views of floats, integers and flags, writes, groups, a track, a record and a gather |
-| A stretched C-grid with land, a 1-D channel, and mixed clockwise cells in degrees past 180 | 3 | Samples, sums and writes of four associations, flux, NetCDF, GDAL, tracks, records, a dead agent |
+| A stretched C-grid with land, a 1-D channel, and mixed clockwise cells in degrees past 180 | 3 | Samples, sums and writes of four associations, flux, NetCDF, GDAL, tracks, records, a dead agent. A resume and a replay, likewise |
 | C and Fortran, with cells and faces | 3 | Sums, a track, and writes to ghosts and shared faces |
 | A BMI model with eleven grids, and Landlab | 1 | Extremes and their places, probes and writes; Landlab's volume, window and a write |
 | ANUGA; Veros | 2; 1 | The volume after a write; a write, the mean and the fastest current |
 
-Only the first was resumed and replayed. No GPU was used, and arrays on the CPU are read in place, so reductions on a device were not exercised.
+No GPU was used. The first three also ran with `AS_DEVICE=1`, which sends arrays on the CPU the way of a device's.
 
 ## Faults, worst first
 
-All are mended, and all but the last two rows have tests of every case.
+All are mended, and all but the last two rows have tests.
 
 | Fault | Now |
 |---|---|

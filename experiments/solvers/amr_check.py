@@ -48,7 +48,8 @@ with running("run", "--ranks", 2, "--nodes", 2, "--budget", 1, "--", *SOLVER) as
         ]
         same("group", saved("own", run.command_all(group).wait().step)["u"], 1 + 2 * INSIDE)
     with trying():
-        same("gather", (it := sea.gather("u")).to_xarray()["u"], saved("own", it.step)["u"])
+        raster = (it := sea.gather("u")).to_xarray()["u"].values  # Some steps have no finer level.
+        same("gather", np.kron(raster, np.ones((32 // len(raster),) * 2)), saved("own", it.step)["u"])
         it = sea.tracked("peak")
         own = [saved("own", step) for step in range(it.since_step, it.step + 1)]
         same(

@@ -5,6 +5,7 @@ import sys
 import time
 from pathlib import Path
 
+import as_device  # noqa: F401
 import numpy as np
 
 import livesteer
@@ -19,16 +20,20 @@ CELLS = np.array([it[part] for it in SQUARES for part in ([[0, 1, 2, 3]], [[0, 1
 if __name__ == "__main__":
     from mpi4py import MPI
 
-    comm, out, wrap = MPI.COMM_WORLD, Path("own"), np.array
+    comm, out, wrap = MPI.COMM_WORLD, Path(sys.argv[2]), np.array
     if sys.argv[1] == "jax":
         import jax
 
         jax.config.update("jax_enable_x64", True)
         wrap = jax.numpy.array
     out.mkdir(exist_ok=True)
-    steering, random, local = livesteer.attach(comm), np.random.default_rng(0), {}
+    done, kept, saved = pickle.loads(Path("checkpoint").read_bytes()) if out.name == "resumed" else (0, {}, None)
+    steering = livesteer.attach(comm, resume=saved, replay=sys.argv[3] if out.name == "replayed" else None)
+    random, local = np.random.default_rng(0), {}
+    for effect in ("save", "end"):
+        steering.parameters(effect).command(lambda target: None, name="now", effects=(effect,))
     shapes = {"h": (8, 12), "u": (8, 13), "v": (9, 12), "z": (9, 13), "a": 12, "q": 13}
-    whole = {name: random.normal(size=it) for name, it in shapes.items()} | {"wet": WET}
+    whole = {name: random.normal(size=it) for name, it in shapes.items()} | {"wet": WET} | kept
     fields = {name: Field(association=it) for name, it in zip("uvz", ("face_x", "face_y", "vertex"), strict=True)}
     fields |= {"h": Field("m", valid="wet"), "wet": Field(dtype="bool")}
     sea = steering.mesh("sea", coordset=(X, Y), fields=fields, ghosts=(1, 0), unit="m", crs="EPSG:32630")
@@ -44,7 +49,8 @@ if __name__ == "__main__":
     coast.set_topology(np.column_stack([LON.ravel(), LAT.ravel()]), CELLS[comm.rank :: comm.size], ghost=False)
     coast["n"] = lambda: numbers
 
-    for step in range(1, 10**6):
+    effects = ()
+    for step in range(done + 1, 10**6):
         h, u, v = whole["h"], whole["u"], whole["v"]
         u[:, 1:-1] -= 0.2 * np.diff(h) / (X[2:] - X[:-2])
         v[1:-1] -= 0.2 * np.diff(h, axis=0) / (Y[2:] - Y[:-2])[:, None]
@@ -53,13 +59,18 @@ if __name__ == "__main__":
         mine = {name: np.s_[..., first : end + it.shape[-1] - 12] for name, it in whole.items()}
         for name, it in whole.items():
             local[name] = wrap(np.pad(it[mine[name]], [(0, 0), (1, 1)][-it.ndim :], constant_values=99))
-        steering.apply(step, step)
+        effects = steering.apply(step, step, last=(last := "end" in effects))
         steering.publish(step, step)
         for name, it in whole.items():
             for theirs, values in comm.allgather((mine[name], own := np.asarray(local[name])[..., 1:-1])):
                 it[theirs] = values
             assert (it[mine[name]] == own).all(), "the copies of a face differ"
+        if "save" in effects and (saved := steering.checkpoint()) and comm.rank == 0:
+            Path("checkpoint").write_bytes(pickle.dumps((step, whole, saved)))
         if comm.rank == 0:
             (out / "draft").write_bytes(pickle.dumps(whole))
             (out / "draft").rename(out / str(step))
+        if last:
+            break
         time.sleep(0.03)
+    steering.close()

@@ -1,6 +1,8 @@
 """Steers coast.py on three ranks, and compares every reply with its own values: coast_check.py numpy|jax"""
 
+import subprocess
 import sys
+from pathlib import Path
 
 import coast
 import numpy as np
@@ -32,12 +34,13 @@ def at(values, x, y):
 
 
 solver = sys.executable, "-m", "mpi4py", coast.__file__, sys.argv[1]
-with running("run", "--ranks", 3, "--nodes", 2, "--budget", 1, "--", *solver) as run:
+with running("run", "--ranks", 3, "--nodes", 2, "--budget", 1, "--stay", "--", *solver, "own") as run:
     sea, reach, shore = run["sea"], run["reach"], run["coast"]
     pixels = np.meshgrid(5e5 + np.arange(0.5, 100), np.arange(-19.5, 40))
     sea.track("peak", "u * v + h", shape=(60, 100)).wait()
     reach.track("surge", "q", shape=(1, 100)).wait()
     run.record("energy", "sea", "sum", {"field": "u*u + v*v"}).wait()
+    began = run["save"].now().wait().step
     for name in "huvz":
         with trying():
             shape = saved("own", 1)[name].shape
@@ -120,3 +123,16 @@ with running("run", "--ranks", 3, "--nodes", 2, "--budget", 1, "--", *solver) as
         same(
             f"record, gaps {it.gaps}", it.values, [((each["u"] ** 2 + each["v"] ** 2) * AREAS).sum() for each in steps]
         )
+    end = saved("own", last := run["end"].now().wait().step + 1)
+    while (peak := sea.tracked("peak")).step < last:
+        pass
+
+with running("run", "--ranks", 2, "--nodes", 2, "--resume", "--stay", "--", *solver, "resumed") as run:
+    for step in range(began + 1, last + 1):
+        saved("resumed", step)
+    while (it := run["sea"].tracked("peak")).step < last:
+        pass
+    same(f"resumed track, {it.steps_missed} missed", it.value, np.ma.filled(peak.value, np.nan), 0)
+subprocess.run([*solver, "replayed", next(Path("run").rglob("log-*.sqlite"))], check=True)
+for folder in ("resumed", "replayed"):
+    same(folder, *[np.concatenate(list(it.values()), None) for it in (saved(folder, last), end)], 0)

@@ -8,6 +8,7 @@ import sys
 import time
 from pathlib import Path
 
+import as_device  # noqa: F401
 import numpy as np
 import skfem
 from mpi4py import MPI
