@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -16,6 +16,7 @@ from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError
 from livesteer.wire import link, secure, tree
+from livesteer.wire.neighbour import Neighbour
 
 SILENCE_S = 3.0
 SWAP_S = 1.0  # between a gateway's calls on each of the others
@@ -48,7 +49,6 @@ class Revocations:
             caller.send(tree.Revoked(await self._take(told.digests), named={it.digest: it.user for it in named}))
         except (OSError, SteeringError) as error:
             caller.send(tree.Denied(str(error) or "its folder doesn't answer", final=False))
-        caller.close(flush=True)
 
     async def keep_up(self, own: int, spawn: Callable[[Coroutine[Any, Any, None]], None]) -> None:
         """Learn from the other gateways what was revoked while this one was down and, later, while it is cut off."""
@@ -61,11 +61,14 @@ class Revocations:
                     await tried.wait()
 
     async def _follow(self, index: int, tried: asyncio.Event) -> None:
-        while True:
-            with suppress(OSError, SteeringError):
-                await self._take((await asyncio.to_thread(swap, self._cluster, index, tree.Revoked([]))).digests)
-            tried.set()
-            await asyncio.sleep(SWAP_S)
+        with closing(Neighbour(self._cluster, index, _answers, SILENCE_S)) as other:
+            while True:
+                with suppress(OSError, SteeringError):
+                    answer = await other.ask(tree.Revoked([]))
+                    if isinstance(answer, tree.Revoked) and answer.digests:
+                        await self._take(answer.digests)
+                tried.set()
+                await asyncio.sleep(SWAP_S)
 
     async def _take(self, digests: list[str]) -> list[str]:
         self._keyring.ban(digests)

@@ -16,8 +16,9 @@ from contextlib import suppress
 from livesteer.gateway.caller import Caller
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError
-from livesteer.wire import api, codec, secure, tree
-from livesteer.wire.link import Link, dial
+from livesteer.wire import api, codec, tree
+from livesteer.wire.link import Link
+from livesteer.wire.neighbour import Neighbour
 
 USERS_MAX = 100  # that are named; the others' connections are only counted
 _FRESH_S = 1.0
@@ -75,8 +76,7 @@ class _Peer:
         self.index = index
         self.answer: api.Connected | None = None
         self.was_silent = False
-        self._cluster = cluster
-        self._link: Link | None = None
+        self._neighbour = Neighbour(cluster, index, _decoder, _SILENCE_S)
         self._task: asyncio.Task[None] | None = None
         self._ended_at = -math.inf
 
@@ -91,29 +91,14 @@ class _Peer:
     def close(self) -> None:
         if self._task:
             self._task.cancel()
-        if self._link:
-            self._link.close()
+        self._neighbour.close()
 
     async def _ask(self) -> None:
         answer = None
         with suppress(OSError, SteeringError):
-            async with asyncio.timeout(_SILENCE_S):
-                if not self._link or self._link.closed:
-                    self._link = await self._dial()
-                self._link.send(tree.Who())
-                answer = await self._answers.get()
-        if self._link and not answer:
-            self._link.close()
+            answer = await self._neighbour.ask(tree.Who())
         self.answer, self.was_silent = answer, not answer
         self._ended_at = asyncio.get_running_loop().time()
-
-    async def _dial(self) -> Link:
-        self._answers: asyncio.Queue[api.Connected | None] = asyncio.Queue()
-        hear, address = self._answers.put_nowait, self._cluster.gateways[self.index].tree
-        keys = secure.tree_keys(self._cluster)
-        link = await dial(address, _decoder, lambda _, it: hear(it), lambda _: hear(None), keys)
-        link.send(tree.Hello(""))
-        return link
 
 
 def _users(keys: Iterable[Key], counts: Counter[Key]) -> list[api.User]:

@@ -24,8 +24,9 @@ from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.past.store import Store, lacking, path_of, reading_store
-from livesteer.wire import codec, secure, tree
-from livesteer.wire.link import Link, dial
+from livesteer.wire import codec, tree
+from livesteer.wire.link import Link
+from livesteer.wire.neighbour import Neighbour
 from livesteer.wire.past import Holdings, Note, Parcel, Traded, Turn, Version
 
 T = TypeVar("T")
@@ -45,18 +46,14 @@ class Peer:
         self.holdings = Holdings()  # as it last said
         self.is_late = False
         self.index = index
-        self._cluster = cluster
-        self._link: Link | None = None
-        self._address = ""
-        self._answers: asyncio.Queue[Traded | None] = asyncio.Queue()
+        self._neighbour = Neighbour(cluster, index, _decoder, _SILENCE_S)
         self._lock = asyncio.Lock()
 
     async def trade(self, wanted: Holdings, given: Parcel) -> Parcel:
         async with self._lock:
             try:
-                answer = await self._exchange(tree.Trade(wanted, given))
+                answer = await self._neighbour.ask(tree.Trade(wanted, given))
             except BaseException as error:
-                self.close()
                 self.holdings = Holdings()
                 if isinstance(error, OSError | SteeringError):
                     raise Unavailable(f"gateway{self.index} can't be reached") from error
@@ -74,28 +71,7 @@ class Peer:
         return Holdings(wanted.turns, lacking(ours, self.holdings).notes) if wanted else wanted
 
     def close(self) -> None:
-        if self._link:
-            self._link.close()
-
-    async def _exchange(self, trade: tree.Trade) -> Traded:
-        link, address = self._link, self._cluster.gateways[self.index].tree
-        if not link or link.closed or address != self._address:
-            self.close()
-            self._answers, self._address = asyncio.Queue(), address
-            hear, keys = self._answers.put_nowait, secure.tree_keys(self._cluster)
-            async with asyncio.timeout(_SILENCE_S):
-                link = self._link = await dial(address, _decoder, lambda _, it: hear(it), lambda _: hear(None), keys)
-            link.send(tree.Hello(""))
-        link.send(trade)
-        progress = None
-        while progress != (progress := (link.received_bytes, link.transport.get_write_buffer_size())):
-            with suppress(TimeoutError):
-                async with asyncio.timeout(_SILENCE_S):
-                    answer = await self._answers.get()
-                if not answer:
-                    raise ConnectionResetError
-                return answer
-        raise TimeoutError
+        self._neighbour.close()
 
 
 class Copies:
