@@ -71,3 +71,22 @@ def test_a_batch_for_another_attempt_is_dropped(station):
     convoy, _, writes = station
     convoy.add(batch(0, 1, attempt=2))
     assert not writes()
+
+
+def test_where_steps_are_long_an_entry_waits_for_the_next_departure_but_not_for_idle_gateways(station):
+    convoy, loop, writes = station
+    now, link = 0.0, Mock(posted_bytes=0)
+    for ordinal, step_s in enumerate((0.5, 0.4, 0.5, 1.1, 0.5), 1):
+        loop.time.return_value = now = now + step_s
+        mark = tree.Mark(tree.BOUNDARY, ordinal, 0.0, 0, ordinal=ordinal)
+        convoy.hear(tree.Answers(0, 1, tree.BOUNDARY, (ordinal, ordinal), (ordinal, ordinal), b"", [], mark))
+    loop.time.return_value = now + 0.6
+    convoy.add(batch(0, 6))
+    assert writes()
+    loop.time.return_value = now + 0.65
+    convoy.take_along(link, tree.Entries(0, [], True))
+    assert (link.post.call_count, link.send.call_count) == (1, 0)
+    assert loop.call_at.call_args.args[0] < now + 0.8
+    loop.time.return_value = now + 0.9
+    convoy.take_along(link, tree.Entries(0, [], True))
+    assert (link.post.call_count, link.send.call_count) == (1, 1)

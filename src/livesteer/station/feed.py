@@ -2,6 +2,8 @@
 
 An agent's want stays open until it has been sent a whole batch's worth. So a trickle of commands needs no word from the
 agent, and one that has frozen is sent little.
+
+Entries wait for a convoy. In a large cell one agent in turn gets each at once, since the ballot carries it to the rest.
 """
 
 from __future__ import annotations
@@ -15,6 +17,7 @@ from livesteer.wire.link import Link
 
 BATCH_BYTES, BATCH_MAX = 256 * 1024, 1024
 _CACHE_BYTES_MAX = 16 << 20
+_LARGE_CELL = 8
 
 
 class _Want(NamedTuple):
@@ -57,13 +60,14 @@ class Feed:
 
     def _serve(self, agents: list[Link]) -> None:
         batches: dict[int, tuple[list[Entry], int]] = {}
-        for agent in agents:
+        for number, agent in enumerate(agents):
             after, room, room_bytes = self._wants.pop(agent)
             if after not in batches:
                 batches[after] = self._following(after)
             entries, size = batches[after]
             more = len(entries) < room and size < room_bytes
-            if entries and more:
+            goes_ahead = len(agents) >= _LARGE_CELL and number == after % len(agents)
+            if entries and more and not goes_ahead:
                 self._take_along(agent, tree.Entries(after, entries, more))
             elif entries:
                 agent.send(tree.Entries(after, entries, more))

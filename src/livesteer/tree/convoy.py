@@ -18,6 +18,8 @@ from livesteer.wire.link import Link, frame
 _WAIT_STEPS, _WAIT_S_MAX = 0.05, 0.02
 _LATELY_STEPS = 2
 _ALONG_BYTES_MAX = 256  # A convoy may come after a quick node has voted, and a ballot carries only a few entries.
+_ALONG_BYTES_MAX_LONG = 1024  # It carries more where steps are long.
+_DEPARTURES_FEW = 3  # A timetable with more is evenly spaced.
 
 
 class Convoy:
@@ -31,13 +33,16 @@ class Convoy:
         self._heard_at: dict[int, float] = {}  # by gateway
         self._awaited: set[int] = set()
         self._expected_at = 0.0  # when the gateways are next to send
+        self._gap_s = 0.0  # between departures, if they are evenly spaced
         self._leaves_at = math.inf
         self._timer: asyncio.Handle | None = None
 
     def hear(self, answers: tree.Answers) -> None:
         now = self._loop.time()
         if answers.mark and (departures := self._timetable.hear(answers, answers.mark, now)):
-            self._expected_at = now + min(departures.waits_s, default=0.0)
+            waits_s = departures.waits_s
+            self._expected_at = now + min(waits_s, default=0.0)
+            self._gap_s = waits_s[1] - waits_s[0] if len(waits_s) > _DEPARTURES_FEW else 0.0
             self._tell(departures)
 
     def add(self, batch: tree.Batch) -> None:
@@ -53,12 +58,14 @@ class Convoy:
             lately_s, wait_s = _LATELY_STEPS * self._step_s, self._wait_s
             self._awaited = {gateway for gateway, at in self._heard_at.items() if 3 * wait_s < now - at < lately_s}
         self._heard_at[batch.gateway] = now
+        self._expected_at = max(self._expected_at, now + self._gap_s)
         self._awaited.discard(batch.gateway)
         self._leave_by(now + self._wait_s * bool(self._awaited))
 
     def take_along(self, link: Link, message: tree.Message) -> None:
         """Send it in time for the next boundary."""
-        if self._loop.time() < self._expected_at and link.posted_bytes < _ALONG_BYTES_MAX:
+        bytes_max = _ALONG_BYTES_MAX_LONG if self._gap_s else _ALONG_BYTES_MAX
+        if self._loop.time() < self._expected_at and link.posted_bytes < bytes_max:
             link.post(message)
             self._leave_by(self._expected_at + 2 * self._wait_s)
         else:

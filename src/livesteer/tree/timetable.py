@@ -5,6 +5,7 @@ shortest of the recent ones would end. The lead covers the way up, the way down 
 seen from here, so it grows whenever a batch misses its boundary and shrinks slowly otherwise.
 
 A step that takes longer gets further departures. Where steps are long, those cost little and so come closer together.
+Where they are so long that nodes are woken by beats anyway, departures are about as far apart, and take their place.
 """
 
 from __future__ import annotations
@@ -21,6 +22,7 @@ _GROWTH, _SHRINKING = 1.5, 0.999  # At worst, one batch in 400 then misses.
 _RAGGED = 0.15  # If most steps are longer than the shortest by this part, a second departure is worth its message.
 _OVERDUE, _LONG_STEPS = 0.9, 3
 _GAP_S, _GAP_STEPS = 0.04, 0.125  # The greater is the longest gap that saving a message is worth.
+_BEAT_S, _BEAT_GAP_S = 0.2, 0.16
 
 
 class Timetable:
@@ -75,7 +77,7 @@ class Timetable:
         if quick_s - lead_s - waits_s[0] > _RAGGED * quick_s:
             waits_s.append(quick_s - lead_s)
         waits_s.append(waits_s[-1] + _OVERDUE * quick_s)
-        gap_s = max(_GAP_S, _GAP_STEPS * quick_s)
+        gap_s = max(_GAP_S, _GAP_STEPS * quick_s, min((quick_s - _BEAT_S) / 2, _BEAT_GAP_S))
         if gap_s > quick_s / 3:
             return waits_s
         count = math.ceil((min(steps_s[-1], _LONG_STEPS * quick_s) - waits_s[0]) / gap_s)
