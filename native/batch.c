@@ -3,6 +3,8 @@
 
 #define SLOTS_MAX (1 << 16) /* along a side of a picture, since a Block has 16 bits for each */
 #define BREATH_S 1e-3
+#define WHOLES_MAX 8
+#define WHOLE_BYTES_MAX (64 << 10)
 
 static bool is_sound(const Question *question, size_t names) {
     const QuestionBody *body = &question->body;
@@ -59,11 +61,19 @@ int breathe(Breath *breath) {
     return result ? 0 : -1;
 }
 
+/* A reduction or layout whose region holds every cell that is here. All that differ only in such regions share it. */
+typedef struct {
+    int view;
+    uint64_t area;
+    Span question, answer; /* the first without its region */
+} Whole;
+
 /* An object that the batch asks about. Its `mesh.pieces` is None if it isn't here. */
 typedef struct Object {
-    struct Object *next;
     Mesh mesh;
-    size_t key_size;
+    struct Object *next;
+    size_t key_size, whole_count;
+    Whole wholes[WHOLES_MAX];
     char key[];
 } Object;
 
@@ -75,7 +85,7 @@ static Mesh *find_object(Batch *batch, const char *key, size_t size) {
     PyObject *pieces = name ? PyObject_CallOneArg(batch->pieces_of, name) : NULL;
     Py_XDECREF(name);
     if (!pieces) return NULL;
-    *object = (Object){batch->objects, {pieces, .breath = &batch->breath}, size};
+    *object = (Object){{pieces, .breath = &batch->breath}, batch->objects, size};
     memcpy(object->key, key, size);
     batch->objects = object, batch->cpu_s = 0;
     return &object->mesh;
@@ -90,9 +100,42 @@ INLINE bool misses(const Mesh *mesh, int view, const Span *body) {
     return !meets(&reach, &bounds);
 }
 
+static bool holds_all(const Table *table, const Question *question) {
+    const Box *bounds = &table->bounds, within = clipped(bounds, &question->body.reach);
+    if (question->body.edges || question->body.flags >> HALVED_AT || memcmp(&within, bounds, sizeof within))
+        return false;
+    Selection selection;
+    selection.grid = table->grid, selection.question = question;
+    selection_turn(&selection, 0);
+    for (int level = 0; level < table->grid->levels; level++)
+        for (int axis = 0; axis < 3; axis++) {
+            const Box *range = &selection.ranges[level];
+            int64_t scale = table->grid->level[level].scale[axis];
+            if (range->lo[axis] * scale > bounds->lo[axis] || range->hi[axis] * scale < bounds->hi[axis]) return false;
+        }
+    return true;
+}
+
+static Kernel *const KERNELS[] = {[PROBE] = answer_probe, answer_line, answer_window, answer_reduction, answer_layout};
+
+/* Among thousands of ranks, most regions that touch one hold all of it. */
+static int answer_whole(Object *object, int view, Question *question, const Span *body, Output *out, uint64_t *area) {
+    size_t region = offsetof(QuestionBody, flags), start = out->size;
+    Span rest = {body->data + region, body->size - region};
+    for (const Whole *it = object->wholes; it < object->wholes + object->whole_count; it++)
+        if (it->view == view && it->question.size == rest.size && !memcmp(it->question.data, rest.data, rest.size))
+            return *area = it->area, output_add(out, it->answer.data, it->answer.size);
+    if (KERNELS[view](&object->mesh, question, out, area)) return -1;
+    size_t size = out->size - start;
+    if (object->whole_count == WHOLES_MAX || rest.size + size > WHOLE_BYTES_MAX) return 0;
+    char *copy = scratch_take(&object->mesh.scratch, rest.size + size, 1);
+    if (!copy) return -1;
+    memcpy(mempcpy(copy, rest.data, rest.size), out->data + start, size);
+    object->wholes[object->whole_count++] = (Whole){view, *area, {copy, rest.size}, {copy + rest.size, size}};
+    return 0;
+}
+
 static int run_kernel(Mesh *mesh, int view, const Span *body, Output *out, uint64_t *area) {
-    static Kernel *const kernels[] = {
-        [PROBE] = answer_probe, answer_line, answer_window, answer_reduction, answer_layout};
     if (view > LAYOUT || body->size < sizeof(QuestionBody)) return malformed();
     if (!mesh->table) {
         Py_XSETREF(mesh->table_owner, attribute(mesh->pieces, NAME("table")));
@@ -101,7 +144,9 @@ static int run_kernel(Mesh *mesh, int view, const Span *body, Output *out, uint6
     if (misses(mesh, view, body)) return 0;
     Question question;
     if (question_open(&question, body->data, body->size)) return -1;
-    int status = kernels[view](mesh, &question, out, area);
+    int status = view > WINDOW && holds_all(mesh->table, &question)
+                     ? answer_whole((Object *)mesh, view, &question, body, out, area)
+                     : KERNELS[view](mesh, &question, out, area);
     scratch_free(&question.scratch);
     return status;
 }

@@ -29,8 +29,20 @@ static int merge_records(const Span *answers, size_t count, Output *out) {
     return 0;
 }
 
-/* Adds the parts of one question. Tallies, rows and records each become one, and of equal parts one is kept. */
-static int condense(const Span *bodies, size_t count, Output *out, Loans *loans) {
+/* Whether merging these lists of rows would drop none. */
+static bool are_within_limit(const Span *lists, size_t count) {
+    uint64_t rows = 0;
+    for (const Span *it = lists; it < lists + count; it++) {
+        if (it->size < sizeof(RowsHead)) return false;
+        RowsHead head = LOAD(RowsHead, it->data);
+        if ((rows += head.count) > (uint64_t)head.limit) return false;
+    }
+    return true;
+}
+
+/* Adds the parts of one question. Tallies, rows and records each become one, and of equal parts one is kept.
+ * On the way up, rows are merged only if that drops some. */
+static int condense(const Span *bodies, size_t count, Output *out, Loans *loans, bool is_last) {
     Tally tally = tally_blank();
     Output rows = {0}, records = {0};
     size_t tallies = 0, alike = 0;
@@ -54,8 +66,10 @@ static int condense(const Span *bodies, size_t count, Output *out, Loans *loans)
         }
     const Span *lists = (const Span *)rows.data;
     if (!status && tallies) status = output_add(out, &tally, sizeof tally);
-    if (!status && rows.size == sizeof *lists) status = output_add(out, lists->data, lists->size);
-    if (!status && rows.size > sizeof *lists) status = merge_rows(lists, rows.size / sizeof *lists, out);
+    size_t listed = rows.size / sizeof *lists;
+    bool merges = listed > 1 && (is_last || !are_within_limit(lists, listed));
+    for (size_t at = 0; !status && !merges && at < listed; at++) status = output_add(out, lists[at].data, lists[at].size);
+    if (!status && merges) status = merge_rows(lists, listed, out);
     if (!status && records.size) status = merge_records((Span *)records.data, records.size / sizeof(Span), out);
     Py_XDECREF(records.owner);
     Py_XDECREF(rows.owner);
@@ -66,7 +80,7 @@ PyObject *py_condense(PyObject *module, PyObject *bodies) {
     Buffers buffers;
     Output out = {0};
     if (buffers_open(&buffers, bodies)) return NULL;
-    condense(buffers.spans, buffers.count, &out, &(Loans){0});
+    condense(buffers.spans, buffers.count, &out, &(Loans){0}, true);
     buffers_close(&buffers);
     return output_finish(&out);
 }
@@ -121,7 +135,7 @@ static int join_question(const Record *records, size_t count, Span *bodies, Outp
     }
     if (values && !parts) return 0;
     size_t start = out->size, before = start + loans->bytes;
-    if (!output_extend(out, sizeof head) || condense(bodies, parts, out, loans)) return -1;
+    if (!output_extend(out, sizeof head) || condense(bodies, parts, out, loans, false)) return -1;
     size_t size = out->size + loans->bytes - before;
     if (size > UINT32_MAX) return malformed();
     head.holds = parts ? PARTS : NOTHING, head.size = size;

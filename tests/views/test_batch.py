@@ -182,3 +182,21 @@ def test_an_answer_over_the_limit_is_an_error(monkeypatch):
     with pytest.raises(BadRequest, match="over the limit of 1000"):
         ask(on_nodes(mesh.spec, mesh.deal(2), 1), "window", field="u")
     assert "over the limit" in batch.split([batch.record(1, bytes(1000))])[1].error
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_questions_whose_regions_hold_all_of_a_rank_are_answered_as_each_would_be_alone(seed):
+    mesh = Mesh(seed, dim=2 + seed % 2)
+    kinds = [("max", {"field": "speed"}), ("min", {"field": "speed"}), ("max", {"field": "kind"}), ("area", {})]
+    kinds += [("area", {"where": "kind > 0"}), ("layout", {"limit": 1}), ("layout", {})]
+    regions = [{}, *[{"region": mesh.box()} for _ in range(8)], {"region": mesh.polygon()}, {}]
+    asked = [planned(mesh.spec, view, **args, **region) for region in regions for view, args in kinds]
+    ranks = len(mesh.patches)
+    for pieces in on_nodes(mesh.spec, mesh.deal(ranks), ranks)[:40]:
+        here = {mesh.spec.key: pieces}.get
+        together = batch.split([batch.answer(packed(mesh.spec, asked), here)])
+        for number, it in enumerate(asked):
+            alone = batch.split([batch.answer(packed(mesh.spec, [it]), here)])[0]
+            first = 16 * it[0].endswith(("Max", "Min"))  # An extreme's count is of the cells that it had to read.
+            assert together[number].area == alone.area
+            assert b"".join(together[number].partials)[first:] == b"".join(alone.partials)[first:]
