@@ -23,7 +23,7 @@ from livesteer.budget.reading import Reading, Spent
 # The margin is for what no clock shows, such as the solver's caches going cold, and its reduction being wider.
 TARGET = 0.9  # of the budget
 UNSEEN_S = 2e-5  # comes off the target for each ballot, down to the next share of the budget
-TARGET_MIN = 0.7
+TARGET_MIN = 0.8
 COMMANDS_TARGET = 0.8  # at most, for a storm of commands, since their reductions also leave ranks out of step
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
 COMMANDS_FLOOR = 1 / 3  # of what is left
@@ -36,7 +36,7 @@ _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
 _SAVING_S = 8.0  # queries that have been under their aim may use the last tenth too, for about this long
 _HICCUP = 1.5  # times their aim: what they take beyond it is not their doing, unless more of them have come
-_FLOOD_MARGIN = 1.07  # An overload settles lower by this factor, since its refusals also stir the machines.
+_FLOOD_MARGIN = 1.15  # An overload settles lower by this factor, since its refusals also stir the machines.
 _OWING_S = 5.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
