@@ -7,6 +7,7 @@
 
 #define NEWCOMER '+'              /* as in frames/folder.py */
 enum { BOUNDARY = -1, STANDING = -2 }; /* as in wire/tree.py */
+enum { AHEAD_MAX = 8, AHEAD_BYTES_MAX = 1 << 20 }; /* as in agent/ranks.py */
 #define HOLES 11
 
 typedef struct {
@@ -156,22 +157,33 @@ INLINE const Label *label_at(const Rounds *it, Py_ssize_t place, uint64_t turn) 
     return &box->labels[(box->taken + turn) % LABELS];
 }
 
-/* How many labels each rank has left, if they are the same on all and can go as they are. Otherwise 0. */
+INLINE int64_t labels_left(const Rounds *it, Py_ssize_t place) {
+    const Outbox *box = outbox_at(it, place)->buf;
+    return OBSERVE(box->written) - box->taken;
+}
+
+/* How many labels every rank has left, if they are the same on all and can go as they are. Otherwise 0.
+ * A rank that is ahead may have a few more, for whose steps the bell will ring again. */
 static int64_t count_labels(const Rounds *it) {
-    if (!it->outboxes || !PyTuple_Check(it->outboxes)) return 0;
-    int64_t count = 0, bytes = 0;
-    for (Py_ssize_t place = 0; place < PyTuple_GET_SIZE(it->outboxes); place++) {
+    Py_ssize_t places = it->outboxes && PyTuple_Check(it->outboxes) ? PyTuple_GET_SIZE(it->outboxes) : 0;
+    int64_t count = places ? LABELS : 0, bytes = 0;
+    for (Py_ssize_t place = 0; place < places; place++) {
         const Py_buffer *memory = buffer_of(PyTuple_GET_ITEM(it->outboxes, place));
         if (!memory || (size_t)memory->len < sizeof(Outbox)) return 0;
-        const Outbox *box = memory->buf;
-        int64_t left = OBSERVE(box->written) - box->taken;
-        if (left <= 0 || left > LABELS || (place && left != count)) return 0;
-        count = left;
+        if ((count = least(count, labels_left(it, place))) <= 0) return 0;
+    }
+    for (Py_ssize_t place = 0; place < places; place++) {
+        int64_t left = labels_left(it, place);
+        for (int64_t turn = count; turn < left; turn++) {
+            const Label *label = label_at(it, place, turn);
+            if (turn - count >= AHEAD_MAX || label->step <= label_at(it, 0, count - 1)->step) return 0;
+            if (label->end - label->start > AHEAD_BYTES_MAX) return 0;
+        }
         for (int64_t turn = 0; turn < count; turn++) {
             const Label *label = label_at(it, place, turn);
             if (memcmp(label, label_at(it, 0, turn), offsetof(Label, start)) || label->gateway < 0 ||
                 memcmp(&label->asked, &label->answered, sizeof(Batches)) || label->start < 0 ||
-                label->start > label->end || label->end > memory->len)
+                label->start > label->end || label->end > outbox_at(it, place)->len)
                 return 0;
             bytes += label->end - label->start;
         }

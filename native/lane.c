@@ -78,9 +78,10 @@ PyObject *py_staged(PyObject *module, PyObject *args) {
     return result;
 }
 
-/* Moves answers that have spilt into the outbox, once that has grown. If it can't, the label claims no batch. */
+/* Moves answers that have spilt into the outbox, which grows if need be. If it can't, the label claims no batch. */
 static int move_in(const Output *spilt, PyObject *outbox, Py_buffer *memory, Label *label) {
-    PyObject *larger = PyObject_CallMethod(outbox, "grow", "L", (long long)label->end);
+    bool fits = label->end <= memory->len;
+    PyObject *larger = fits ? Py_NewRef(Py_None) : PyObject_CallMethod(outbox, "grow", "L", (long long)label->end);
     Py_buffer view;
     int status = !larger ? -1 : larger == Py_None ? 0 : PyObject_GetBuffer(larger, &view, PyBUF_WRITABLE);
     if (!status && larger != Py_None) PyBuffer_Release(memory), *memory = view;
@@ -92,19 +93,37 @@ static int move_in(const Output *spilt, PyObject *outbox, Py_buffer *memory, Lab
     return status;
 }
 
-/* The questions are taken from the board unless they are given. Does nothing if the agent has stopped taking answers. */
+typedef struct {
+    int64_t start, end; /* of free memory */
+    int64_t top;        /* all is free from here on */
+} Gap;
+
+/* Where the next answers go. A rank that stays ahead of its node always has some untaken, so they go round. */
+static Gap find_gap(const Outbox *head, uint64_t untaken, int64_t size) {
+    int64_t first = sizeof *head, bottom = size;
+    Gap gap = {untaken ? head->labels[(uint64_t)(head->written - 1) % LABELS].end : first, size, first};
+    for (uint64_t back = 1; back <= untaken; back++) {
+        const Label *it = &head->labels[(head->written - back) % LABELS];
+        if (it->start >= gap.start && it->end > it->start) gap.end = least(gap.end, it->start);
+        bottom = least(bottom, it->start), gap.top = most(gap.top, it->end);
+    }
+    return bottom - first > gap.top - bottom ? (Gap){first, bottom, gap.top} : gap;
+}
+
+/* The questions come from the board unless they are given. Does nothing if the agent has stopped taking answers. */
 static int answer_gateway(Batch *batch, const Py_buffer *rings, PyObject *outbox, Py_buffer *memory, Label label,
                           Span questions) {
     if (memory->len < (Py_ssize_t)sizeof(Outbox) || (uintptr_t)memory->buf % 8) return malformed();
     Outbox *head = memory->buf;
     uint64_t written = head->written, untaken = written - OBSERVE(head->taken);
     if (untaken >= LABELS) return 0;
-    label.start = untaken ? head->labels[(written - 1) % LABELS].end : (int64_t)sizeof *head;
-    if (label.start < (int64_t)sizeof *head || label.start > memory->len) return malformed();
+    Gap gap = find_gap(head, untaken, memory->len);
+    if (gap.start < (int64_t)sizeof *head || gap.start > gap.end || gap.top > memory->len) return malformed();
     label.answered = label.asked;
     if (!questions.data && read_staged(rings, label.gateway, &label.answered, &batch->scratch, &questions)) return -1;
-    batch->out = (Output){(char *)memory->buf + label.start, 0, memory->len - label.start};
+    batch->out = (Output){(char *)memory->buf + gap.start, 0, gap.end - gap.start};
     int status = batch_answer(batch, questions.data, questions.size);
+    label.start = batch->out.owner ? gap.top : gap.start;
     label.end = label.start + batch->out.size;
     if (!status && batch->out.owner) status = move_in(&batch->out, outbox, memory, &label), batch->cpu_s = 0;
     Py_CLEAR(batch->out.owner);

@@ -37,17 +37,21 @@ class Node:
         self.ranks.follow(1, self.readers)
         self.step = 0
 
-    def answer(self, sizes, ranks=range(RANKS)):
-        self.step += 1
+    def answer(self, sizes, ranks=range(RANKS), step=None):
+        self.step = step or self.step + 1
+        for rank in ranks:
+            self.board.finished[rank] = self.step
         questions = b"".join([QUESTION.pack(QUESTION.size + 4, it, 0, IN_PYTHON) + it.to_bytes(4) for it in sizes])
-        random = Random(self.step)
+        random = Random()
 
         def part(_, body):
             size = int.from_bytes(body)
             return PARTS, 1, PART.pack(PART.size + size, SAMPLES) + random.randbytes(size)
 
         asked = [(gateway, self.step, self.step, questions) for gateway in range(GATEWAYS)]
-        for box in [self.boxes[rank] for rank in ranks]:
+        for rank in ranks:
+            box = self.boxes[rank]
+            random.seed(self.step * RANKS + rank)
             mark = (self.step, self.step / 8, 5, self.step)
             _native.answer_staged(self.board.staging, box, box.memory, asked, mark, str, part, None, 1 << 24, 1 << 24)
 
@@ -100,6 +104,35 @@ async def test_it_sends_what_the_agent_would_have_even_if_the_socket_takes_only_
             assert contents(await post.above.get()) == contents(expected)
     assert post.courier.take_count() == 20
     assert post.node.board.cores[cores.QUERIES] == post.node.board.cores[cores.ELSEWHERE] > 0
+
+
+@pytest.mark.parametrize("lead", [1, 3])
+async def test_a_rank_that_stays_ahead_has_its_answers_sent_with_the_others_and_its_outbox_stays_small(
+    post, tmp_path, lead
+):
+    node, twin, random = post.node, Node(tmp_path / "twin"), Random(lead)
+    sizes = [random.sample(range(random.choice([100, 6000, 60_000])), random.randrange(3)) for _ in range(300)]
+    for step in range(2, 2 + lead):
+        node.answer(sizes[step], [0], step)
+    for step in range(2, len(sizes) - lead):
+        node.answer(sizes[step + lead], [0], step + lead)
+        node.answer(sizes[step], range(1, RANKS), step)
+        twin.answer(sizes[step], step=step)
+        if step % 3:
+            post.courier.hear(post.bell)
+            assert not post.rung
+        sent = [await post.above.get() for _ in range(GATEWAYS)] if step % 3 else node.ranks.take_answers(True)
+        assert list(map(contents, sent)) == list(map(contents, twin.ranks.take_answers()))
+    assert len(node.boxes[0].memory) == len(node.boxes[1].memory)
+    assert len(node.ranks.take_answers()) == lead * GATEWAYS
+
+
+async def test_the_answers_of_a_rank_that_is_far_ahead_do_not_wait(post):
+    post.node.answer([10])
+    for _ in range(5):
+        post.node.answer([10], [0])
+    post.courier.hear(post.bell)
+    assert post.rung and len(post.node.ranks.take_answers(True)) == 6 * GATEWAYS
 
 
 @pytest.mark.parametrize("news", ["a late rank", "a command", "a receipt", "the state", "too much"])

@@ -149,18 +149,18 @@ class Agent:
         if self._reporter.stall:
             self._reporter.watch(self._loop.time(), self._bulk.problem)
         if self._loop.time() < self._ticks_from - _EARLY_TICK_S * self._courier.is_sending:
-            return self._look()
+            return self._look(is_rung=True)
         self._timer.cancel()  # This saves a wake, and a message.
-        self._tick()
+        self._tick(is_rung=True)
 
-    def _tick(self) -> None:
+    def _tick(self, is_rung: bool = False) -> None:
         self._ticks_from = self._loop.time() + max(self.cluster.silence_s - 2 * self._ranks.state().step_s, _TICK_S_MIN)
         try:
             self._survey()
         finally:
             stalled = self._reporter.stall not in ("", "dead")
             self._timer = self._loop.call_later(_STALLED_TICK_S if stalled else self.cluster.silence_s, self._tick)
-        self._look(in_full=True)
+        self._look(in_full=True, is_rung=is_rung)
 
     def _survey(self) -> None:
         now, frames = self._loop.time(), self.frames
@@ -174,7 +174,7 @@ class Agent:
                 self.meter.place(frames.readers)
         self._reporter.watch(now, self._bulk.problem)
 
-    def _look(self, in_full: bool = False) -> None:
+    def _look(self, in_full: bool = False, is_rung: bool = False) -> None:
         """Catch up with the ranks."""
         frames, ranks, courier = self.frames, self._ranks, self._courier
         is_usual = courier.has_usual_answers()
@@ -194,7 +194,7 @@ class Agent:
             is_usual = False
         if ranks.board:
             ranks.board.ints[board.LISTENER] = self._listener.number * self.meter.spares_halos
-        answers = [] if is_usual else ranks.take_answers()
+        answers = [] if is_usual else ranks.take_answers(is_rung)
         for message in answers:
             if message.serial == tree.TURN:
                 self._backlog.keep(message)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import math
 from collections import defaultdict
 from functools import lru_cache
 from pathlib import Path
@@ -20,6 +21,7 @@ from livesteer.wire import codec, tree
 
 _decode_catalogue = codec.decoder(Catalogue).decode
 _SHORT_S = 1.0
+_AHEAD_MAX, _AHEAD_BYTES_MAX = 8, 1 << 20  # So many labels, each of this size, may wait in an outbox for slower ranks.
 _FRAMELESS_S = 10.0
 
 
@@ -102,13 +104,21 @@ class NodeRanks:
             self._catalogue = newest(list(map(_decode_catalogue, files))) if files else self._catalogue
         return self._catalogue
 
-    def take_answers(self) -> list[tree.Answers]:
-        """What the ranks have left, put together where it is from one boundary and for the same batches."""
+    def take_answers(self, is_patient: bool = False) -> list[tree.Answers]:
+        """What the ranks have left, put together where it is from one boundary and for the same batches.
+
+        If it `is_patient`, it leaves the answers of ranks that are a little ahead, to go with the others'.
+        """
+        last_step = self._slowest_step() if is_patient else math.inf
         groups: dict[outbox.Label, list[tuple[int, memoryview]]] = defaultdict(list)
         taken = []
         for rank, box in self.outboxes.items():
             if box.ints[outbox.TAKEN] != box.ints[outbox.WRITTEN]:
-                taken.append((box, len(labelled := box.read())))
+                labelled = box.read()
+                ahead = [len(data) for label, data in labelled if label[5] > last_step]
+                if 0 < len(ahead) <= _AHEAD_MAX and max(ahead) <= _AHEAD_BYTES_MAX:
+                    del labelled[-len(ahead) :]
+                taken.append((box, len(labelled)))
                 for label, data in labelled:
                     groups[label].append((rank, data))
         if not groups:
@@ -126,3 +136,13 @@ class NodeRanks:
         for box, count in taken:
             box.take(count)
         return in_portions(messages, self.board) if self.board else messages
+
+    def _slowest_step(self) -> float:
+        """The last that the hindmost ranks have answered. They will ring once they have caught up with any later."""
+        if not self.board or len(self.outboxes) > board.RANKS_MAX:
+            return math.inf
+        finished = self.board.finished[: len(self.outboxes)].tolist()
+        if (least := min(finished)) == max(finished):
+            return math.inf
+        hindmost = [it for it in self.outboxes.values() if finished[it.ints[outbox.PLACE] - 1] == least]
+        return max([it.last_answered()[0] for it in hindmost], default=math.inf)
