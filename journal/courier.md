@@ -43,6 +43,14 @@ In three alternating pairs, with steps of 31 to 36 ms, all of these took the age
 in network namespaces, the agent took 99 and 74 µs a query before, and 105 and 93 after. There the earlier entries were right. Of 7,300 µs a step, the kernel's sending is 22%, AES 16%, and
 avoidable copies 10%. Sealing from the outboxes would save that tenth only if the cipher were called natively, since a step has over a hundred pieces.
 
+### Ranks that drift
+
+In a solver with no reduction, some ranks have answered the next step when the last one rings. Python then took all that there was, so the labels differed at the next ring too, and the courier stayed out.
+Now up to eight small answers of a leading rank wait in its outbox for the others', or for the agent's next timed tick. Such an outbox is never empty, so it goes round. A query that only such a rank holds waits that much longer.
+
+With `account stencil 150` and a rival process on one rank's core, the agent took 38, 40 and 38 ms a second before, and 35, 33 and 34 after. With no rival, six pairs showed no gain.
+Starting that solver's ballot takes each rank 90 to 160 µs, two thirds of it in the call of `Iallreduce`. That was left as it is.
+
 ## Tried, or weighed, and left
 
 | Idea | Outcome |
