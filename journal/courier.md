@@ -65,15 +65,17 @@ Starting that solver's ballot takes each rank 90 to 160 µs, two thirds of it in
 
 ## The distance left
 
-One quiet run of Desk, before entries had ceased to stop the courier. The sensor had changed too, so its shares can't be compared with earlier ones.
+Single runs of a quiet Desk. Where there are two figures they are of 6b85e6dd and 84013e44, and otherwise of the first, in which entries still stopped the courier.
 
 | Case | Served, % | p99, ms | Added, % | Must | Limit |
 |---|---|---|---|---|---|
 | In-band | 100 | 163 | 5.4 ± 1.3 | | |
-| Ordinary | 100 | 67 | 3.2 ± 1.2 | 2.5: **not shown** | 1.2 |
-| Lockstep, which that budget throttled | 56 | | 3.1 ± 0.7 | 3.5 with all served: **missed** | 1.2 |
-| Tuned | 100 | 8.2 | 2.8 ± 0.9 | 1.5: **missed** | Tens of µs |
-| Tuned, 4,000 a second | 98 | 204 | 4.7 ± 1.9 | 20 ms: **missed** | |
+| Ordinary, at 30 ms | 100 | 67 | 3.2 ± 1.2 | 2.5, and 2 steps: **missed** | 1.2 |
+| Lockstep, which the first one's budget throttled | 56; 100 | 49 in the second | 3.1 ± 0.7; 3.7 ± 1.0 | 3.5: **missed** | 1.2 |
+| Tuned, at 31 and 21 ms | 100 | 8.2; 6.9 | 2.8 ± 0.9; 3.5 ± 0.5 | 1.5: **missed** | Tens of µs |
+| Tuned, 4,000 a second | 98; 99.3 | 204; 212 | 4.7 ± 1.9; 8.1 ± 0.9 | 20 ms within 5%: **missed** | |
+
+In both of the last runs the status was at or over the budget's target, so we take that p99 to be mostly the budget's queue. That was not traced.
 
 No part of what remains is large.
 

@@ -2,8 +2,8 @@
 
     python -m experiments.speed.account CASE RATE [SECONDS] [RANKS] [CORES]
 
-CASE is one of `bench table`'s, on one node, with the budget lifted. With a RATE of 0 there is no client. Unlike timers,
-samples add nothing to small functions. Kernel time goes to the place that entered the kernel.
+CASE is one of `bench table`'s or `stencil`, on one node, with the budget lifted. With a RATE of 0 there is no client.
+Unlike timers, samples add nothing to small functions. Kernel time goes to the place that entered the kernel.
 SEALED=1 makes the links as they are between machines. ROLES and SHOWN_US_MIN say what to print.
 COMMAND_RATE and REACH are as in the load, and PAD_MS as in the solver.
 """
@@ -26,6 +26,7 @@ from msgspec.structs import replace
 from bench.desk import confined, livesteer_system, scratch
 from bench.load import run_load
 from bench.setting import Setting, warm_up
+from bench.stencil import stencil_system
 from bench.table import ALIASES, CASES
 from bench.waits import Steps
 from bench.workload import Load
@@ -82,19 +83,23 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str
         "work": 3.6,
         "budget": 0.1 if float(rate) else 0.05,
     }
-    setting = Setting(**sizes, cores_per_node=int(cores), **CASES[ALIASES.get(case, case)])
+    setting = Setting(
+        **sizes, cores_per_node=int(cores), plate_size=3, **CASES[(ALIASES | {"stencil": "own-shared"}).get(case, case)]
+    )
     with scratch(None) as folder:
         build = ["cc", "-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), HERE / "sampler.c"]
         subprocess.run([*build, "-o", folder / "sampler.so"], check=True)
         os.environ.update(SAMPLES=str(folder), SAMPLES_NS=str(PERIOD_NS), PYTHONPATH=str(HERE))
-        solver = setting.solver(1, step_log=folder / "steps", pad_ms=PAD_MS)
-        with livesteer_system(setting, solver, folder / "run") as served, confined(setting.cores()["load"]):
+        solver = setting.solver(1, step_log=folder / "steps", pad_ms=PAD_MS, follower="")
+        system = stencil_system if case == "stencil" else livesteer_system
+        with system(setting, solver, folder / "run") as served, confined(setting.cores()["load"]):
             maps = {pid: mapped(pid) for pids in served.pids.values() for pid in pids}
             for pid in maps:
                 os.kill(pid, signal.SIGRTMIN + 4)
             if float(rate):
                 load = Load(1, float(seconds), warm_up_s=4, processes=1, rate=float(rate), exact=False)
                 load = replace(load, command_rate=COMMAND_RATE, reach=REACH)
+                load = replace(load, solver=case) if case == "stencil" else load
                 span = run_load(served.connection, load, folder / "load").header.measured
             else:
                 span = time.time() + 4, time.time() + 4 + float(seconds)
