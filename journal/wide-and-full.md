@@ -57,3 +57,24 @@ Wide serves the load, and the simulator counts the messages of 1,000 nodes. What
 1. Each has one core for four ranks, the agent and its tunnel, so no work hides on another core. Is the standard load served within the 5%?
 2. With 31 stations each boundary's answers reach a gateway in many more messages, and one node in 1,000 is late eight times as often. What is the p99?
 3. Do the rebalance, the gather and the faults still keep the four promises?
+
+## 500 machines at 40ba8f18
+
+No cluster of more than 500 machines could be had, so **1,000 was not run.** These were 479 nodes of two cores, 15 stations, five gateways with etcd, and one client machine,
+with the same ranks and patches. About 65% of a step was waiting on the network. Each row is one run. None of 79,097 checked answers was wrong, and all 1,034 commands were applied.
+
+| Ordinary | Mean step, ms | Served, % | Median; p99 of those served, ms | Ack p99 | Confirmed p99 | Status, % |
+|---|---|---|---|---|---|---|
+| 25 s | 560 | 93.5 | 740; 1,653 | 121 | 1,045 | 7.1 |
+| By turns, 160 s: added 8.0 ± 3.3%, or 4.7 ± 6.8 with the stencils' imbalance left in | 565 | 81.9 | 965; 1,978 | 190 | 1,388 | 3.3 |
+| With upheavals | 670 | 100 | 925; 1,782 | 278 | 1,402 | 5.1 |
+| Among seven faults | 656 | 43.4 | ; 4,249 | 680 | 3,517 | 4.9 |
+| Beside a gather of 20.7 GB, which took 82 s | 609 | 59.7 | 1,457; 2,742 | 1,416 | 2,263 | |
+| While the gateway with the busiest etcd, probably the leader, lost power for good | 614 | 100 | 636; 1,566 | 172 | 1,767 | 4.5 |
+
+A first start had steps of 1,126 ms, which is longer than the target allows. It served 99.88% at a p99 of 1,940.
+
+- **The budget refused the load, and that bought nothing.** With 57% of queries refused, answers still took 1.6% and agents 1.1. The work is by the step and by the batch, and hardly by the query.
+- **Commands were the largest part,** at 1.1 to 2.2% for four a second. I blamed the ranks that hold none of a target. In fact a "small" region covers whole nodes at this size.
+- **My further departures were a mistake at this size.** The reduction took 200 to 300 ms, so most of them left when no ballot could close, and each cost every node a message.
+- A fifth of the gateways' samples were TLS handshakes, since each dialled every other once a second.
