@@ -343,7 +343,7 @@ static PyObject *hear(Rounds *it, PyObject *given) {
 /* clang-format off */
 static PyMemberDef members[] = {
     OWN(time, T_OBJECT), OWN(link, T_OBJECT), OWN(decode, T_OBJECT), OWN(batch_type, T_OBJECT), OWN(inbox, T_OBJECT),
-    OWN(rings, T_OBJECT), OWN(stages_until, T_DOUBLE), OWN(attempt, T_LONGLONG), OWN(is_short, T_BOOL),
+    OWN(rings, T_OBJECT), OWN(stages_until, T_DOUBLE), OWN(attempt, T_LONGLONG), OWN(is_short, T_BYTE),
     OWN(is_between_messages, T_BOOL), OWN(rung, T_OBJECT), OWN(outboxes, T_OBJECT), OWN(template, T_OBJECT),
     OWN(is_closing, T_OBJECT), OWN(unsent_bytes, T_OBJECT), OWN(sends_until, T_DOUBLE), OWN(bytes_max, T_LONGLONG),
     OWN(boundaries, T_LONGLONG), OWN(plain_socket, T_LONGLONG), OWN(clocks, T_OBJECT), OWN(record, T_OBJECT),

@@ -162,7 +162,7 @@ async def test_each_message_is_either_staged_or_delivered_however_the_bytes_are_
     post.courier.stage_like(tree.Batch(1, tree.BOUNDARY, b""), board)
     for number in range(1, 101):
         decoy = bytes(frame(tree.Batch(1, tree.BOUNDARY, b"decoy", 0, number)))
-        sent.append(tree.Batch(1, tree.BOUNDARY, decoy, 0, number, cost_s=1.0, short=number % 7 == 0))
+        sent.append(tree.Batch(1, tree.BOUNDARY, decoy, 0, number, cost_s=1.0, short=int(number % 7 == 0)))
         data = bytes(frame(sent[-1]) + frame(tree.Beat()) * (number % 5 == 0))
         cut = random.choice([len(data), len(data), data.index(decoy), random.randrange(len(data))])
         for piece in filter(None, (data[:cut], data[cut:])):

@@ -289,7 +289,7 @@ def test_a_query_dearer_than_a_steps_grant_is_answered_at_one_boundary_and_paid_
     def toil(board, found):
         world.scheduler.running.cpu_s += 0.03 * bool(found[2])
 
-    world, user = start(unevenness=0)
+    world, user = start(unevenness=0, delay_s=0)  # or a batch might by chance reach only some nodes before a ballot
     world.answer_s, began = 0.03, world.now
     with watch_questions(toil):
         waits = [steps_waited(world, user.ask("sum", turn % 5, timeout_s=20)) for turn in range(10)]

@@ -146,7 +146,7 @@ def _as_one(caller, user, *args, init=Caller.__init__):
 
 
 BROKEN = {
-    "the rate never falls": (Controller, "_rate_that_fits", lambda *_: 1.0, "ten times capacity", "budget"),
+    "the rate never falls": (Controller, "_ranks_rate", lambda *_: 1.0, "ten times capacity", "budget"),
     "nothing is charged": (Scheduler, "_charge", lambda *_: None, "a storm of commands", "budget"),
     "users are not told apart": (Caller, "__init__", _as_one, "a process pool", "fairness"),
     "dear work is never held back": (Scheduler, "dear_wait_s", lambda *_: 0.0, "dear views", "budget"),
@@ -230,3 +230,15 @@ def test_a_load_that_is_a_little_too_much_shares_boundaries_and_is_all_served(re
         stretch = measure(world, 20)
     assert queries.served == 1 and queries.percentile(0.99) < 3 * STEP_S
     assert 0.7 * BUDGET < stretch.added < BUDGET
+
+
+def test_such_a_load_is_all_served_again_after_a_flood():
+    with started("ordinary", Costs(binding_s=6e-4, wake_s=1.5e-3)) as world:
+        team = Team(world, "team", 10)
+        queries, flood = Stream(team, probe, 150, burst=4), Stream(team, probe, 1500)
+        world.run(3)
+        flood.stop()
+        world.run(12)
+        queries.forget()
+        world.run(5)
+    assert queries.served == 1

@@ -76,9 +76,11 @@ class NodeRanks:
             self.board.signal(board.FOLLOWED_UNTIL, monotonic(), tree.FOLLOWED_S)
             self.note_watched()
 
-    def note_short(self) -> None:
+    def note_short(self, hogged: bool = False) -> None:
         if self.board:
             self.board.signal(board.SHORT_UNTIL, monotonic(), _SHORT_S + self.state().step_s)
+            if hogged:
+                self.board.signal(board.HOGGED_UNTIL, monotonic(), _SHORT_S + self.state().step_s)
 
     def note_frames_missed(self) -> None:
         """Have the ranks answer for a while, so that each frame that they keep lasts longer."""

@@ -31,6 +31,7 @@ BACKGROUND_FLOOR = 1 / 6
 _BULK_FLOOR = 0.25  # of what threads may take, so that slow views never stop a gather
 RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
 RECENT_S = 4.0  # shares are means over about this long
+_RECENT_STEPS = 16  # or so many steps. The savings and debts below are then longer in proportion.
 RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
@@ -73,14 +74,16 @@ class Controller:
         self._last_cut = 1.0  # the factor by which the rate fell in the last period
         # What gateways have lately admitted for the ranks to answer, and what that has taken. Both fade.
         self._admitted_s = self._answering_s = 0.0
+        self._fitting = 0.0  # the seconds that gateways may admit for each that queries may take
         self._saved_s = 0.0  # of their aim that queries have lately left unused; negative while they owe
         self._recent_spent = Spent()
         self._recent_s = 0.0
 
-    def settle(self, reading: Reading, budget: float) -> None:
-        """End a period."""
+    def settle(self, reading: Reading, budget: float, step_s: float = 0.0) -> None:
+        """End a period. `step_s` is the usual step time."""
         before, elapsed_s, signals = self.allowance, reading.elapsed_s, reading.signals
-        kept = RECENT_S / (RECENT_S + elapsed_s)
+        stretch = max(_RECENT_STEPS * step_s / RECENT_S, 1.0)
+        kept = RECENT_S / (RECENT_S + elapsed_s / stretch)
         self._recent_s = kept * self._recent_s + elapsed_s
         self._recent_spent = Spent._make([kept * a + b for a, b in zip(self._recent_spent, reading.spent, strict=True)])
         self.recent = recent = shares_of(self._recent_spent, self._recent_s)
@@ -101,7 +104,8 @@ class Controller:
 
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
-        quick_aim += self._balance(reading, quick_aim, own_s, budget)
+        usual_aim = quick_aim
+        quick_aim += self._balance(reading, quick_aim, own_s, budget, stretch)
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
         bulk_aim = max(threads_aim - recent.views, _BULK_FLOOR * threads_aim)
@@ -111,10 +115,14 @@ class Controller:
         self._admitted_s = kept * self._admitted_s + reading.admitted_s
         self._answering_s = kept * self._answering_s + reading.spent.quick * bool(reading.spent.answers)
         scale = budget / before.budget
+        if self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick:
+            rate = self._ranks_rate(scale * before.rate, RESTING_RATE * budget, usual_aim, quick_aim, signals.short)
+        else:
+            rate = self._agents_rate(scale * before.rate, RESTING_RATE * budget, quick_aim, quick_load, reading)
         self.allowance = Allowance(
             period=before.period + 1,
             budget=budget,
-            rate=self._next_rate(scale * before.rate, RESTING_RATE * budget, quick_aim, quick_load, reading),
+            rate=rate,
             shares=recent.shown,
             command_rate=command_rate,
             background_rate=background_rate,
@@ -123,24 +131,31 @@ class Controller:
             pace=follow(scale * before.pace, bulk_aim, bulk_load, elapsed_s, signals.pressed),
         )
 
-    def _next_rate(self, before: float, resting: float, aim: float, load: float, reading: Reading) -> float:
+    def _agents_rate(self, before: float, resting: float, aim: float, load: float, reading: Reading) -> float:
         short = reading.signals.short
-        if not (self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick):
-            if self.recent.quick < aim and load < _BURST_MAX:  # a burst that the last few seconds have room for
-                load = min(load, 1.0)
-            if short:  # gateways hear of a cut late and have savings, so it has yet to show
-                load = max(load * self._last_cut, min(load, 1.0))
-            rate = follow(before, resting, load, reading.elapsed_s, short)
-        elif self.savings < 0:
-            rate = min(self._rate_that_fits(aim), 2 * before)
-        else:  # Where boundaries have a fixed cost, more fits than a light load's mean cost suggests.
-            most = resting * _RANGE if short else max(resting, self._rate_that_fits(aim))
-            rate = min(before * (1 + self.savings), most)
-        rate = max(rate, resting / _RANGE)
+        if self.recent.quick < aim and load < _BURST_MAX:  # a burst that the last few seconds have room for
+            load = min(load, 1.0)
+        if short:  # gateways hear of a cut late and have savings, so it has yet to show
+            load = max(load * self._last_cut, min(load, 1.0))
+        rate = follow(before, resting, load, reading.elapsed_s, short)
         self._last_cut = min(rate / before, 1.0)
+        self._fitting = 0.0
         return rate
 
-    def _balance(self, reading: Reading, aim: float, own_s: float, budget: float) -> float:
+    def _ranks_rate(self, before: float, resting: float, usual_aim: float, aim: float, short: bool) -> float:
+        """It goes by what gateways have admitted, since their savings hide a cut for a second or two.
+
+        Boundaries have a fixed cost, so fewer queries each seem dearer. That must not bring on a further cut.
+        """
+        fitting = max(self._admitted_s / self._answering_s, self._admitted_s / self._recent_s / _FALL_MAX / usual_aim)
+        self._fitting = fitting if self.recent.quick > usual_aim else max(fitting, self._fitting)
+        if self.savings < 0:
+            rate = min(aim * self._fitting, 2 * before)
+        else:
+            rate = min(before * (1 + self.savings), resting * _RANGE if short else max(resting, aim * fitting))
+        return max(rate, resting / _RANGE)
+
+    def _balance(self, reading: Reading, aim: float, own_s: float, budget: float, stretch: float) -> float:
         """By how much queries may now pass their aim. They pay back what they were let in beyond it, but no hiccup."""
         too_many = reading.admitted_s and reading.admitted_s * self._answering_s >= aim * own_s * self._admitted_s
         spent_s = reading.spent.quick
@@ -148,12 +163,8 @@ class Controller:
             spent_s *= _FLOOD_MARGIN
         elif not too_many:
             spent_s = min(spent_s, _HICCUP * aim * own_s)
-        saved_s = max(self._saved_s + aim * own_s - spent_s, -_OWING_S * aim)
+        saved_s = max(self._saved_s + (aim * own_s - spent_s) / stretch, -_OWING_S * aim)
         most_s = (1 - TARGET) * budget * _SAVING_S
         self._saved_s = saved_s = min(saved_s, most_s)
         self.savings = saved_s / most_s
-        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s), -aim / 2)
-
-    def _rate_that_fits(self, aim: float) -> float:
-        """Gateways' savings hide a cut for a second or two, so repeated cuts would go far below what they are using."""
-        return max(aim * self._admitted_s / self._answering_s, self._admitted_s / self._recent_s / _FALL_MAX)
+        return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s / stretch), -aim / 2)

@@ -30,7 +30,7 @@ _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes te
 _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
-_SAVINGS_LOW, _SAVINGS_FLOODED = 0.25, -2.0
+_SAVINGS_LOW = 0.25
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -50,7 +50,6 @@ class Rhythm:
         self.overdrawn = False  # commands have taken far more than their rate
         self._lane = LaneChoice()
         self._in_pairs = False  # the queries of two steps share a boundary
-        self._flooded = False
         self._savings = 0.0
         self._blocking_owes_s = 0.0  # what the last ballots that blocked have cost
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
@@ -107,18 +106,19 @@ class Rhythm:
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
         if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:
             span = min(span, self.span_steps - (reading.drift < share))
+        if span == 1 and self._in_pairs:
+            span = 2
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
 
     def _plan_pairs(self, reading: Reading, savings: float) -> None:
         """Much of a boundary's cost is the same for one query as for twenty, so refusing half saves little.
 
-        A load that is a little too much is answered at every other step instead, until its savings are whole again.
-        A flood is refused anyway, and must not make modest users wait longer.
+        A load that is too much is answered at every other step instead, until its savings are whole again.
+        But one user's flood must not make modest users wait longer.
         """
         before, self._savings = self._savings, savings
-        self._flooded = savings < _SAVINGS_FLOODED or (self._flooded and reading.signals.short)
         is_low = savings < (1.0 if self._in_pairs else min(_SAVINGS_LOW, before))
-        self._in_pairs = is_low and not self._flooded
+        self._in_pairs = is_low and not reading.signals.hogged
 
     def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
         """Fetching the solver's arrays costs the same for one query as for a hundred, so it has a share of its own."""

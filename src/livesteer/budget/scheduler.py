@@ -81,6 +81,13 @@ class Scheduler:
         prompt, patient, _ = self._ledgers.values()
         return 6 * (prompt.total + patient.total) > prompt.depth
 
+    @property
+    def is_hogged(self) -> bool:
+        """Whether that is mostly one user's doing, while another asks for little."""
+        prompt = self._ledgers[PROMPT]
+        owed_s = prompt.users.values()
+        return self.is_short and len(owed_s) > 1 and max(owed_s) > max(prompt.total / 3, 4 * min(owed_s))
+
     def earn(self, income_s: float, dear_pace: float) -> None:
         """Dear debts last long, so they follow `dear_pace`, to which the rate for them is proportional."""
         prompt, patient, dear = self._ledgers.values()

@@ -24,6 +24,7 @@ _SPARE = 8.0  # An agent with a core to itself takes only caches from the ranks,
 _IMPORT_S = 0.1  # The first call of a simulation's own view may take this long for that alone.
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
 _EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
+_HOGGED_S = 3.0  # A modest user may ask only so often.
 _RETRY_S_MAX = 30.0  # The budget may be raised meanwhile.
 _SMALL_BYTES = 64 << 10
 _SUBSCRIBERS = object()
@@ -42,7 +43,7 @@ class Admission:
         self.boundary_window = BoundaryWindow()
         self._windows = Window(), Window(), self.boundary_window  # for agents' event loops, their threads, and ranks
         self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
-        self._earned_at = self._blocked_at = self._short_at = -math.inf
+        self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
         self._explained: tuple[object, str] = None, ""
 
     @property
@@ -50,11 +51,18 @@ class Admission:
         """Whether a higher rate would be used."""
         return self._clock() < self._short_at + _SHORT_S
 
+    @property
+    def shortage(self) -> int:
+        """For a batch."""
+        return self.is_short * (tree.HOGGED if self._clock() < self._hogged_at + _HOGGED_S else tree.SHORT)
+
     def earn(self, now: float) -> None:
         if now >= self._earned_at + _EARN_EVERY_S:
             self._earned_at = now
             allowance = self._run_state.allowance
             dear_pace = allowance.background_rate if self._run_state.vitals.shared else allowance.budget
+            if self.scheduler.is_hogged:
+                self._hogged_at = now
             self.scheduler.earn(self._income.take_s(allowance, now, self._run_state.stuck), dear_pace)
             if self.scheduler.is_short:
                 self._short_at = now

@@ -114,7 +114,7 @@ class Flights:
             if flight.name and not flight.rounds:
                 leaders[flight.name] = flight
         if sent:
-            batch = tree.Batch(self._run_state.attempt, serial, b"".join(questions), short=self._admission.is_short)
+            batch = tree.Batch(self._run_state.attempt, serial, b"".join(questions), short=self._admission.shortage)
             batch.cost_s = cost_s
             if serial > 0:
                 batch.pin = pin or cost_s > _PIN_S

@@ -62,6 +62,7 @@ class Accounts:
             wanted=node.board.ints[board.WANTED] != self._served,
             frameless=cramped or floats[board.FRAMELESS_UNTIL] > now or self._keeps_no_frames(now),
             short=floats[board.SHORT_UNTIL] > now,
+            hogged=floats[board.HOGGED_UNTIL] > now,
             pressed=floats[board.PRESSED_UNTIL] > now,
             sharing=not words[outbox.SPARE],
         )
@@ -80,7 +81,7 @@ class Accounts:
         reading = reading._replace(admitted_s=-votes[1])
         if starting := controller.allowance.period < STARTING_PERIODS:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands))
-        controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget)
+        controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget, rhythm.step_s)
         blocked = not rhythm.span_steps
         rhythm.settle(reading, controller)
         if blocked != (not rhythm.span_steps):

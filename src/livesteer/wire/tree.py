@@ -181,6 +181,9 @@ class Ask(Struct, array_like=True):
     timeout_s: float
 
 
+SHORT, HOGGED = 1, 2  # The second means that one user is the cause, while others ask for little.
+
+
 class Batch(Message, gc=False):
     """Questions about one frame, the next BOUNDARY or the NODE, packed by `views.batch`."""
 
@@ -195,7 +198,7 @@ class Batch(Message, gc=False):
     ask: Ask | None = None  # unless all of the views are stock ones
     wanted_s: float = 0.0  # if it is one query that may be slow: how long its answer is waited for
     mark: Mark | None = None  # of the frame
-    short: bool = False  # its gateway has lately held requests back for want of rate
+    short: int = 0  # SHORT if its gateway has lately held requests back for want of rate, or HOGGED
     aim: int = 0  # the ordinal of the boundary for which it has left on time
 
 
