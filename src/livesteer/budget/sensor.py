@@ -117,6 +117,11 @@ class Sensor(Sums):
             self._began_cpu_s += began_cpu_s - from_cpu_s
             self._aside_until = clock.now_s()
 
+    def end_in_quick(self, kind: int) -> None:
+        """As `end`, for work that a quick call is to leave out. With cold caches, `aside` is far dearer."""
+        self.end(kind)
+        self._aside_until = clock.now_s()
+
     def end_orders(self) -> None:
         """As `end`. Longer ballots would not shorten these waits, so they are not taken for drift."""
         drift_s = self._drift_s

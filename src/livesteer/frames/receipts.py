@@ -18,6 +18,7 @@ KEPT = (BACKLOG_MAX, 2048)  # by series
 # Number, index, hash, step, time, pieces, two ranks that raised or -1, flags, cause, its text's length and place,
 # cost, part, ranks in all, and undone.
 _ROW = struct.Struct("<qqqqdiiiBBHIdHI?5x")
+_REST = struct.Struct("<" + _ROW.format[2:])  # after the number
 _RAISED = struct.Struct("<ii")
 _NUMBER_BYTES, _RAISED_AT, _FLAGS_AT, _CAUSE_AT = 8, 44, 52, 53
 _DECIDED, _CLOSING, _REVISES, _FATE = 0x80, 0x40, 0x10, 0x0F
@@ -26,6 +27,7 @@ _STARTS = (_COUNTS_BYTES, _COUNTS_BYTES + KEPT[0] * _ROW.size)
 _TEXTS_AT = _STARTS[1] + KEPT[1] * _ROW.size
 _NUMBERS = {fate: number for number, fate in enumerate(FATES)}
 _CAUSES = (None, *Cause)
+_UNTROUBLED = (-1, -1, 0, 0, 0)
 _decode_text = codec.decoder(tuple[bytes, tuple[str, ...] | None, Shortfall | None]).decode
 BYTES = _TEXTS_AT + _TEXTS_BYTES
 
@@ -33,21 +35,23 @@ BYTES = _TEXTS_AT + _TEXTS_BYTES
 class ReceiptRings:
     def __init__(self, memory: memoryview) -> None:
         self.newest = memory[:_COUNTS_BYTES].cast("q")  # by series
-        self._memory = memory
+        self._memory, self._words = memory, memory.cast("q")
         self._text_at = _TEXTS_AT
 
     def write(self, receipts: list[Receipt]) -> None:
-        newest = self.newest.tolist()
+        newest, words = self.newest.tolist(), self._words
         for it in receipts:
-            time, pieces = math.inf if it.time is None else it.time, min(max(it.pieces, 0), 2**31 - 1)
-            row = (it.number, it.index, it.hash, it.step, time, pieces, *_raised(it), _flags(it))
-            ending = (_CAUSES.index(it.cause), *self._write_text(it), it.cost_s, it.part, it.ranks_in_all, it.undone)
-            at, data = _place(it.series, it.number), _ROW.pack(*row, *ending)
-            self._memory[at : at + _NUMBER_BYTES] = bytes(_NUMBER_BYTES)
+            at, time = _place(it.series, it.number), math.inf if it.time is None else it.time
+            pieces = it.pieces and min(max(it.pieces, 0), 2**31 - 1)
+            own, first, cause, length, text_at = _UNTROUBLED
+            if it.raised or it.cause or it.error or it.shortfall:
+                (own, first), cause, (length, text_at) = _raised(it), _CAUSES.index(it.cause), self._write_text(it)
+            row = it.index, it.hash, it.step, time, pieces, own, first, _flags(it), cause, length, text_at
+            words[at // _NUMBER_BYTES] = 0
             fence()
-            self._memory[at + _NUMBER_BYTES : at + _ROW.size] = data[_NUMBER_BYTES:]
+            _REST.pack_into(self._memory, at + _NUMBER_BYTES, *row, it.cost_s, it.part, it.ranks_in_all, it.undone)
             fence()
-            self._memory[at : at + _NUMBER_BYTES] = data[:_NUMBER_BYTES]
+            words[at // _NUMBER_BYTES] = it.number
             newest[it.series] = it.number
         fence()
         self.newest[1], self.newest[0] = newest[1], newest[0]  # whoever finds a schedule also finds its action
@@ -67,9 +71,10 @@ class ReceiptRings:
         """Give a receipt, if it has been written, the fate that the ranks have decided since."""
         if 0 <= self.newest[it.series] - it.number < KEPT[it.series]:
             at = _place(it.series, it.number)
-            _RAISED.pack_into(self._memory, at + _RAISED_AT, *_raised(it))
-            self._memory[at + _CAUSE_AT] = _CAUSES.index(it.cause)
-            fence()
+            if it.raised:
+                _RAISED.pack_into(self._memory, at + _RAISED_AT, *_raised(it))
+                self._memory[at + _CAUSE_AT] = _CAUSES.index(it.cause)
+                fence()
             self._memory[at + _FLAGS_AT] = _flags(it)
 
     def read(self, series: int, number: int) -> Receipt | None:

@@ -52,15 +52,19 @@ class Ballot:
 
     def cast(self) -> list[float]:
         ledger = self._ledger
-        have, newest, applied = ledger.have, ledger.have_short, ledger.applied
-        votes: list[float] = [have, -(have * _RANKS_MAX + self._comm.rank), applied, -applied, newest, -newest]
+        have, applied, votes = ledger.have, ledger.applied, _ABSTAIN.copy()
+        votes[:4] = have, -(have * _RANKS_MAX + self._comm.rank), applied, -applied
+        compared, at = [have], 4
         if have > self.frontier:
-            for index in self._rungs_up_to(have):
-                there = ledger.short_hash_at(index)
-                votes += (there, -there)
-            carry.write(self.carried, ledger.after(self.frontier, self.carried.nbytes))
-        votes += _ABSTAIN[len(votes) : _FATES_AT] + self._fates.cast()
-        return votes + _ABSTAIN[len(votes) :]
+            compared += self._rungs_up_to(have)
+            carry.write(self.carried, ledger, self.frontier)
+        for index in compared:
+            votes[at] = there = ledger.short_hash_at(index)
+            votes[at + 1] = -there
+            at += 2
+        if fates := self._fates.cast():
+            votes[_FATES_AT : _FATES_AT + len(fates)] = fates
+        return votes
 
     def count(self, votes: Sequence[float]) -> bool:
         """Move the frontier. True if all ranks must now call `relay`."""
@@ -72,9 +76,7 @@ class Ballot:
         self._fates.count(votes[_FATES_AT:])
         lowest = int(votes[0])
         highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
-        known = self.frontier
-        entries = carry.read(self.carried, known, self._ledger.hash_at(known)) if lowest < highest else []
-        self.carried.fill(math.inf)
+        entries = carry.take(self.carried, self._ledger, self.frontier, lowest < highest)
         if lowest > self.frontier:
             agreed, at = lowest, 4
             if lowest < highest:

@@ -70,11 +70,12 @@ class Fates:
     def cast(self) -> list[float]:
         """For the ballot that follows a batch. There are at most OPEN_MAX."""
         self._cast, self._open = self._open, []
-        return self._votes(self._cast)
+        return self._votes(self._cast) if self._cast else []
 
     def count(self, votes: Sequence[float]) -> None:
-        self._decide(self._cast, votes)
-        self._cast = []
+        if self._cast:
+            self._decide(self._cast, votes)
+            self._cast = []
 
     def write(self, time: float | None) -> None:
         """Let the agent read the receipts that are new."""

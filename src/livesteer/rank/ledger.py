@@ -13,12 +13,12 @@ from livesteer.wire import codec
 
 HELD_BYTES_MAX = 32 << 20
 decode_command = codec.decoder(Command).decode
-_BLOB_KEY = codec.encode("blob")
+BLOB_KEY = codec.encode("blob")
 
 
 def may_have_blobs(body: bytes) -> bool:
     """Looking is quicker than decoding."""
-    return _BLOB_KEY in body
+    return BLOB_KEY in body
 
 
 class Ledger:
@@ -32,7 +32,6 @@ class Ledger:
     ) -> None:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
-        self.have_short = short_hash(digest)
         self.pending: deque[Entry] = deque()
         self.batches = 0  # that this rank has applied in this attempt
         self.fates = fates or Fates(Alone(), None, [])  # of the entries that have applied
@@ -59,7 +58,7 @@ class Ledger:
                 return False
             self.pending.append(entry)
             self._bytes += len(entry.body)
-            self.have, self._have_hash, self.have_short = entry.index, entry.hash, short_hash(entry.hash)
+            self.have, self._have_hash = entry.index, entry.hash
         return True
 
     def short_hash_at(self, index: int) -> int:
@@ -88,4 +87,3 @@ class Ledger:
         while self.pending and self.pending[-1].index > index:
             self._bytes -= len(self.pending.pop().body)
         self.have, self._have_hash = index, self.hash_at(index)
-        self.have_short = short_hash(self._have_hash)

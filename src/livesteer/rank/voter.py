@@ -310,9 +310,9 @@ class Voter(Votes):
             if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
                 with self._sensor.aside(UPKEEP):
                     self._likeness.compare(self._parameters())
-        ballot = _BALLOT.unpack_from(self._news, _BALLOT_AT) if commanded else ()
+        lacking = commanded and self.ballot.count(self._words[-Ballot.WIDTH :])
         self._news[:] = self._copy
-        if commanded and self.ballot.count(ballot) and self._may_relay():
+        if lacking and self._may_relay():
             self._relayed_at = self._reductions
             with self._sensor.aside(COMMANDS):
                 self.ballot.relay()
@@ -348,8 +348,9 @@ class Voter(Votes):
         if not self._writer or self._ledger.full or (now := clock.now_s()) < self._take_at:
             return
         box = self._writer.mailbox
-        with self._sensor.aside(COMMANDS):
-            if not self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):  # as while a large array is on its way
-                box.rewind()
-                self._take_at = now + _TAKE_AGAIN_S
-            self.follow_ledger()
+        self._sensor.begin()
+        if not self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):  # as while a large array is on its way
+            box.rewind()
+            self._take_at = now + _TAKE_AGAIN_S
+        self.follow_ledger()
+        self._sensor.end_in_quick(COMMANDS)
