@@ -9,6 +9,7 @@ import pytest
 
 import livesteer
 from livesteer.budget import clock, cores
+from livesteer.budget.controller import TARGET, UNSEEN_S
 from livesteer.frames import board
 from livesteer.frames.board import Board
 from tests.core.test_quiet import Run
@@ -107,6 +108,8 @@ def test_every_step_is_kept_while_steering_is_under_its_target(marsh):
 
 
 def test_the_charge_stays_within_the_budget_once_steering_is_at_its_target(marsh):
-    marsh.agent_s = 0.019 * STEP_S
+    _, alone, _ = marsh.measure()
+    target = TARGET * 0.05 - UNSEEN_S / STEP_S
+    marsh.agent_s = (target - alone + 0.003) * STEP_S
     _, charged, kept = marsh.measure()
     assert charged < 0.05 and kept < 0.1  # The ranks answer instead.

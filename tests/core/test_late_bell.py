@@ -14,9 +14,17 @@ def folder(tmp_path):
     return path
 
 
+def listen(folder, heard):
+    def rung(bell):
+        os.read(bell, 8)
+        heard.put_nowait(time.monotonic())
+
+    return Listener(folder, rung, pytest.fail)
+
+
 async def test_each_press_is_heard_once_and_no_sooner_than_a_millisecond(folder):
     heard = asyncio.Queue()
-    listener, bell = Listener(folder, lambda: heard.put_nowait(time.monotonic()), pytest.fail), LateBell(folder)
+    listener, bell = listen(folder, heard), LateBell(folder)
     for _ in range(20):
         pressed_at = time.monotonic()
         assert bell.press(listener.number)
@@ -31,7 +39,7 @@ async def test_a_bell_finds_a_new_listener_and_says_when_there_is_none(folder):
     files, heard, bell = len(os.listdir("/proc/self/fd")), asyncio.Queue(), LateBell(folder)
     assert not bell.press(1)
     for _ in range(2):
-        listener = Listener(folder, lambda: heard.put_nowait(None), pytest.fail)
+        listener = listen(folder, heard)
         for _ in range(2):
             assert bell.press(listener.number)
             await asyncio.wait_for(heard.get(), 5)
@@ -43,7 +51,7 @@ async def test_a_bell_finds_a_new_listener_and_says_when_there_is_none(folder):
 
 
 async def test_bells_never_wait_for_a_frozen_listener(folder):
-    listener, bell = Listener(folder, lambda: None, pytest.fail), LateBell(folder)
+    listener, bell = listen(folder, asyncio.Queue()), LateBell(folder)
     assert not all(bell.press(number) for number in range(1, 5000))
     listener.close()
     bell.close()

@@ -29,7 +29,7 @@ async def test_damage_to_a_large_array_is_found_at_once(tmp_path, damage):
     await log.close()
     with closing(sqlite3.connect(backup)) as database:
         packed.pack(database, sha256(ARRAY).hexdigest(), ARRAY)
-    assert (await make_seed(backup, tmp_path, None, 0)).head == 2
+    assert (await make_seed(backup, tmp_path, None, 0)).restore.head == 2
     before = sorted(tmp_path.iterdir())
     backup.write_bytes(damage(backup.read_bytes()))
     with pytest.raises(UsageError, match="cannot restore"):

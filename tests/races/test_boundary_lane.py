@@ -12,10 +12,12 @@ import pytest
 
 import livesteer
 from livesteer.agent import Agent
+from livesteer.agent.wariness import Wariness
 from livesteer.frames import outbox
 from livesteer.frames.board import Board
 from livesteer.frames.outbox import Outbox
 from livesteer.model import outlines
+from livesteer.rank import lane as rank_lane
 from livesteer.views import batch as batches
 from tests.races.support import answered, outcome
 from tests.simulator.seams import watch, watch_questions
@@ -285,15 +287,24 @@ def test_a_derived_field_that_raises_exits_writes_or_overflows_harms_no_rank_and
     assert (world.job.ranks[0].level == 5).all() and not counted(world, "batches_for_agents")
 
 
-def test_a_query_dearer_than_a_steps_grant_is_answered_at_one_boundary_and_paid_off(start):
+@pytest.mark.parametrize("wary", [True, False])
+def test_a_query_dearer_than_a_steps_grant_is_answered_at_one_boundary_and_paid_off(start, monkeypatch, wary):
+    """It may be asked again only if a boundary fell between its arrivals at two nodes, which wary nodes rule out."""
+    late = set()
+
     def toil(board, found):
         world.scheduler.running.cpu_s += 0.03 * bool(found[2])
 
+    def note_late(board, _, asked, *rest):
+        late.update([last for gateway, _, last in asked if last > board.staged()[gateway]])
+
+    if wary:
+        monkeypatch.setattr(Wariness, "hear", lambda *_: True)
     world, user = start(unevenness=0, delay_s=0)  # or a batch might by chance reach only some nodes before a ballot
     world.answer_s, began = 0.03, world.now
-    with watch_questions(toil):
+    with watch_questions(toil), watch(rank_lane, "answer_staged", before=note_late):
         waits = [steps_waited(world, user.ask("sum", turn % 5, timeout_s=20)) for turn in range(10)]
-    assert waits[0] < 1.2 and not counted(world, "queries_retried")
+    assert waits[0] < 1.2 and counted(world, "queries_retried") == len(late) <= (0 if wary else 1)
     assert 8 * 0.03 / (world.now - began) < 0.05
 
 
