@@ -44,7 +44,7 @@ class Asked(NamedTuple):
 
 
 class Ragged:
-    def __init__(self, boot: Any, rate: float = 400, seed: int = 0) -> None:
+    def __init__(self, boot: Any, rate: float = 400, seed: int = 0, **changes: Any) -> None:
         self.asked: list[Asked] = []
         self.published_at: dict[int, float] = {}
         site = self
@@ -71,7 +71,7 @@ class Ragged:
         shape = {"step_s": STENCIL_S, "unevenness": 0.5, "collective_s": REDUCTION_S, "delay_s": 1e-3, "splitting": 0}
         self.world = world = boot(
             gateways=GATEWAYS, stations=STATIONS, nodes=PATCHES, ranks=PATCHES, lane="boundary", toy=Regridding,
-            checkpoint_every=10**6, **shape
+            checkpoint_every=10**6, **shape | changes
         )  # fmt: skip
         for station in (f"station{number}" for number in range(STATIONS)):
             world.network.rates |= {(node, station): NODE_BYTES_PER_S for node in world.cluster.nodes}

@@ -5,7 +5,7 @@ shortest of the recent ones would end. The lead covers the way up, the way down 
 seen from here, so it grows whenever a batch misses its boundary and shrinks slowly otherwise.
 
 A step that takes longer gets further departures. Where steps are long, those cost little and so come closer together.
-Where they are so long that nodes are woken by beats anyway, departures are about as far apart, and take their place.
+Where they are so long that nodes are woken by beats anyway, departures take their place, and are further apart.
 """
 
 from __future__ import annotations
@@ -22,7 +22,7 @@ _GROWTH, _SHRINKING = 1.5, 0.999  # At worst, one batch in 400 then misses.
 _RAGGED = 0.15  # If most steps are longer than the shortest by this part, a second departure is worth its message.
 _OVERDUE, _LONG_STEPS = 0.9, 3
 _GAP_S, _GAP_STEPS = 0.04, 0.125  # The greater is the longest gap that saving a message is worth.
-_BEAT_S, _BEAT_GAP_S = 0.2, 0.16
+_BEAT_S, _BEAT_GAP_S = 0.2, 0.1
 
 
 class Timetable:

@@ -1,0 +1,24 @@
+"""A node closes boundaries early only if its queries would otherwise go unanswered."""
+
+import pytest
+
+from livesteer.agent.wariness import Wariness
+from livesteer.wire import tree
+
+HAD = {".": (5, 8), "l": (5, 6), "N": (1, 0)}  # all of a boundary's batches, all but the last ones, or none
+
+
+@pytest.mark.parametrize(
+    ("boundaries", "is_wary"),
+    [("N", True), ("....N", False), ("....N.N", True), ("ll.ll.l.ll", False), ("....lN", False), ("....llll", True)],
+)
+@pytest.mark.parametrize("by_courier", [False, True])
+def test_which_misses_make_a_node_wary(boundaries, is_wary, by_courier):
+    wariness, usual, found = Wariness(), 0, []
+    for had in boundaries:
+        if by_courier and had == ".":
+            usual += 1
+        else:
+            found.append(wariness.hear([tree.Answers(0, 1, tree.BOUNDARY, (5, 8), HAD[had], b"")], usual))
+            usual = 0
+    assert found == [False] * (len(found) - 1) + [is_wary]
