@@ -66,6 +66,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Standing queries](standing-queries.md)
 - [Records and alarms](records.md)
 - [Orders and tracks](tracks.md)
+- [Testing the run's memory against replays](history-testing.md)
 - [Nested levels, silent nodes and overlapping patches](views-nested.md)
 - [Regions as a GIS saves them](regions-gis.md)
 

@@ -307,6 +307,24 @@ def test_gateways_keep_what_the_ranks_have_let_go_or_lost(monkeypatch):
             read(user, "peak", last_kept=True)
 
 
+def test_a_copy_from_steps_that_a_resume_has_undone_is_not_served():
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, [])
+        world.run(2.0)
+        saved = world.job.checkpoints[-1]
+        user.call(lambda run: define(run, ["peak"]))
+        world.run(1.0)
+        user.call(lambda run: run.forget("peak"))
+        world.run(2.0)
+        assert "track/peak" in world.roles["gateway0"].past.copies.holdings.notes
+        world.job.kill()
+        world.run(1.5)
+        world.launch(saved, skip=(1, 2))
+        world.run(6.0)
+        with pytest.raises(livesteer.BadRequest, match="there is no track"):
+            read(user, "peak")
+
+
 def test_polygons_and_strides_choose_the_samples_that_a_window_does():
     triangle = {"type": "Polygon", "coordinates": [[[0, 0], [7, 0], [0, 2], [0, 0]]]}
     with World(Shape(toy=Sea)) as world:

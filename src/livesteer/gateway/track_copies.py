@@ -73,7 +73,8 @@ class TrackCopies:
 
     async def read(self, name: str) -> Sheet | None:
         note = await self._past.get(_note_of(name))
-        return await self._past.copies.here(lambda _: Sheet.unpack(note.data)) if note and note.data else None
+        sheet = await self._past.copies.here(lambda _: Sheet.unpack(note.data)) if note and note.data else None
+        return sheet if sheet and self._past.has_happened(sheet.attempt, sheet.account.step) else None
 
     async def _keep_up(self) -> None:
         while windows.kept_by_ranks(self._run_state.orders):

@@ -73,7 +73,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     gap: tuple[int, int] = (0, 0)  # the first and last entry of the newest Gap
     whole_epoch: int = 0  # one in which a client has been told that there is no Gap, so that none may follow
     branch: str = ""  # the run's id, if it is a branch of the one that began the log
-    # For each attempt since the first record or alarm: its number, and the attempt and step of its checkpoint.
+    # For each attempt since the first track, record or alarm: its number, and the attempt and step of its checkpoint.
     origins: tuple[tuple[int, int, int], ...] = ()
 
     def kept_from(self, epoch: int) -> float:

@@ -21,6 +21,7 @@ from livesteer.model.entries import (
     CANCEL,
     RAN,
     RECORD,
+    TRACK,
     Command,
     Entry,
     Hold,
@@ -161,7 +162,7 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
         control = replace(control, passed=_joined(control.passed, first, draft.state.last_closing))
     if len(skipped) > SKIPPED_MAX or len(control.rewrites) > MOVES_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
-    if {RECORD, ALARM} & draft.state.kinds.union(progress.kinds if progress else ()):
+    if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
         origin = (attempt, max(progress.attempt, 1), progress.step) if progress else (attempt, 0, -1)
         control = replace(control, origins=(*control.origins, origin)[-MOVES_MAX:])
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))

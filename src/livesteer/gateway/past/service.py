@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -66,6 +67,10 @@ class Past:
     async def take_last_turns(self) -> None:
         if self._log.with_orders:
             await self.collector.take_last_turns()
+
+    def has_happened(self, attempt: int, step: int) -> bool:
+        """Whether that step leads to the newest attempt. A resume or a branch may have gone back behind it."""
+        return step <= dict(series.lineage_of(self._log.origins, self._log.attempt)).get(attempt, -math.inf)
 
     def problems(self) -> list[str]:
         run_state = self._run_state
