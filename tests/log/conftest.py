@@ -70,9 +70,3 @@ def frequent_snapshots(monkeypatch: pytest.MonkeyPatch) -> None:
 def old_closings(monkeypatch: pytest.MonkeyPatch) -> None:
     """Closings count as those of format 3, which a resume may move."""
     monkeypatch.setattr(records, "FIRM_CLOSINGS_FORMAT", records.FORMAT + 1)
-
-
-@pytest.fixture
-def no_disk_restored(monkeypatch):
-    """The operator's word, on which the marks may speak for an absent member."""
-    monkeypatch.setenv("LIVESTEER_NO_DISK_RESTORED", "1")

@@ -97,6 +97,13 @@ class Members:
                 while child.status() != psutil.STATUS_ZOMBIE or child.num_threads() > 1:
                     psutil.wait_procs([child], timeout=0.01)
 
+    def end(self, *indices: int) -> None:
+        """As a job's end does."""
+        for index in indices:
+            self.supervisors[index].terminate()
+        for index in indices:
+            self.supervisors.pop(index).wait()
+
     def close(self) -> None:
         self.kill(*self.supervisors)
 

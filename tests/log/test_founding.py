@@ -1,6 +1,7 @@
 """Who restarts the log, for any reports."""
 
 from itertools import product
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -94,3 +95,24 @@ def test_half_a_pair_waits_for_the_third_and_is_forgotten_before_any_restart(oth
     reports[2] = waiting(6)
     assert founder(reports) is None
     assert settle(reports) == [2] and not any(it.pair for it in reports)
+
+
+@pytest.mark.parametrize("blind", [(0, 1), (0, 2), (1, 2)])
+def test_of_three_that_rested_and_hear_each_other_in_part_no_two_restart_the_log(blind):
+    """Each goes by reports that may be a turn old. A founder is as far as some other disk, and so has every ack."""
+    random, founded = Random(1), 0
+    for _ in range(500):
+        reports = [replace(waiting(random.randrange(3)), pair="a b c", names=(name,)) for name in "xyz"]
+        before, founders = list(reports), set()
+        for index in random.choices(range(3), k=30):
+            heard = [AWAY if {index, at} == {*blind} else random.choice((before, reports))[at] for at in range(3)]
+            if index not in founders:
+                heard[index] = before[index] = reports[index]
+                heard[index] = reports[index] = reconsider(heard, index)
+                if founder(heard) == index:
+                    others = [it for at, it in enumerate(heard) if at != index and it is not AWAY]
+                    assert any(it.rank <= heard[index].rank and not it.pair for it in others)
+                    founders.add(index)
+        assert len(founders) <= 1
+        founded += len(founders)
+    assert founded

@@ -5,16 +5,13 @@ import errno
 import shutil
 import signal
 from contextlib import suppress
-from types import SimpleNamespace
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from livesteer.log import open_log
-from livesteer.log.founding import ABSENT_S, MemberReport
 from livesteer.log.marks import MarkFile
-from livesteer.log.member import Member
 from livesteer.model.cluster import FILE_NAME
 from tests.log.members import Members, free_ports, until
 from tests.log.test_member_disks import acked, count_commands, happens, start, steer
@@ -23,15 +20,22 @@ from tests.log.test_members import load
 
 __all__ = ["start"]
 
+REMOVES_NOBODY = """
+import asyncio
+from livesteer.log import member, others
+
+others.Others.remove_the_gone = lambda *_: asyncio.sleep(0)
+member.main()
+"""
+
 
 @pytest.mark.parametrize("restarted", [(0,), (0, 1)])
-@pytest.mark.usefixtures("no_disk_restored")
 async def test_two_go_on_after_a_restart_though_the_third_has_only_just_fallen_silent(start, restarted):
     members = start()
     await steer(members, 1)
     freeze(members, 2)
     await log_up_to(members, 3)
-    members.kill(*restarted)
+    members.end(*restarted)
     members.start(*restarted)
     await log_up_to(members, 5)
     freeze(members, 2, signal.SIGCONT)
@@ -39,7 +43,6 @@ async def test_two_go_on_after_a_restart_though_the_third_has_only_just_fallen_s
 
 
 @pytest.mark.parametrize("marks", ["restored", "deleted"])
-@pytest.mark.usefixtures("no_disk_restored")
 async def test_marks_that_went_back_with_a_disk_do_not_speak_for_the_third(start, marks):
     members = start()
     await steer(members, 1)
@@ -61,16 +64,41 @@ async def test_marks_that_went_back_with_a_disk_do_not_speak_for_the_third(start
     assert await count_commands(members) == 2
 
 
-@pytest.mark.usefixtures("no_disk_restored")
-async def test_a_member_that_still_waits_does_not_let_restored_marks_speak_for_it(start):
-    members = start()
+async def ack_without_the_first(members):
+    """Member 0 rests as one of three, and the others ack a command that no mark has."""
+    members.end(0)
+    await log_up_to(members, 2)
+    (members.folder / "log-marks" / "run-gateway0").unlink()
+
+
+@pytest.mark.parametrize("disk", ["as it was left", "rolled back", "its seal is a copy", "it has been used since"])
+async def test_two_that_rested_reopen_the_log_only_if_neither_can_have_gone_back(start, monkeypatch, disk):
+    monkeypatch.setattr("tests.log.members._MEMBER", REMOVES_NOBODY)
+    members, count = start(), 2
     await steer(members, 1)
-    members.close()
-    (card := members.folder / "log-marks" / "run-gateway2.card").unlink()
-    (members.folder / "member2.txt").unlink()
+    await members.whole()
+    members.back_up(1)
+    await ack_without_the_first(members)
+    members.end(1, 2)
+    folder, backup = members.folder / "log-marks", members.folder / "backup1"
+    if disk == "it has been used since":
+        shutil.rmtree(backup)
+        shutil.copytree(members.disk(1), backup)
+        members.start(1, 2)
+        await log_up_to(members, count := 3)
+        members.close()
+        (folder / "run-gateway0").unlink()
+    if disk == "its seal is a copy":
+        shutil.copytree(folder.rename(members.folder / "original"), folder)
+    elif disk != "as it was left":
+        members.roll_back(1)
+    members.start(0, 1)
+    if disk == "as it was left":
+        await until(lambda: members.ask(0, "kv/range", {"key": b"none"}))
+    else:
+        assert await stays_closed(members, 0, 1)
     members.start(2)
-    await happens(lambda: "waits for a quorum" in members.said(2))
-    assert not card.exists()
+    assert await count_commands(members) == count
 
 
 async def test_an_ack_that_no_mark_has_survives_a_rollback_while_its_other_holder_is_away(start, monkeypatch):
@@ -91,28 +119,6 @@ async def test_an_ack_that_no_mark_has_survives_a_rollback_while_its_other_holde
         await happens(lambda: any("restarts the log" in members.said(it) for it in (0, 1)))
     members.start(2)
     assert await count_commands(members) == 2
-
-
-@pytest.mark.usefixtures("no_disk_restored")
-async def test_a_founder_whose_port_has_just_shut_is_waited_for_however_long_the_disks_took(tmp_path, monkeypatch):
-    """Member 0 reads its disk for a minute, and falls silent to start etcd. Member 1 is next in line."""
-    member = Member(Members(tmp_path).cluster, 1, tmp_path)
-    waiting, now, shut_at = MemberReport("waiting", "sound", (0, 1, 1)), 0.0, 60.0
-
-    async def reports():
-        nonlocal now
-        now = max(now + 0.5, shut_at)
-        return {0: MemberReport("unreachable" if now > shut_at else "reading"), 2: waiting}
-
-    member._others = SimpleNamespace(indices=[0, 2])
-    monkeypatch.setattr(member, "_now", lambda: now)
-    monkeypatch.setattr(member, "_report", waiting)
-    monkeypatch.setattr(member, "_reports", reports)
-    for idle in ("_read_disk", "_join_as_learner"):
-        monkeypatch.setattr(member, idle, lambda _: asyncio.sleep(0))
-    await member._marks.leave_card(0)
-    await asyncio.wait_for(member._wait_for_turn(None), 60)
-    assert now >= shut_at + ABSENT_S
 
 
 @pytest.fixture

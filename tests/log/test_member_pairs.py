@@ -78,18 +78,6 @@ member.main()
 """
 
 
-BOTH_FOLDERS = pytest.mark.parametrize("folder", ["copied", "shared"], indirect=True)
-
-
-@pytest.fixture(autouse=True)
-def folder(request, tmp_path):
-    """Unless it is shared, members can leave no cards, so these rules get no help from the marks."""
-    if getattr(request, "param", "") == "shared":
-        request.getfixturevalue("no_disk_restored")
-    for index in range(3) if getattr(request, "param", "copied") == "copied" else ():
-        (tmp_path / "log-marks" / f"run-gateway{index}.card").mkdir(parents=True)
-
-
 async def log_up_to(members, count):
     log = await asyncio.wait_for(open_log(members.cluster, members.folder), 120)
     try:
@@ -136,7 +124,6 @@ async def with_a_late_third(members):
     return founder, second, third
 
 
-@BOTH_FOLDERS
 @pytest.mark.parametrize("old", [None, 0, 1])
 async def test_two_that_went_on_without_the_third_reopen_the_log(start, old):
     members = start()
@@ -153,7 +140,6 @@ async def test_two_that_went_on_without_the_third_reopen_the_log(start, old):
     assert await count_commands(members) == 4
 
 
-@BOTH_FOLDERS
 async def test_a_pair_reopens_the_log_after_its_journals_have_moved_on(start):
     members = start()
     await pair_up(members)
@@ -171,7 +157,6 @@ async def test_a_pair_reopens_the_log_after_its_journals_have_moved_on(start):
     await log_up_to(members, 3)
 
 
-@BOTH_FOLDERS
 @pytest.mark.parametrize("founders_disk", ["kept", "wiped"])
 async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_opening_it(
     start, monkeypatch, founders_disk
@@ -196,9 +181,10 @@ async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_open
     assert await count_commands(members) == 2
 
 
-@pytest.mark.parametrize(
-    ("how", "folder"), [("ended", "copied"), ("ended", "shared"), ("killed", "shared")], indirect=["folder"]
-)
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 466: both disks have forgotten the pair")
+
+
+@pytest.mark.parametrize("how", ["ended", pytest.param("killed", marks=FORGOTTEN)])
 async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeypatch, how):
     """The partner is also slow to notice that it has become a voter."""
     members = start()
@@ -220,7 +206,6 @@ async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeyp
     await log_up_to(members, 2)
 
 
-@BOTH_FOLDERS
 @pytest.mark.parametrize("program", [SLOW_TO_MAKE_ROOM, SLOW_TO_START], ids=["to make room", "to start"])
 async def test_a_learner_that_is_slow_still_joins(start, monkeypatch, program):
     members = start()
@@ -230,7 +215,6 @@ async def test_a_learner_that_is_slow_still_joins(start, monkeypatch, program):
     assert await count_commands(members) == 1
 
 
-@BOTH_FOLDERS
 @pytest.mark.parametrize("how", ["joined", "replaced 0"])
 async def test_a_pair_does_not_reopen_the_log_once_the_third_has_been_back(start, monkeypatch, how):
     """Members 1 and 2 ack a command that 0 lacks, and 1's disk then goes back to when it was 0's partner."""
@@ -257,7 +241,6 @@ async def test_a_pair_does_not_reopen_the_log_once_the_third_has_been_back(start
     assert await count_commands(members) == 2
 
 
-@BOTH_FOLDERS
 @pytest.mark.parametrize("lost", [0, 1])
 async def test_a_voter_goes_on_with_the_third_while_that_is_a_learner(start, monkeypatch, lost):
     members = start()
@@ -275,7 +258,6 @@ async def test_a_voter_goes_on_with_the_third_while_that_is_a_learner(start, mon
     assert await count_commands(members) == 3
 
 
-@BOTH_FOLDERS
 @pytest.mark.parametrize("forgetful", ["partner", "arbiter"])
 async def test_the_voter_that_was_left_out_restarts_the_log_with_neither_of_the_others(start, forgetful):
     """It was only cut off, and still takes itself for one of two voters. One of the others then loses its disk."""

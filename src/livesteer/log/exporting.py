@@ -102,7 +102,7 @@ async def _open_etcd(
             raise
         if not (disks := stopped.find_disks(cluster, [Path(it) for it in (data, folder / "runs", folder) if it])):
             raise Unavailable(f"{error}, and none has its disk here; give a member's --data, on its machine") from None
-    return await stack.enter_async_context(stopped.furthest(cluster, folder, disks, room))
+    return await stack.enter_async_context(stopped.furthest(cluster, disks, room))
 
 
 def _find_log(cluster: Cluster, folder: str | Path, data: str | Path | None) -> Path:

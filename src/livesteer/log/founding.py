@@ -14,12 +14,12 @@ Two disks that name the same *pair* of voters, with no learner, make a witness o
 would have changed both, and only one may have gone back. That holds since a disk forgets its pair before anybody else
 restarts the log. So until a witness or a pair has restarted the log or given up, no other may.
 
-Failing those, the marks may speak for an absent member, if it shared the folder that they are in; see marks.py.
+Two that *rested* as voters of the same three do so too, since their seals show that neither has gone back, and so one
+holds every ack; see member_marks.py. Any two of the three may have rested, so the other is the witness's arbiter.
 """
 
 from __future__ import annotations
 
-import math
 from typing import Literal
 
 from msgspec import Struct
@@ -28,9 +28,6 @@ from msgspec.structs import replace
 from livesteer.log.places import Places
 
 STOPPED = ("reading", "waiting")
-# How long an absent member is waited for before the marks speak for it: if most disks agree, and if not. The second
-# may be a disk that has gone back, and a power cut may also have taken the end off the marks.
-ABSENT_S, ABSENT_IN_DOUBT_S = 2.0, 20.0
 
 
 class MemberReport(Struct, frozen=True):
@@ -41,20 +38,24 @@ class MemberReport(Struct, frozen=True):
     partner: int | None = None  # the other voter, if it is a witness
     refuses: bool = False  # it is unreachable because nothing listens at its port
     arbiter: str = ""  # the name of a witness's learner
-    pair: str = ""  # the voters' ids, if its disk ends with just two
+    pair: str = ""  # the voters' ids, if its disk ends with just two, or has rested with three
     names: tuple[str, ...] = ()  # by which it may be an arbiter; the first is new in each life
     backs: tuple[str, int] | None = None  # under which name, and which witness
     places: Places = Places()
 
 
 class Sighting(Struct, frozen=True):
-    """A member's own etcd as one of two voters. It holds while no later entry on that disk changes the members."""
+    """A member's own etcd as one of two voters, or three. It holds while no later entry changes the members."""
 
     folder: str
     applied: int
-    partner: int
+    partner: int | None
     arbiter: str
     pair: str  # empty if there is an arbiter
+
+
+def has_rested(report: MemberReport) -> bool:
+    return len(report.pair.split()) == 3
 
 
 def is_blocked(reports: list[MemberReport]) -> bool:
@@ -81,22 +82,6 @@ def voters_min(members: int) -> int:
     return 2 * ((members - 1) // 2)
 
 
-def absentees(reports: list[MemberReport]) -> set[int]:
-    return {index for index, report in enumerate(reports) if report.state == "unreachable"}
-
-
-def patience_s(reports: list[MemberReport], index: int) -> float:
-    """How long this member waits before it restarts the log on the word of the marks. Infinite if it may not."""
-    waiting = [at for at, report in enumerate(reports) if report.state == "waiting"]
-    lengths = sorted((reports[at].rank[0] for at in waiting if reports[at].disk == "sound"), reverse=True)
-    count, absent = len(reports), len(absentees(reports))
-    if not absent or len(waiting) < max(count - absent, voters_min(count)) or 2 * len(lengths) <= count:
-        return math.inf
-    if max(waiting, key=lambda at: reports[at].rank) != index or any(_is_backed(it, reports) for it in reports):
-        return math.inf
-    return ABSENT_S if lengths[0] - lengths[count // 2] <= 1 else ABSENT_IN_DOUBT_S
-
-
 def reconsider(reports: list[MemberReport], index: int) -> MemberReport:
     """What this member says next. If that lacks its pair, its disk must forget it first."""
     own = reports[index]
@@ -104,9 +89,10 @@ def reconsider(reports: list[MemberReport], index: int) -> MemberReport:
         return replace(own, partner=None, arbiter="", pair="")
     mates = [at for at, it in enumerate(reports) if own.pair and it.pair == own.pair and it.partner is None]
     if len(mates) == 2 and max(mates, key=lambda at: reports[at].rank) == index:
-        return replace(own, partner=sum(mates) - index)
+        mate = sum(mates) - index
+        return replace(own, partner=mate, arbiter=reports[mate].names[0] if has_rested(own) else "")
     for at, report in enumerate(reports):
-        if own.state == "waiting" and report.arbiter in own.names:
+        if own.state == "waiting" and report.arbiter in own.names and not _stands(own):
             return replace(own, names=(), backs=(report.arbiter, at))
     return own
 
@@ -127,13 +113,6 @@ def could_found(seen: Sighting, others: dict[int, MemberReport]) -> bool:
     if seen.arbiter:
         return any(seen.arbiter in report.names for report in others.values())
     return others[seen.partner].state in STOPPED
-
-
-def _is_backed(report: MemberReport, reports: list[MemberReport]) -> bool:
-    """Whether it is a witness, and the one whose word it needs is there."""
-    if report.arbiter:
-        return any(report.arbiter in (*it.names, *(it.backs or ())) for it in reports)
-    return report.partner is not None and reports[report.partner].state == "waiting"
 
 
 def _stands(report: MemberReport) -> bool:

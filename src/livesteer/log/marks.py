@@ -3,9 +3,6 @@
 No store can tell by itself that it is an older copy, an empty one, or has lost its end. So before each ack a gateway
 notes the newest record beside a SQLite log, and in the run's folder. A mark is written only once its record is
 durable. It may therefore lag, but a log that lacks a marked record has lost it.
-
-In a folder that all hosts share, the marks are every gateway's, and don't go back with any member's disk. So they can
-also speak for a member that is absent. Each member leaves its *card* there, by which the others know that it shares.
 """
 
 from __future__ import annotations
@@ -49,20 +46,6 @@ def mark_in(folder: Path, run_id: str, gateway_index: int) -> Path:
 def marks_in(folder: Path, cluster: Cluster) -> list[Path]:
     count = max(len(cluster.gateways), len(cluster.log.peers), 1)
     return [mark_in(folder, cluster.log_id, index) for index in range(count)]
-
-
-def leave_card(path: Path) -> None:
-    """It holds its own inode's number, so a copy of the folder, or one restored from a backup, has no valid card."""
-    if not has_card(path):
-        path.parent.mkdir(mode=0o700, exist_ok=True)
-        with open(path, "w") as file:
-            file.write(str(os.fstat(file.fileno()).st_ino))
-
-
-def has_card(path: Path) -> bool:
-    with suppress(FileNotFoundError):
-        return path.read_bytes() == b"%d" % path.stat().st_ino
-    return False
 
 
 def read_marks(paths: Iterable[Path]) -> dict[Path, Mark]:

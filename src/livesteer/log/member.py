@@ -8,7 +8,7 @@ votes. The supervisor *waits*, answering on etcd's client port with how far its 
 - Every member is waiting, and its disk goes furthest; see founding.py. It *founds* the cluster again from that disk,
   and the others join. This is also how a new run starts.
 - It was one of only two voters, and has another member's word that it founds alone; see founding.py again.
-- Most members are waiting with sound disks, its own goes furthest, and the marks show that it lacks nothing.
+- It and another of three were stopped in good order, their disks are as they left them, and its own goes further.
 
 A disk goes as far as the records that have been read from it, whole. No folder is deleted until a newer one is seen
 to hold all that it does.
@@ -21,10 +21,8 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import math
 import secrets
 import signal
-import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
@@ -42,7 +40,7 @@ from livesteer.log.etcd_process import EtcdProcess, etcd_pid, member_folder, req
 from livesteer.log.founding import STOPPED, MemberReport, Sighting
 from livesteer.log.member_copy import OwnCopy, Reading, Tags, Trials, to_the_end
 from livesteer.log.member_disk import Disk
-from livesteer.log.member_marks import SharedMarks
+from livesteer.log.member_marks import SharedMarks, seal_of
 from livesteer.log.membership import ASK_S, ListedMember, Roll, Voice
 from livesteer.log.others import REPORT_PATH, Others
 from livesteer.log.places import Places
@@ -100,6 +98,7 @@ class Member:
         self._deferred, self._reread_at = 0, 0.0
         self._witnessed: Sighting | None = None  # as the last life ended
         self._noted: Sighting | None = None  # what this life has put on the disk
+        self._resting: Sighting | None = None  # as one of three voters, just before it stopped its etcd
         self._learner: tuple[str, ...] = ()  # its id in the last life, if it joined
         self._data = self._disk.home  # the folder that votes
 
@@ -117,12 +116,28 @@ class Member:
         while self._report.partner is not None and self._now() < deadline:
             await asyncio.sleep(TICK_S)
         if self.state == "voting":
-            with suppress(TimeoutError):
+            with suppress(TimeoutError, Unavailable):
                 async with asyncio.timeout(ASK_S):
+                    self._resting = await self._sight_three()
                     await self._others.remove_the_gone(0.0)
-                    await self._sight()
+                    if await self._sight():
+                        self._resting = None
         await cancel(self._task)
+        await self._rest()
         await self._client.close()
+
+    async def _rest(self) -> None:
+        """Once its etcd has ended."""
+        seen, self._resting = self._resting, None
+        if seen and seen.folder == self._data.name:
+            with suppress(OSError):
+                await to_the_end(self._disk.note_pair, seen)
+                await self._marks.leave_seal(self._index, await to_the_end(seal_of, self._data))
+
+    async def _forget_pair(self) -> None:
+        await to_the_end(self._disk.forget_pair)
+        if founding.has_rested(self._report):
+            await self._marks.break_seal(self._index)
 
     async def _supervise(self) -> None:
         pause_s = 0.0
@@ -130,6 +145,7 @@ class Member:
         while not self._is_replaced:
             try:
                 await self._live()
+                await self._rest()
             except Exception as error:
                 expected = isinstance(error, SteeringError | OSError)
                 logger.warning("log member %d starts over: %s", self._index, error, exc_info=not expected)
@@ -175,21 +191,19 @@ class Member:
         async with self._waiting():
             members, reports = await self._wait_for_turn(witnessed)
             if members:  # making room may be slow, and a learner whose port refuses is taken to be gone
+                await self._forget_pair()
                 self._report = MemberReport("running")
-                await to_the_end(self._disk.forget_pair)
                 await self._trials.clear()
                 data = await to_the_end(self._disk.fresh)
-                await self._marks.leave_card(self._index)
         if members:
             await self._join(members, data)
         else:
-            await to_the_end(self._disk.forget_pair)
+            await self._forget_pair()
             await self._found(reports)
 
     async def _wait_for_turn(self, witnessed: Sighting | None) -> tuple[list[ListedMember], list[MemberReport]]:
         """Until it has become a learner, or is to found the cluster, when the first list is empty."""
         reader, began = None, self._now()
-        heard_at = dict.fromkeys(self._others.indices, began)  # A founder's port is shut while its etcd starts.
         try:
             while True:
                 reports = await self._reports()
@@ -199,15 +213,15 @@ class Member:
                     reader = asyncio.create_task(self._read_disk(witnessed))
                 if reader and reader.done():
                     reader.result()
+                for index, report in reports.items():
+                    if founding.has_rested(report) and not await self._marks.seal(index):
+                        reports[index] = replace(report, pair="unshared")
                 everybody = [reports.get(index, self._report) for index in range(len(endpoints))]
                 everybody[self._index] = founding.reconsider(everybody, self._index)
                 if self._report.pair and not everybody[self._index].pair:
-                    await to_the_end(self._disk.forget_pair)
+                    await self._forget_pair()
                 self._report = everybody[self._index]
-                absent = founding.absentees(everybody)
-                heard_at |= dict.fromkeys(reports.keys() - absent, self._now())
-                absent_s = min([self._now() - heard_at[index] for index in absent], default=0.0)
-                if await self._is_to_found(everybody, absent_s):
+                if await self._is_to_found(everybody):
                     return [], everybody
                 if founding.is_blocked(everybody):
                     self._say(_BLOCKED)
@@ -223,18 +237,12 @@ class Member:
         finally:
             await cancel(reader)
 
-    async def _is_to_found(self, reports: list[MemberReport], absent_s: float) -> bool:
-        absent = founding.absentees(reports)
-        if founding.founder(reports) == self._index:  # but the others may have gone on by the marks
-            return not absent or await self._holds_marks() is not False
-        if absent_s < founding.patience_s(reports, self._index):
+    async def _is_to_found(self, reports: list[MemberReport]) -> bool:
+        """While a member is absent, a disk that lacks a marked record is known to be too short."""
+        if founding.founder(reports) != self._index:
             return False
-        return await self._marks.speak_for(absent) and await self._holds_marks() is True
-
-    async def _holds_marks(self) -> bool | None:
-        """Whether its best folder has every marked record. None if the marks can't tell."""
-        found, tags = await self._marks.read(), self._best.tags if self._best else Tags()
-        return None if found is None or (tags and not found) else all(map(tags.holds, found))
+        tags, is_absent = self._best.tags if self._best else Tags(), any(it.state == "unreachable" for it in reports)
+        return not is_absent or all(map(tags.holds, await self._marks.read() or ()))
 
     async def _read_disk(self, witnessed: Sighting | None) -> None:
         await self._trials.clear()
@@ -263,6 +271,8 @@ class Member:
             return seen if is_last and not best.tags.lacks(newest.tags) else None
 
         witnessed, noted = holds(witnessed), holds(await to_the_end(self._disk.pair))
+        if noted and noted.partner is None:
+            noted = noted if await self._marks.seal(self._index) == await to_the_end(seal_of, folders[0]) else None
         if not noted:
             with suppress(OSError):  # a disk that can't be changed counts as one that has failed
                 await to_the_end(self._disk.forget_pair)
@@ -423,18 +433,9 @@ class Member:
         await self._trials.clear()
         async with self._etcd.running(data, {}):
             await self._until(self._voice.serves, None)
-            await self._marks.leave_card(self._index)
-            await self._vote(data, names, by_marks=founding.founder(reports) != self._index)
+            await self._vote(data, names)
 
-    async def _check_for_rivals(self, roll: Roll, alone_s: float) -> None:
-        """For a log that was founded by the marks, and is still closed. The absent may only have been cut off."""
-        if await self._holds_marks() is False:
-            raise Unavailable("the log has gone on without it")
-        is_shunned = len(roll.voters) == 1 and alone_s > QUORUM_LOST_S
-        if is_shunned and not any(it.state in STOPPED for it in (await self._reports()).values()):
-            raise Unavailable("nobody is left to join it")
-
-    async def _vote(self, data: Path, awaited: dict[str, str] | None = None, by_marks: bool = False) -> None:
+    async def _vote(self, data: Path, awaited: dict[str, str] | None = None) -> None:
         """Returns when this member must stop, so that all can compare their disks.
 
         A founder gives the names of the members that were waiting with it, by their addresses.
@@ -445,7 +446,6 @@ class Member:
         is_open, is_copied = asyncio.Event(), asyncio.Event()
         chores = [asyncio.create_task(self._audit(is_copied)), asyncio.create_task(self._retire(data, is_open))]
         chores.append(asyncio.create_task(self._others.watch()))
-        began = self._now()
         try:
             while True:
                 self._etcd.check()
@@ -455,8 +455,6 @@ class Member:
                 if roll := await voice.roll() or await voice.roll():
                     healthy, closed = self._now(), roll.closed
                     self._learn(roll.places)
-                    if closed and by_marks:
-                        await self._check_for_rivals(roll, healthy - began)
                     if not closed and any(member.learner and not member.is_seat for member in roll.members):
                         is_copied.set()
                     if voice.has_enough(roll):
@@ -502,10 +500,19 @@ class Member:
             self._witnessed = seen
         if self._witnessed or "unreachable" not in states:
             return True
-        foremost = MemberReport("waiting", "sound", (sys.maxsize, 0, 0))
-        everybody = [reports.get(index, foremost) for index in range(len(reports) + 1)]
-        is_enough = math.isfinite(founding.patience_s(everybody, self._index))
-        return is_enough and await self._marks.speak_for(founding.absentees(everybody))
+        three = await self._sight_three()
+        for index, report in reports.items():
+            if three and report.pair == three.pair and await self._marks.seal(index):
+                self._resting = three
+                return True
+        return False
+
+    async def _sight_three(self) -> Sighting | None:
+        applied, members = await self._voice.own_view()
+        self._etcd.check()
+        voters = sorted(it.id for it in members if not it.learner)
+        is_whole = len(voters) == len(members) == len(self._cluster.log.peers) == 3
+        return Sighting(self._data.name, applied, None, "", " ".join(voters)) if is_whole and applied else None
 
     async def _sight(self) -> Sighting | None:
         """If its own etcd is one of two voters. With no learner, the disk notes that too."""

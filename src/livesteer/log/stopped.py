@@ -13,7 +13,6 @@ from pathlib import Path
 from livesteer.log.etcd_process import member_folder
 from livesteer.log.member_copy import Reading, Trials
 from livesteer.log.member_disk import Disk
-from livesteer.log.member_marks import SharedMarks
 from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError, Unavailable
@@ -32,7 +31,7 @@ def find_disks(cluster: Cluster, roots: Sequence[Path]) -> dict[Path, int]:
 
 
 @asynccontextmanager
-async def furthest(cluster: Cluster, folder: Path, disks: dict[Path, int], room: Path) -> AsyncIterator[Store]:
+async def furthest(cluster: Cluster, disks: dict[Path, int], room: Path) -> AsyncIterator[Store]:
     """The furthest of these disks. Its copy is kept in `room` meanwhile."""
     with tempfile.TemporaryDirectory(dir=room, prefix=".export-") as scratch:
 
@@ -48,7 +47,7 @@ async def furthest(cluster: Cluster, folder: Path, disks: dict[Path, int], room:
         if not sound:
             raise Unavailable("the log's members have no quorum, and none of their disks here can be read")
         unread = sorted({*range(len(cluster.log.peers))} - {index for _, _, index in sound})
-        if 2 * len(unread) > len(cluster.log.peers) and not await SharedMarks(folder, cluster).speak_for(unread):
+        if 2 * len(unread) > len(cluster.log.peers):
             logger.warning("the disks of log members %s were not read, and may hold later commands", unread)
         reading, trials, _ = max(sound, key=lambda it: it[0].rank)
         async with trials.serving(reading) as store:
