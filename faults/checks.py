@@ -44,7 +44,8 @@ def _mark(entry: Logged) -> float | None:
 def _places(trial: Trial) -> dict[float | None, list[Logged]]:
     places = defaultdict(list)
     for entry in trial.history:
-        places[_mark(entry)].append(entry)
+        if entry.index not in trial.own:
+            places[_mark(entry)].append(entry)
     return places
 
 
@@ -187,12 +188,18 @@ def honest_deaths(trial: Trial) -> Iterator[str]:
             yield f"{describe(read)} was told of a rank's death while all were alive"
 
 
+def _is_after_an_end(trial: Trial, read: Read) -> bool:
+    """Whether an attempt had been told to stop, and the run had not been seen to be well since."""
+    stops = [it.stopped for it in trial.attempts if it.stopped < read.done]
+    return any(not any(stop + TOLD_S < at < read.sent for at in trial.well_at) for stop in stops)
+
+
 def honest_gaps(trial: Trial) -> Iterator[str]:
     """An incomplete reply names real ranks on their real nodes. No fault is blamed on the request."""
     for read in trial.reads:
         if read.status == "bad_request" and _has_excuse(read.error) and read.questions:
             continue
-        if read.status == "ended" and not trial.names_last:
+        if read.status == "ended" and not trial.names_last and _is_after_an_end(trial, read):
             continue
         if read.status not in _HONEST:
             yield f"{describe(read)} is valid, yet got {read.status}: {read.error}"

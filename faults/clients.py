@@ -11,6 +11,7 @@ from __future__ import annotations
 
 import asyncio
 import gc
+import itertools
 import math
 import sys
 import time
@@ -237,8 +238,12 @@ class BulkClient(Client):
             await asyncio.sleep(ROUND_S / 4)  # the run has ended, and may resume
 
     async def _keep_moving(self) -> None:
-        while True:
-            box = self._grid.box([self._random.uniform(0.1, 0.3), 0.4, 0.5, 0.6])
+        """Every other box cuts through cells. The rest lie on their edges, but for a hair that tells them apart."""
+        self._resampling: dict[tuple[float, ...], str | None] = {}
+        for is_cut in itertools.cycle((True, False)):
+            fractions, cells = np.array([self._random.uniform(0.1, 0.3), 0.4, 0.5, 0.6]), 2 * self._grid.cells
+            box = self._grid.box(fractions if is_cut else np.round(fractions * cells) / cells + 1e-9 * fractions)
+            self._resampling[box] = "surface" if is_cut else None
             self._tasks.spawn(self._order(Order("scatter", box, box[0]), time.time()))
             for field in GATHERED_FIELDS:
                 self._tasks.spawn(self._gather(field))
@@ -247,8 +252,9 @@ class BulkClient(Client):
     def _send(self, order: Order, deadline_s: float) -> Awaitable[Any]:
         shape = (self._crowd.scattered_side,) * 2
         values = np.random.default_rng(self._random.getrandbits(64)).uniform(-0.1, 0.1, shape)
-        timeout_s = max(deadline_s, QUERY_S)  # The box cuts through cells, so as a "mean" it would rightly be partial.
-        return self._run["water"].scatter("u", values, region=order.box, resample="surface", timeout=timeout_s)
+        resample = self._resampling[order.box]  # By default, a box that cuts through cells is rightly partial.
+        timeout_s = max(deadline_s, QUERY_S)
+        return self._run["water"].scatter("u", values, region=order.box, resample=resample, timeout=timeout_s)
 
     async def _gather(self, field: str) -> None:
         read = Read(self._number, Question("gather", field, self._grid.domain), time.time(), time.time())

@@ -1,7 +1,8 @@
 """`python -m faults.week`: a week's troubles in some minutes, under the standard load.
 
 The run loses a machine of each role in turn, and then moves to new hosts again and again, between both stores. It is
-operated only by the commands of the manual's runbook. The record is checked as any trial's is.
+operated only by the commands of the manual's runbook. What clients saw is checked as in any trial, and records, a track
+and alarms are in force throughout.
 """
 
 from __future__ import annotations
@@ -32,6 +33,7 @@ from bench.waits import Steps
 from bench.workload import Grid
 from faults import checks, recovery
 from faults.clients import Crowd
+from faults.keeping import Keeping
 from faults.network import Network
 from faults.record import Attempt, Fault, Trial
 from faults.site import APART, END_S, LIVESTEER, Site
@@ -263,11 +265,19 @@ def live(top: Path, shm: Path, setting: Setting, moves: int, only: tuple[str, ..
                 week.back_up_and_leave(is_live=number % 4 < 2)
             week.start_job(number, 1 if number % 2 else 3, min(len(troubles), 5))
             if not number:
+                with week.connect(timeout=RECOVERY_S) as run:
+                    keeping = Keeping(run, week.trial.grid)
+                week.trial.own = keeping.indices
                 load.enter_context(week.loaded())
             time.sleep(2 * CALM_S)
             for trouble in troubles:
                 trouble(week)
             week.end_run()
+            time.sleep(CALM_S / 2)  # for gateways to store the last steps
+            with week.connect(timeout=RECOVERY_S) as run:
+                found = list(keeping.check(run, week.trial.attempts[-1].steps))
+            week.trial.violations += found
+            print(keeping.summary, *found, sep="\n", flush=True)
     week.trial.history = week.history()
     week.back_up_and_leave(is_live=False)
     trial = week.trial

@@ -77,9 +77,10 @@ def _commands(record: Record, history: list[Any], applied: dict[tuple[int, int],
         if sent.get("status") == "applied":
             wrong = [at for at, index in applied.items() if (index >= entry.index) != (at[1] >= sent["step"])]
             reached = {attempt for attempt, index in known.items() if index >= entry.index}
+            reached.add(max(known))  # Only an attempt that died is excused.
             if sent["step"] <= sent["seen"][1]:
                 yield "a command applied at a step that its sender had seen", sent
-            if not reached or any(attempt in reached for attempt, _ in wrong):
+            if known[max(known)] < entry.index or any(attempt in reached for attempt, _ in wrong):
                 yield "a command applied at another step than its outcome says", (sent, wrong[:3])
 
 

@@ -77,7 +77,7 @@ def test_run_finds_a_module_beside_the_script_and_can_stay(tmp_path):
     with in_a_terminal(command, tmp_path, 0) as screen, livesteer.connect(tmp_path / "run", timeout=60) as run:
         wait_until(lambda: "The command log is" in screen.read_text())
         wait_until(lambda: run["triangles"].sum("depth").ended)
-        assert f"{run['triangles'].sum('volume').value:.1f} m3\nThe command log" in screen.read_text()
+        assert f"{run['triangles'].sum('depth').value:.1f} m3\nThe command log" in screen.read_text()
 
 
 def test_run_fails_when_the_command_does(tmp_path):

@@ -189,3 +189,16 @@ def test_no_reply_is_two_steps_behind(boot, step_s):
         reply = answered(world, user.ask()).reply
         behind.append(world.job.step - 1 - reply.step)  # the job's step is the one under way
     assert max(behind) == 1, "".join(map(str, behind))
+
+
+@pytest.mark.parametrize("step_s", [0.004, 0.02, 0.04])
+def test_no_reply_is_stale_where_only_some_steps_are_kept(boot, step_s):
+    """They are at very short steps, and while requests wait for lasting frames."""
+    world = boot(step_s=step_s, unevenness=0, delay_s=0.003)
+    user, steps = world.user("ann").ready(), []
+    world.run(2)
+    for _ in range(200):
+        world.processes["gateway0"].call_soon(world.roles["gateway0"].run_state.want_frame)
+        steps.append(answered(world, user.ask()).reply.step)
+        assert (world.job.step - 1 - steps[-1]) * step_s <= 0.1
+    assert max(np.diff(steps)) > 1

@@ -11,7 +11,6 @@ from unittest.mock import patch
 import pytest
 
 from livesteer.client.gateways import Gateways
-from livesteer.client.slowness import Slowness
 from livesteer.frames import control
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import api, tree
@@ -124,7 +123,7 @@ def test_a_slow_part_is_named_left_and_returned_to(part, load, fault, lane):
         site.world.run(25)
         assert load(site) == before and not any(site.named())
         assert max(site.moves.values(), default=0) <= 2
-        assert site.client_moves() <= (10 if fault is pauses else 2 if lane else 3) * (part == "gateway1")
+        assert site.client_moves() <= (10 if fault is pauses else 2) * (part == "gateway1")
         for path in site.paths.values() if fault is distance else ():
             assert path == sorted(set(path), reverse=True)  # It leaves once, and then only goes up its own order.
 
@@ -141,19 +140,12 @@ def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
 
 
 @pytest.mark.parametrize("role", ["station", "gateway", "client"])
-def test_nobody_leaves_for_slowness_when_all_ways_are_equally_slow(role):
-    """A client still moves when a query is overdue, or its gateway is silent."""
-
-    def refuse(slowness: Slowness, lag_s: float) -> bool:
-        assert not should_leave_for(slowness, lag_s)
-        return False
-
-    should_leave_for = Slowness.should_leave_for
-    with running(40) as site, patch.object(Slowness, "should_leave_for", refuse):
+def test_nobody_moves_when_all_ways_are_equally_slow(role):
+    with running(40) as site:
         for number in range(12):
             distance(site.world, f"{role}{number}")
         site.p99_s(30)
-        assert not site.moves and not (role == "client" and site.client_moves())
+        assert not site.moves and not site.client_moves()
         assert bool(site.status().slow) == (role != "client")
 
 

@@ -196,7 +196,7 @@ class Gateways:
         if self._slowness.take_turn_to_compare(now):
             others = [peer for peer in self.peers if peer is not present and peer.may_be_asked(now)]
             if others:
-                self._ask(min(others, key=lambda peer: peer.asked_at), now)
+                self._ask(min(others, key=lambda peer: max(peer.asked_at, self._slowness.found_at)), now)
 
     def seek_whole(self, lacking: Link) -> bool:
         """This gateway lacks some ranks. Move if another reaches them all. Returns whether that may yet happen."""
@@ -326,7 +326,7 @@ class Gateways:
         peer.fit = welcome.fit and self._slowness.may_return_to(peer.lag_s)
         prompt = self._loop.time() < peer.asked_at + PING_S
         peer.near |= prompt
-        if welcome.fit and prompt and self.link and self.link.heard_at < peer.asked_at and self.is_in_doubt(self.link):
+        if welcome.fit and prompt and self.link and self.link.heard_at < peer.asked_at and self._is_outrun_by(peer):
             self._move(peer.link)
         elif peer.fit and (slow := self.link) and slow is not peer.link and self._slowness.should_leave_for(peer.lag_s):
             self._move(peer.link)
@@ -338,6 +338,11 @@ class Gateways:
                 self._move(peer.link)
                 return self.shun(self._lacking)
         self.choose()
+
+    def _is_outrun_by(self, other: Peer) -> bool:
+        """A silence of a few round trips is usual, if all gateways are as far as the one that has just answered."""
+        quiet_s = min(peer.quiet_s for peer in self.peers if peer.link is self.link)
+        return self.is_in_doubt(self.link) and quiet_s > 4 * (self._loop.time() - other.asked_at)
 
     def _lost(self, peer: Peer, source: Link) -> None:
         if source is peer.link:

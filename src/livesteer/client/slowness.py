@@ -18,6 +18,7 @@ _COMPARE_S_MIN, _COMPARE_S_MAX = 0.5, 64.0
 
 class Slowness:
     def __init__(self, random: Random) -> None:
+        self.found_at = float("-inf")  # when the gateway in use last came to count as slow
         self._random = random
         self._lags_s: deque[float] = deque(maxlen=_TIMINGS)  # of the gateway in use
         self._time_at = self._compare_at = float("-inf")
@@ -29,6 +30,7 @@ class Slowness:
         self.add(now, lag_s)
 
     def add(self, now: float, lag_s: float) -> None:
+        self.found_at = self.found_at if self._is_slow else now
         self._lags_s.append(lag_s)
         self._time_at = now + (_SUSPECT_S if lag_s > SLOW_S and not self._is_slow else _CALM_S)
 

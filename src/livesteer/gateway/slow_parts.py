@@ -22,8 +22,9 @@ class Survey:
         self.slow: dict[str, str] = {}
         self.nodes = {} if cluster.stations else children.node_timings()
         stations = {name: it.stamper for name, it in children.by_name.items() if cluster.stations and not it.silent}
-        for station in stations.values():
-            self.nodes |= station.cell.nodes
+        timed = [pair for station in stations.values() for pair in station.cell.nodes.items()]
+        # An agent that is trying another station is timed by both, and tells only its own of its work.
+        self.nodes |= dict(timed) | {node: it for node, it in timed if it.work_s}
 
         own = f"gateway{index}"
         self.gateways = {own: "ok"}
