@@ -34,12 +34,10 @@ second member dies before the first has been removed.
 At first I held that the [marks](log-marks.md) don't break the tie. They can prove that a log is short, but not that it is whole: no ack waits for a mark that hangs, and the absent machine may have the only new one.
 Making acks wait for them would put the run's folder, one disk, in the path of a log that is replicated in order to do without it.
 
-That weighed a rare pile of faults above a common loss. [Marks in a shared folder now speak for the absent member](log-absent-member.md).
-Where each host has its own copy of the folder, the way out is still the operator's: start the third with an empty disk, or back up from the stopped disks and restore.
+Two that were *ended* now [seal their disks](log-absent-member.md#seals), and reopen the log. Two that were killed still wait.
+Then, and where each host has its own copy of the folder, `tend` replaces the third. Or an operator can start the third with an empty disk, or back up from the stopped disks and restore.
 
 ## The repair with two disks gone
 
 Commands that were on only those two disks are gone, and nothing can bring them back. But the loss is no longer silent: gateways and exports
 refuse a log that ends before their [marks](log-marks.md), and say how many commands it held. The tester's script now sees that refusal.
-
-This now needs `LIVESTEER_NO_DISK_RESTORED=1` wherever the marks speak for an absent member; see [bug 620](bug-620-marks-that-lack-an-ack.md).

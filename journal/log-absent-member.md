@@ -12,7 +12,8 @@ The lost host was silent, so the others had yet to remove it, and [two disks can
 | Any two sound disks reopen the log, as in plain Raft | One restored disk and one that lagged then lose acked commands, with no error |
 | Remove a silent member after 3 s, not 60 | It does nothing for three that stop together |
 | The operator backs up from the stopped disks, and restores | Built too, since it works anywhere. But it needs a person |
-| **The marks stand in for the absent member's report** | Chosen |
+| The marks stand in for the absent member's report | Built, found unsafe, and deleted. What follows describes it |
+| **A member that is ended [seals its disk](#seals)** | Chosen |
 
 Every gateway writes its mark before each ack. In a folder that all hosts share, the marks are a fourth witness that doesn't go back with any member's disk.
 So the furthest of a majority of sound disks restarts the log if it holds every marked record.
@@ -41,4 +42,19 @@ A member first left its card as it started. In a restored folder that made the o
 The new member starts with the new list of addresses and a higher version. It writes that list to etcd, and only then removes whoever it leaves out. So the old host, should it return with the old list, can remove nobody.
 Waiting members pass the list on in their reports, so a replacement also reopens a log that had no quorum. Pushing the list from the gateways was the other option, and fails in just that case.
 
-This now needs `LIVESTEER_NO_DISK_RESTORED=1` wherever the marks speak for an absent member; see [bug 620](bug-620-marks-that-lack-an-ack.md).
+## Seals
+
+What two disks lack is proof that neither is an old copy. A member that has ended its own etcd can give that. It writes a checksum of its journal to the run's folder, and deletes it durably before it takes any further part.
+Every ack was on two disks of three, so one of any two sealed disks has it. A live member that sees the other come back sealed stops and seals too. Nothing is added to an ack's path.
+
+The hard part was not that proof but rival founders, since the absent member may only be cut off from one of the two. The marks' rule had timers and a check for that, and neither was strict.
+Claims in the shared folder were strict on paper, but a folder that hung would have stopped every restart. So sealed disks use [the rules for a pair](log-two-voters.md) instead: both must name the same three voters, and the one that is behind backs one founder only.
+A seeded test plays that with stale reports and each cut. The switch, the cards, both timers and the check for rivals are gone.
+
+| Also weighed, on paper | Why not |
+|---|---|
+| A gateway's final mark vouches for killed members | The lost member's host has a gateway too, which leaves none. It would have passed our tests, whose one gateway ends cleanly, and helped no real run |
+| An ack waits for all three disks, or else for a synced mark | It would close the case of kills. But it puts the shared folder in the path of every ack while a member is down |
+| Inodes and file times show a restored disk | A snapshot restores them too |
+
+So what is left is a member that is killed while the third is away and still a voter, and [bug 466](bug-466-pair-restarted-seconds-apart.md). Both are waits, and both have a test that is expected to fail.
