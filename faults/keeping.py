@@ -60,5 +60,6 @@ class Keeping:
         for name, limit in self._limits.items():
             if alarms[name].step != (limit + 1 if limit < last_step else None) or alarms[name].steps_missed:
                 yield f"by step {last_step} the alarm for ages above {limit} is {alarms[name]}"
-        fired = sum(it.fired for it in alarms.values())
-        self.summary = f"{len(ages.steps)} steps recorded and tracked up to {last_step}; {fired} alarms fired"
+        fired = [it.index for it in alarms.values() if it.fired]
+        self.indices += [index for index in fired if index not in self.indices]
+        self.summary = f"{len(ages.steps)} steps recorded and tracked up to {last_step}; {len(fired)} alarms fired"

@@ -72,7 +72,7 @@ class Trial(Struct):
     skipped: list[int] = []
     stride: int = 1  # from one boundary's step to the next
     names_last: bool = True  # whether the solver passes `last`
-    own: list[int] = []  # the entries that the harness itself sent
+    own: list[int] = []  # the entries of the harness itself, and of its alarms
     well_at: list[float] = []  # when every gateway said that the run was whole
     stalls: list[tuple[float, float]] = []  # from a second after a step, by rank 0's own clock, until the next
     violations: list[str] = []  # seen by the scenario itself

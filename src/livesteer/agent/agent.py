@@ -29,6 +29,7 @@ from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.topology import leave_for_ranks
 from livesteer.model.cluster import Cluster
+from livesteer.model.lags import SLOW_S
 from livesteer.tracks import snapshot
 from livesteer.tree import details
 from livesteer.tree.fanout import send_up
@@ -118,6 +119,7 @@ class Agent:
             leave_for_ranks(self.cluster, self.node)
         self._wanted = None
         self._reporter.forget()
+        self._ranks.note_new_way()
         self._courier.take_over(link)
         self._look()
 
@@ -164,6 +166,8 @@ class Agent:
 
     def _survey(self) -> None:
         now, frames = self._loop.time(), self.frames
+        if self._uplink.lag_s > SLOW_S:
+            self._ranks.note_slow_way()
         if self._box.removed:
             with contextlib.suppress(OSError):
                 self._rebuild_folder()

@@ -87,6 +87,15 @@ class NodeRanks:
         if self.board:
             self.board.signal(board.FRAMELESS_UNTIL, monotonic(), _FRAMELESS_S)
 
+    def note_slow_way(self) -> None:
+        """Frames that have been missed would be missed again."""
+        if self.board and self.board.floats[board.FRAMELESS_UNTIL] > monotonic():
+            self.note_frames_missed()
+
+    def note_new_way(self) -> None:
+        if self.board:
+            self.board.floats[board.FRAMELESS_UNTIL] = 0.0
+
     def state(self) -> LastBoundary:
         return self.board.read_state() if self.board else LastBoundary()
 

@@ -378,7 +378,7 @@ class Flights:
             if not run_state.lasting or run_state.lasting.serial < tally.serial:
                 self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)
             if flight.needs_frame and flight.losses >= _TRIES_MAX - 1 and tally.heard_at - tally.sent_at > _FRESH_S:
-                run_state.want_frame(slowly=True)
+                run_state.want_frame(too_late_for=tally.missed)
         # If a trip takes about as long as a step, only a frame that has just come will last. And if the answers were
         # held up, so was the news of later steps.
         moving = run_state.regular and not (run_state.stuck or run_state.vitals.ended)

@@ -229,9 +229,10 @@ class RunState:
                 return counts, holdings[0].mark.step
         return {}, None
 
-    def want_frame(self, slowly: bool = False, each_step: bool = False) -> None:
+    def want_frame(self, too_late_for: int = 0, each_step: bool = False) -> None:
+        """Queries keep coming `too_late_for` the frames of those ranks."""
         for child in self._children.current:
-            child.link.send(tree.Keep(slowly, each_step))
+            child.link.send(tree.Keep(bool(child.heard & too_late_for), each_step))
 
     def take_rosters(self) -> int:
         """Returns the ranks that have come within reach by a new way."""

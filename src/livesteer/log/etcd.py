@@ -3,7 +3,8 @@
 head                   the last position and its record's tag; an append is a transaction that compares it
 head/claim             the last gateway to ask for a turn; only watches look at it
 r/POSITION             a recent record
-p/LAST                 a pack: older records up to LAST, compressed together, so that etcd holds few keys
+p/LAST                 a pack: older records up to LAST, compressed together so that etcd holds few keys, and
+                       then their chain, its length, and a checksum of it all
 s/POSITION/COUNT/PART  the parts of a snapshot
 closed                 present while the run's own members have too few voters; nothing is read or written
 closed/leaving         the last of those members to be removed
@@ -21,7 +22,7 @@ import msgspec
 
 from livesteer.log.etcd_client import Etcd, Pair, TooLarge, Transaction, absent, delete, get, holds, present, put
 from livesteer.log.etcd_health import Health
-from livesteer.log.records import Damaged, tag_of, unseal_bytes
+from livesteer.log.records import Damaged, decode_record, tag_of, unseal_bytes
 from livesteer.log.store import READ_BYTES_MAX, READ_RECORDS_MAX, Store, Wake, cancel, page
 from livesteer.model.errors import SteeringError, Unavailable
 
@@ -55,8 +56,23 @@ def unpack(pack: Pair) -> tuple[int, list[bytes]]:
         raise Damaged(f"the pack {pack.key!r} of the command log is damaged; restore the log from a copy") from None
 
 
-async def _packed(records: list[bytes]) -> bytes:
-    return await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(records), 1)
+def chain_of(first: int, records: list[bytes]) -> bytes:
+    """The first record's link, and then each record's tag."""
+    return b"".join([decode_record(records[0], first).link, *map(tag_of, records)])
+
+
+def chain_in(pack: Pair) -> bytes:
+    """Of a sound pack. Only one from an earlier release, or one whose end is damaged, has to be unpacked for it."""
+    value = memoryview(pack.value)
+    if len(value) > 8 and zlib.crc32(value[:-4], zlib.crc32(pack.key)) == int.from_bytes(value[-4:]):
+        return bytes(value[-8 - int.from_bytes(value[-8:-4]) : -8])
+    return chain_of(*unpack(pack))
+
+
+async def _packed(key: bytes, first: int, records: list[bytes]) -> bytes:
+    chain = chain_of(first, records)
+    value = await asyncio.to_thread(zlib.compress, msgspec.msgpack.encode(records), 1) + chain + len(chain).to_bytes(4)
+    return value + zlib.crc32(value, zlib.crc32(key)).to_bytes(4)
 
 
 async def _one_pack(store: Store, first: int, last_max: int) -> list[bytes]:
@@ -122,8 +138,9 @@ class EtcdStore(Store):
         last, tag, size = first - 1, b"", 0
         while last < end and size < PACK_BYTES_MAX and len(writes) < PACKS_MAX:
             records = await _one_pack(source, last + 1, end)
-            last, tag, pack = last + len(records), tag_of(records[-1]), await _packed(records)
-            writes.append(put(self._key(b"p", last), pack))
+            key = self._key(b"p", last + len(records))
+            writes.append(put(key, pack := await _packed(key, last + 1, records)))
+            last, tag = last + len(records), tag_of(records[-1])
             size += len(pack)
         return writes, last, tag
 
@@ -246,9 +263,9 @@ class EtcdStore(Store):
             return False
         first = int(oldest[0].key.rpartition(b"/")[2])
         records = await _one_pack(self, first, last_max)
-        pack = await _packed(records)
         last = first + len(records) - 1
-        writes = [put(self._key(b"p", last), pack), delete(oldest[0].key, self._key(b"r", last + 1))]
+        pack = await _packed(key := self._key(b"p", last), first, records)
+        writes = [put(key, pack), delete(oldest[0].key, self._key(b"r", last + 1))]
         await self._write(writes, present(oldest[0].key))
         return True
 

@@ -21,7 +21,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.log import wal
-from livesteer.log.etcd import LOOSE_READ_MAX, PACK_RECORDS_MAX, EtcdStore, key_of, key_prefix, unpack
+from livesteer.log.etcd import LOOSE_READ_MAX, PACK_RECORDS_MAX, EtcdStore, chain_in, chain_of, key_of, key_prefix
 from livesteer.log.etcd_client import Pair, Range, TooLarge, connect
 from livesteer.log.etcd_process import LOOPBACK, EtcdProcess
 from livesteer.log.marks import Mark
@@ -34,6 +34,7 @@ from livesteer.model.errors import Unavailable
 
 T = TypeVar("T")
 READ_S = 30.0  # for one page
+_PAGES_MAX = 4  # are asked for at once, since etcd encodes each on one core
 START_S, START_BYTES_PER_S = 30.0, 5e6  # after which an etcd that has not come up never will
 
 
@@ -70,11 +71,20 @@ class Reading(Struct, frozen=True):
         return (len(self.tags), 0, 0) if self.closed else (len(self.tags), self.tail.term, self.tail.index)
 
 
+def _join(chain: bytearray, first: int, more: bytes) -> None:
+    """`more` is the chain of the records from `first` on, of which `chain` may have some already."""
+    shared = chain[(first - 1) * TAG_BYTES :]
+    if not more.startswith(shared):
+        raise Damaged(f"record {first} of the command log doesn't follow the one before")
+    chain += more[len(shared) :]
+
+
 class OwnCopy:
     """The records on one running etcd. It needs no quorum, and may be a learner."""
 
     def __init__(self, voice: Voice, cluster: Cluster) -> None:
         self._voice, self._run_id, self._prefix = voice, cluster.origin, key_prefix(cluster.log_id)
+        self._pages = 1
 
     async def is_closed(self) -> bool:
         return bool(await self._get(self._prefix + b"closed"))
@@ -88,44 +98,48 @@ class OwnCopy:
                 raise Damaged("the command log's last position is missing")
             return Tags()
         last = int(named) if (named := head[0].value.partition(b" ")[0]).isdigit() else 0
-        tags, link = bytearray(), first_link(self._run_id)
-        while (position := len(tags) // TAG_BYTES + 1) <= last and (found := await self._read(position)):
-            decode_record(found[0], position, link)
-            tags += b"".join([stored[-TAG_BYTES:] for stored in found[: last - position + 1]])
-            link = bytes(tags[-TAG_BYTES:])
-        if head[0].value != b"%d %s" % (len(tags) // TAG_BYTES, link):
+        chain = bytearray(first_link(self._run_id))
+        while len(chain) <= last * TAG_BYTES and await self._extend(chain):
+            pass
+        del chain[(last + 1) * TAG_BYTES :]
+        if head[0].value != b"%d %s" % (len(chain) // TAG_BYTES - 1, chain[-TAG_BYTES:]):
             raise Damaged("the command log's records stop short of its last position")
-        return Tags(bytes(tags))
+        return Tags(bytes(chain[TAG_BYTES:]))
 
-    async def _read(self, position: int, count: int = 8 * LOOSE_READ_MAX) -> list[bytes]:
-        """Sound records that follow each other. A pack's were checked as it was made, and it has a checksum."""
+    async def _extend(self, chain: bytearray, count: int = 8 * LOOSE_READ_MAX) -> bool:
+        """Adds the tags of some more sound records. A pack's were checked as it was made, and it has a checksum."""
+        position = len(chain) // TAG_BYTES
         for _ in range(2):  # Loose records may be packed meanwhile.
             try:
-                if packed := await self._read_packs(position, max(count // 16, 1)):
-                    return packed
+                if await self._extend_by_packs(chain, max(count // 8, 1)):
+                    return True
                 loose = await self._get(*(key_of(self._prefix, b"r", at) for at in (position, position + count)))
             except TooLarge:
                 if count == 1:
                     raise
-                return await self._read(position, max(count // 16, 1))
+                return await self._extend(chain, max(count // 16, 1))
             for at, (before, pair) in enumerate(pairwise(loose), position + 1):
                 decode_record(pair.value, at, tag_of(before.value))
             if loose:
-                return [pair.value for pair in loose]
-        return []
+                _join(chain, position, chain_of(position, [pair.value for pair in loose]))
+                return True
+        return False
 
-    async def _read_packs(self, position: int, count: int) -> list[bytes]:
+    async def _extend_by_packs(self, chain: bytearray, count: int) -> bool:
         """etcd walks all the keys of a range whatever its limit, so the range is short too."""
-        keys = [key_of(self._prefix, b"p", at) for at in (position, position + count * PACK_RECORDS_MAX)]
-        found: list[bytes] = []
-        for pack in await self._get(*keys, limit=count):
-            first, records = unpack(pack)
-            if first > position + len(found):
+        position = len(chain) // TAG_BYTES
+        span = count * PACK_RECORDS_MAX
+        keys = [key_of(self._prefix, b"p", position + at * span) for at in range(self._pages + 1)]
+        pages = await asyncio.gather(*(self._get(*ends, limit=count) for ends in pairwise(keys)))
+        for pack in (pack for page in pages for pack in page):
+            more = chain_in(pack)
+            first = int(pack.key.rpartition(b"/")[2]) + 2 - len(more) // TAG_BYTES
+            if first * TAG_BYTES > len(chain):
                 break
-            if found:
-                decode_record(records[0], first, tag_of(found[-1]))
-            found += records[max(position - first, 0) :]
-        return found
+            _join(chain, first, more)
+        added = len(chain) // TAG_BYTES - position
+        self._pages = _PAGES_MAX if added > span - PACK_RECORDS_MAX else 1  # Packs of large records leave gaps.
+        return added > 0
 
     async def _get(self, key: bytes, end: bytes | None = None, **options: Any) -> list[Pair]:
         request = {"key": key, "range_end": end, "serializable": True, **options}
