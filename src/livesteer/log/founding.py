@@ -112,7 +112,7 @@ def could_found(seen: Sighting, others: dict[int, MemberReport]) -> bool:
     """Whether a voter that has lost its quorum could restart the log as a witness, if it stopped."""
     if seen.arbiter:
         return any(seen.arbiter in report.names for report in others.values())
-    return others[seen.partner].state in STOPPED
+    return seen.partner is not None and others[seen.partner].state in STOPPED
 
 
 def _stands(report: MemberReport) -> bool:
