@@ -43,6 +43,7 @@ LOADS: dict[str, dict[str, Any]] = {
     "idle": {"clients": 1, "rate": 1, "command_rate": 0},
     "queries": {"command_rate": 0},
     "commands": {"mix": "commands", "command_rate": 20},
+    "covering": {"reach": 9},  # each command covers whole ranks, as the standard ones do among thousands
     "subscriptions": {"mix": "subscriptions", "rate": 0, "command_rate": 0},
     "large": {"mix": "large"},
     "tracks": {},  # beside five tracks of 500 by 500

@@ -49,21 +49,29 @@ INLINE void read_line(Sweep *sweep, Kind kind, const char *line, Py_ssize_t coun
     sweep->unordered |= unordered[0] || unordered[1];
 }
 
-INLINE void store(Kind kind, char *at, double value) {
+INLINE void change(int action, Kind kind, char *at, double value) {
+    double cell = action == SET ? value : load(kind, at) + value;
     if (kind == F8)
-        memcpy(at, &value, 8);
+        memcpy(at, &cell, 8);
     else
-        memcpy(at, &(float){value}, 4);
+        memcpy(at, &(float){cell}, 4);
+}
+
+INLINE void change_line(int action, Kind kind, char *line, Py_ssize_t count, Py_ssize_t stride, double value) {
+    for (; count >= 8; count -= 8) {
+        __builtin_prefetch(line + AHEAD_BYTES, 1);
+        for (int cell = 0; cell < 8; cell++, line += stride) change(action, kind, line, value);
+    }
+    for (; count > 0; count--, line += stride) change(action, kind, line, value);
 }
 
 INLINE void sweep_cells(Sweep *sweep, Kind kind, char *line, Py_ssize_t count, Py_ssize_t stride) {
-    const double value = sweep->value;
     if (sweep->action == READ)
         read_line(sweep, kind, line, count, stride);
     else if (sweep->action == SET)
-        for (; count > 0; count--, line += stride) store(kind, line, value);
+        change_line(SET, kind, line, count, stride, sweep->value);
     else
-        for (; count > 0; count--, line += stride) store(kind, line, load(kind, line) + value);
+        change_line(ADD, kind, line, count, stride, sweep->value);
 }
 
 /* Each call is compiled for its own constants. */
@@ -109,8 +117,7 @@ static int sweep_patches(Sweep *sweep, PyObject *storage, Array *array, const Ar
                          const int64_t *ghosts) {
     bool stacked = PyObject_CheckBuffer(storage);
     if (stacked && array_open(array, storage)) return -1;
-    for (Py_ssize_t done = 0, count = rows->view.shape[0]; done < count; done++) {
-        Py_ssize_t at = sweep->action == ADD ? count - 1 - done : done; /* What was read last is still in the cache. */
+    for (Py_ssize_t at = 0; at < rows->view.shape[0]; at++) {
         int64_t row = LOAD(int64_t, (char *)rows->view.buf + at * rows->view.strides[0]);
         Cut cut = LOAD(Cut, cuts + at);
         if (row < 0) return misfit();

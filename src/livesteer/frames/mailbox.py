@@ -124,5 +124,7 @@ class Mailbox:
 
 def _lists(entries: list[Entry]) -> list[list[Entry]]:
     """Short enough that any of them fits in one read."""
+    if len(entries) == 1:
+        return [entries]
     ends = accumulate([len(entry.body) for entry in entries])
     return [list(some) for _, some in groupby(entries, lambda _: next(ends) // _LIST_BYTES)]

@@ -77,12 +77,16 @@ class Asked(Binding):
         if not self.writes_may_fail:
             return None
         rows = rows if isinstance(rows, np.ndarray) and rows.dtype.kind == "i" else None
-        return partial(self._check_kept, values, rows, _digest(values, rows))
+        parts = [rows] if rows is None or rows.size < 2 else [rows[:1], rows]  # As a rule the first row settles it.
+        return partial(self._check_kept, values, [(it, _digest(values, it)) for it in parts])
 
-    def _check_kept(self, values: Any, rows: np.ndarray | None, before: int) -> None:
-        if not self.writes_may_fail or _digest(values, rows) == before or not is_same(values, self.read()):
+    def _check_kept(self, values: Any, digests: list[tuple[np.ndarray | None, int]]) -> None:
+        def is_as_before() -> bool:
+            return all(_digest(values, rows) == before for rows, before in digests)
+
+        if not self.writes_may_fail or is_as_before() or not is_same(values, self.read()):
             return
-        if _digest(values, rows) == before:
+        if is_as_before():
             raise Unusable(COPY)
         self.writes_may_fail = False
 
@@ -205,6 +209,9 @@ def _place(array: np.ndarray) -> Hashable:
 
 def _digest(values: Any, rows: np.ndarray | None) -> int:
     if isinstance(values, np.ndarray):
+        if rows is not None and values.ndim > 2:  # To gather patches would take longer than to write them.
+            (flags := np.zeros(len(values), bool))[rows] = True
+            return digest(values, flags.tobytes())
         return digest(values if rows is None else values[rows], b"")
     patches = values if rows is None else [values[row] for row in rows.tolist()]
     return hash(tuple([digest(patch, b"") for patch in patches if patch is not None]))
