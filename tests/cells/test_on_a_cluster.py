@@ -26,7 +26,8 @@ def cluster(request, tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LIVESTEER_LANE", request.param)
         patch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
-        with LocalCluster(tmp_path_factory.mktemp("run"), nodes=2, ranks=2, mpi=True, command=COMMAND) as cluster:
+        folder = tmp_path_factory.mktemp("run")
+        with LocalCluster(folder, nodes=2, ranks=2, mpi=True, command=COMMAND, budget=1.0) as cluster:
             yield cluster
 
 

@@ -80,27 +80,25 @@ def test_after_a_resume_nothing_says_that_the_run_has_stopped(cluster, command, 
     assert {row["attempt"] for row in console.table("figure")} == {"1", "2"}
 
 
-def test_a_dead_run_can_be_asked_about_its_last_kept_step(start_cluster, page):
-    # These steps are far too short for each to be kept.
-    cluster = start_cluster(nodes=1, ranks=1, saltmarsh=["--patches", "256", "--frames", "copied"])
-    console = Console(page).open(cluster)
-    console.shows("figure:first-of-type output", " m")  # This takes a kept step.
-    for _ in range(3):
-        page.locator("figure").first.get_by_role("button", name="Close").click()
+def test_a_dead_run_can_be_asked_about_its_last_kept_step(start_cluster, command, tmp_path, monkeypatch, page):
+    monkeypatch.setenv("LIVESTEER_LANE", "boundary")
+    cluster = start_cluster(nodes=1, ranks=1, command=command)
+    console = Console(page, (32, 16)).open(cluster)
+    console.form("pond", "views/max")
+    console.send("Step")
+    (tmp_path / "die unkept").touch()
+    console.shows("#state", "dead")
+    console.send("last_kept")
+    page.click("#last-kept")
     with cluster.connect(timeout=60) as run:
-        step = run.status().step
-        wait_until(lambda: run.status().step > step + 500)
-        console.form("water", "views/max")
-        console.send("Step")
-        cluster.kill("rank0")
-        console.shows("#state", "dead")
-        console.send("last_kept")
-        page.click("#last-kept")
-        console.shows("#fate", f"Step {run['water'].max('level', last_kept=True).step},")
+        kept = run["pond"].max("depth", last_kept=True).step
+        assert kept < run.status().step
+    console.shows("#fate", f"Step {kept},")
 
 
 def test_a_records_plot_outlasts_a_death_and_follows_the_resume(cluster, command, console, page):
     with cluster.connect(timeout=60) as run:
+        run.set_budget(1.0)
         run.record("pier", "pond", "probe", {"field": "depth", "at": (4, 4)}).wait()
         console.shows("figure output", "depth 1 m")
         wait_until(lambda: run.status().step > 100)

@@ -89,7 +89,8 @@ def test_the_c_example_is_steered_while_it_regrids(start_cluster, tmp_path):
         cluster.wait_simulation()
         step, heat, levels = read_lamp(tmp_path, "last")
         assert plate.max("heat").step == step
-        assert client.recorded("warmth").step == step and client.alarms()[0].fired
+        wait_until(lambda: client.recorded("warmth").step == step)
+        assert client.alarms()[0].fired
         assert client.series("warmth").values[-1] == pytest.approx(heat[:, :1024].mean(), rel=1e-12)
         check_lamp(client, heat, levels)
 
@@ -142,6 +143,7 @@ def test_the_fortran_example_is_built_by_cmake_steered_and_resumed(start_cluster
         cluster.wait_simulation()
         last = read_pond(tmp_path, "last")
         check_pond(client, last)
+        wait_until(lambda: client.status().step in client.series("edge").steps)
         assert client.series("edge").values[-1].tolist() == [last[0, 0, 0], last[50, 50, 0]]
 
     # The later commands are applied again at their steps, and the depth comes from the checkpoint.

@@ -108,6 +108,7 @@ def test_every_stock_view_is_recorded_as_a_query_gives_it(tmp_path):
             assert run.record(f"r{number}", *question).wait().status == "applied"
         cluster.end_simulation()
         wait_until(lambda: run.status().state == "ended")
+        wait_until(lambda: run.status().step in run.series("r0").steps)
         for number, asked in enumerate(run.query_all(VIEWS)):
             kept = run.recorded(f"r{number}")
             assert (kept.step, kept.time, kept.index) == (asked.step, asked.time, asked.index)

@@ -300,7 +300,7 @@ def test_a_query_dearer_than_a_steps_grant_is_answered_at_one_boundary_and_paid_
 
     if wary:
         monkeypatch.setattr(Wariness, "hear", lambda *_: True)
-    world, user = start(unevenness=0, delay_s=0)  # or a batch might by chance reach only some nodes before a ballot
+    world, user = start(unevenness=0)
     world.answer_s, began = 0.03, world.now
     with watch_questions(toil), watch(rank_lane, "answer_staged", before=note_late):
         waits = [steps_waited(world, user.ask("sum", turn % 5, timeout_s=20)) for turn in range(10)]

@@ -12,6 +12,7 @@ import pytest
 import rasterio
 import xarray
 
+from tests.support import wait_until
 from tests.system.support import CHURN, LIVESTEER, PATIENT, TIMEOUT_S, wait_for_step
 
 SHAPE = (45, 130)
@@ -38,7 +39,7 @@ def test_tracks_equal_the_windows_of_every_step_after_a_resume_on_fewer_ranks(st
         cluster.start_saltmarsh(options, ranks=2, resume=True)
         wait_for_step(run, ended + 20)
         replies = [water.tracked(it) for it in ("peak", "arrival", "long")]
-        wait_for_step(run, replies[-1].step + 20)
+        wait_until(lambda: run.recorded("all").step >= replies[-1].step)
         series = [run.series("all", since_step=it.since_step, until_step=it.step) for it in replies]
     for reply, it in zip(replies, series, strict=True):
         assert list(it.steps) == list(range(reply.since_step, reply.step + 1)) and not reply.steps_missed
