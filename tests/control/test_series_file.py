@@ -21,6 +21,11 @@ def read(tmp_path, text, columns=(), decimal=None):
         ("\tt\tq\r\t0\t-,5\r\t1 200\t1500,25\r", {}),
         ("q,Time (s),note\n-0.5,0,dry\n1500.25,1200,\n", {}),
         ("inflow,site,time\n-0.5,7,0\n1500.25,7,1200\n", {}),
+        ("inflow,time\nm3/s,s\n-0.5,0\n1500.25,1200\n", {}),
+        ("q,time_s\n-0.5,0\n1500.25,1200\n", {}),
+        ("Flow,Seconds\n-0.5,0\n1500.25,1200\n", {}),
+        ("Parrett,upper gauge\nh,t\n-0.5,0\n1500.25,1200\n", {}),
+        ("site,q,t\n,(m3/s),(s)\n7,-0.5,0\n7,1500.25,1200\n", {"columns": ("t", "q")}),
         ("site,q,t\nA,-0.5,0\nA,1500.25,1200\n", {"columns": ("t", "2")}),
     ],
 )
@@ -33,6 +38,22 @@ def test_headings_give_units_and_an_option_settles_a_doubt(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("headings", "units"),
+    [
+        ("time,inflow\nh,m3/s", ["h", "m3/s"]),
+        ("Elapsed,Q\n[min],[l/s]", ["min", "l/s"]),
+        ("time,inflow\n,cfs", ["", "cfs"]),
+        ("time_h,Q_m3/s", ["h", "m3/s"]),
+        ("Hours,Flow cfs", ["hours", "cfs"]),
+        ("t/d,Q_min", ["d", ""]),
+        ("Parrett,upper gauge\nt,h", ["", ""]),
+    ],
+)
+def test_a_unit_is_found_wherever_the_headings_state_it(tmp_path, headings, units):
+    assert [it.unit for it in read(tmp_path, f"{headings}\n0,1\n")] == units
+
+
+@pytest.mark.parametrize(
     ("text", "complaint"),
     [
         ("", "no row of numbers"),
@@ -42,7 +63,9 @@ def test_headings_give_units_and_an_option_settles_a_doubt(tmp_path):
         ("t,q\n0,1\n#REF!,2\n", "line 3"),
         ("t,q\n0,n/a\n5,1\n", "line 2"),
         ("t,q\n2024-01-01 00:00,1\n", "line 2"),
-        ("t,q\n0,1,5\n", "--columns"),
+        ("0,1,5\n", "--columns"),
+        ("t,q\n0,1,5\n", "line 2 has more numbers"),
+        ("time,inflow\n0,33\n600,34,5\n", "line 3 has more numbers"),
         ("0,1\n".encode("utf-16"), "not UTF-8"),
     ],
 )

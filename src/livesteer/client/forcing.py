@@ -10,6 +10,8 @@ from livesteer.client import arguments, meanings
 from livesteer.model import series
 from livesteer.model.spec import ObjectSpec
 
+_SPELLINGS = {"hrs": "h", "mins": "min", "secs": "s", "yrs": "yr", "cfs": "ft3/s", "cms": "m3/s", "cumecs": "m3/s"}
+
 
 def request(specs: Iterable[ObjectSpec], spec: ObjectSpec, name: str, times: Any, values: Any) -> dict[str, Any]:
     arrays = []
@@ -24,7 +26,8 @@ def check_units(specs: Iterable[ObjectSpec], spec: ObjectSpec, name: str, *state
     """For those that a file's headings give to its times and its values."""
     for (label, unit), given in zip(_units(specs, spec, name), stated, strict=True):
         plain = given.replace("\u00b2", "2").replace("\u00b3", "3").replace("^", "")
-        meanings.check_unit(label, SimpleNamespace(units=unit if plain == unit else given), unit)
+        is_same = unit in (plain, _SPELLINGS.get(plain))
+        meanings.check_unit(label, SimpleNamespace(units=unit if is_same else given), unit)
 
 
 def _units(specs: Iterable[ObjectSpec], spec: ObjectSpec, name: str) -> list[tuple[str, str]]:

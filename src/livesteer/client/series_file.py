@@ -14,6 +14,9 @@ FILE_BYTES_MAX = 128 << 20
 _DELIMITERS = ("\t", ";", "|", ",")  # A comma comes last, since it may be part of a number.
 _NUMERIC = re.compile(r"[-+\u2212]?[.,]?\d[-+\u2212\d.,' \xa0\u202feE]*")
 _UNIT = re.compile(r"[(\[]([^()\[\]]{1,40})[)\]]$")
+_TIME_UNITS = r"m?s|secs?|seconds?|mins?|minutes?|h|hrs?|hours?|d|days?|yrs?|years?"
+_VALUE_UNITS = r"cfs|cms|cumecs|[cmk]?m|ft|feet|knots|mph|[^ _]{1,5}/(?:s|h|hr|d|day)"
+_TIME_NAME = re.compile(rf"(t|times?)([ _/]+({_TIME_UNITS}))?|(second|minute|hour|day|year)s?")
 _COMMENT = re.compile(r'[ "]*#(?!N/A|[A-Z/0]+[!?])')  # but not a spreadsheet's error
 _GROUPINGS = {".": ",' \xa0\u202f", ",": ".' \xa0\u202f"}  # by decimal mark
 _NUMBERS = {
@@ -27,7 +30,7 @@ Row = tuple[int, list[str]]  # with its line
 
 class Column(NamedTuple):
     numbers: list[float]
-    unit: str  # that its heading gives in brackets
+    unit: str  # that its heading gives
 
 
 class Cures(NamedTuple):
@@ -57,8 +60,18 @@ def parse_series(
         raise BadRequest(f"{path} is not UTF-8 text; save it as CSV UTF-8") from None
     except (BadRequest, csv.Error) as error:
         raise BadRequest(f"{path}: {error}") from None
-    units = [_UNIT.search("".join(headings[at : at + 1])) for at in places]
-    return [Column(numbers[at::2], unit[1] if unit else "") for at, unit in enumerate(units)]
+    units = map(_unit, ["".join(headings[at : at + 1]) for at in places], (_TIME_UNITS, _VALUE_UNITS))
+    return [Column(numbers[at::2], unit) for at, unit in enumerate(units)]
+
+
+def _unit(heading: str, known: str) -> str:
+    """Anything in brackets, or a last word that is known as a unit, as in `time_h`."""
+    found = _UNIT.search(heading) or re.search(rf"(?:^|[ _/])({known})$", heading[-80:].casefold())
+    return found[1] if found else ""
+
+
+def _name(heading: str) -> str:
+    return _UNIT.sub("", heading).strip()
 
 
 def _table(lines: list[str]) -> tuple[list[str], list[Row]]:
@@ -71,7 +84,27 @@ def _table(lines: list[str]) -> tuple[list[str], list[Row]]:
     first = next((at for at, (_, row) in enumerate(rows) if any(map(_NUMERIC.fullmatch, row))), None)
     if first is None:
         raise BadRequest("it has no row of numbers; give a model time and a value on each line")
-    return rows[first - 1][1] if first else [], rows[first:]
+    headings = _headings([row for _, row in rows[:first]])
+    if delimiter == "," and len(headings) > 1:
+        for line, row in rows[first:]:
+            if any(map(str.isdecimal, row[len(headings) :])):
+                raise BadRequest(
+                    f"line {line} has more numbers than there are headings. If commas are part of its numbers, save it "
+                    "with semicolons between the columns; otherwise give each column a heading"
+                )
+    return headings, rows[first:]
+
+
+def _headings(above: list[list[str]]) -> list[str]:
+    """The last row. If that gives the units of the one before, as loggers write them, the two together."""
+    names, last = [[], [], *above][-2:]
+    units = [it.strip("()[]") for it in last]
+    has_time_unit = any(re.fullmatch(_TIME_UNITS, it.casefold()) for it in units)
+    names_time, last_names_time = (any(re.match(r"(?i)(t|times?)(\b|_)", it) for it in row) for row in (names, last))
+    is_title = sum(map(bool, names)) < 2 or len(units) != len(names)
+    if is_title or last_names_time or not (has_time_unit or names_time):
+        return last
+    return [f"{name} ({unit})" if unit else name for name, unit in zip(names, units, strict=True)]
 
 
 def _places(headings: list[str], rows: list[Row], parameter: str, columns: tuple[str, ...], cure: str) -> list[int]:
@@ -79,8 +112,8 @@ def _places(headings: list[str], rows: list[Row], parameter: str, columns: tuple
     used = sorted({at for _, row in rows for at, cell in enumerate(row) if cell})
     listed = ", ".join(brief("".join(headings[at : at + 1]) or at + 1) for at in used[:12])
     if not columns:
-        names = [_UNIT.sub("", it).strip().casefold() for it in headings]
-        times = [at for at, it in enumerate(names) if it in ("t", "time", "times")]
+        names = [_name(it).casefold() for it in headings]
+        times = [at for at, it in enumerate(names) if _TIME_NAME.fullmatch(it)]
         values = [at for at, it in enumerate(names) if it in (parameter.casefold(), "value", "values")]
         if len(times) == len(values) == 1 and times != values:
             return times + values
@@ -88,6 +121,7 @@ def _places(headings: list[str], rows: list[Row], parameter: str, columns: tuple
         if len(used) != 2:
             raise BadRequest(f"its columns are {listed}; {cure}")
         return used[::-1] if times != values and (times == used[1:] or values == used[:1]) else used
+    headings = [it if it in columns else _name(it) for it in headings]
     for name in columns:
         if headings.count(name) != 1 and not (name.isdecimal() and int(name) - 1 in used):
             raise BadRequest(f"{headings.count(name)} of its columns are called {name!r}; it has {listed}")
