@@ -126,9 +126,17 @@ def run(role: Role) -> None:
     logger.info("ended")
 
 
+def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """uvloop calls it fatal if a dial is given up as its handshake ends, as when another log member has answered."""
+    is_of_tls = context["message"] == "Fatal error on SSL protocol" and type(context.get("exception")) is RuntimeError
+    if not (is_of_tls and context["transport"] and context["transport"].is_closing()):
+        loop.default_exception_handler(context)
+
+
 async def _until_signalled(role: Role, cluster: Cluster) -> None:
     """A signal also ends a role that is still starting, such as a gateway that waits for its log."""
     loop, asked, ordered = asyncio.get_running_loop(), asyncio.Event(), asyncio.Event()
+    loop.set_exception_handler(report_loop_error)
     loop.add_signal_handler(signal.SIGTERM, asked.set if role.linger_s else ordered.set)
     loop.add_signal_handler(signal.SIGINT, ordered.set)
     uses: list[InUse] = []
