@@ -15,7 +15,7 @@ export const QUIET = "#5f6b7a";
 export const RULE = "#dde2e8";
 export const ALARM = "#b3261e";
 export const GROUND = [238, 241, 244];
-export const DRY = [233, 226, 207]; // the lowest shade of water
+export const DRY = [233, 226, 207]; // the lowest shade of water, unless all that is in sight is wet
 export const NOT_FINITE = [255, 0, 255];
 
 const LEVELS = ["#ffffff", "#8fd8ff", "#ffd166", "#ffa45e", "#ff7a7a", "#c59bff", "#7dffb0", "#b0b8c4"];
@@ -26,7 +26,6 @@ export const ofRank = (rank) => `hsl(${(rank * 137.508 + 20) % 360} 95% 68%)`;
 function shades(palette) {
   const stops = PALETTES[palette].split(" ").map((hex) => hex.match(/../g).map((pair) => parseInt(pair, 16)));
   return Array.from({ length: 256 }, (_, shade) => {
-    if (palette === "water" && !shade) return DRY;
     const place = (shade / 255) * (stops.length - 1);
     const below = Math.min(Math.floor(place), stops.length - 2);
     return stops[below].map((start, channel) =>
@@ -45,6 +44,7 @@ export class Scale {
     if (this.low >= this.high && Number.isNaN(low)) this.low = this.high - (most - least);
     if (this.low >= this.high) this.high = this.low + (most - least);
     this.shades = shades(palette);
+    if (palette === "water" && (this.low <= 0 || !Number.isNaN(low))) this.shades[0] = DRY;
   }
 
   rgb(value) {

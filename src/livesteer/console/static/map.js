@@ -8,6 +8,7 @@ import { byId, offer, say, surface } from "./dom.js";
 import { digitsFor, quantity, shortfall, withUnit } from "./format.js";
 import { Gestures } from "./gestures.js";
 import { Layers } from "./layers.js";
+import { newestDefinition } from "./orders.js";
 import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
 import { Plane, dimOf, placeOf, refinement } from "./plane.js";
 import { poll } from "./poll.js";
@@ -25,6 +26,7 @@ const FRAME_MS = 80;
 const OVERLAYS_MAX = 4;
 const SLENDER = 4; // A flat domain that is so many times as long as it is wide may be stretched, as any slice may.
 
+const problemOf = ({ missing, problem = "" }) => `${shortfall(missing)} ${problem}`.trim();
 const gridOf = ({ domain, cells, levels, ratio }) => [domain, cells, levels, ratio].join("/");
 
 /** The colour scale's low and high ends, where NaN follows the data. What is wrong with them is shown, and not used. */
@@ -290,12 +292,15 @@ export class MapView {
   async #fetchStored() {
     const { link, spec, timeline } = this;
     const [{ track, isWhen }, revision] = [this.layers.choice, this.#revision];
-    const key = track ? null : [timeline.record.index, timeline.wanted, link.status?.attempt].join();
+    const definition = newestDefinition(this.#orders, spec, this.layers.choice.field);
+    const isOutdated = definition?.index > (track ?? timeline.record).index;
+    const key = track ? null : [timeline.key, link.status?.attempt, isOutdated].join();
     if (!key || key !== this.#scene?.key) {
       const scene = await (track
         ? trackedScene(link, spec, track, isWhen)
         : recordedScene(link, spec, timeline.record, timeline.wanted));
       if (revision !== this.#revision || this.#held || !this.isStored) return 0;
+      if (isOutdated) scene.notes.push(`by an earlier definition of ${definition.name}`);
       this.#take({ ...scene, key });
     }
     if (!timeline.isPlaying) return TRACK_REST_MS;
@@ -305,7 +310,7 @@ export class MapView {
 
   #take(scene) {
     this.#scene = scene;
-    say(byId("map-problem"), shortfall(scene.missing) || (scene.problem ?? ""));
+    say(byId("map-problem"), problemOf(scene));
     this.#recolour();
     this.onScene();
   }
@@ -347,7 +352,7 @@ export class MapView {
       const more = tolerance ? [["tolerance", tolerance]] : totalIfCut(rows, reply);
       return stamped(rows, reply, withUnit("time", spec.time_unit), [...facts, ...more]);
     };
-    const words = (scene) => `${scene.spec.name} ${scene.field}. ${caption.shown(scene)}. ${shortfall(scene.missing)}`;
+    const words = (scene) => `${scene.spec.name} ${scene.field}. ${caption.shown(scene)}. ${problemOf(scene)}`;
     return saveButtons({
       name: () => this.#scene && `${this.spec.name} ${this.#scene.field} step ${this.#scene.main.reply.step}`,
       ready: () => this.exactScene(),

@@ -3,6 +3,7 @@
 import { EVERY_DIGIT, brief, number, quantity } from "./format.js";
 
 const WITHOUT_SERIES = ["window", "layout", "rows", "totals"];
+const NAMES = /`([^`]+)`|[\p{L}\p{N}_]+/gu;
 
 export const orderOf = ({ index, step, command: { name: kind, args, user } }) => ({
   index,
@@ -18,6 +19,14 @@ export const isRecordedMap = ({ kind, args }) =>
 
 /** Whether its values can be plotted against time. */
 export const hasSeries = ({ kind, args }) => ["record", "alarm"].includes(kind) && !WITHOUT_SERIES.includes(args.view);
+
+/** Of those that any of these fields or expressions names. */
+export function newestDefinition(orders, spec, ...texts) {
+  const namesIn = (text) => [text, ...Array.from(text.matchAll(NAMES), ([plain, quoted]) => quoted ?? plain)];
+  const names = texts.filter((text) => typeof text === "string").flatMap(namesIn);
+  const named = orders.filter((it) => it.kind === "define" && it.args.object === spec.name && names.includes(it.name));
+  return named.sort((a, b) => a.index - b.index).at(-1);
+}
 
 export function trackWords({ args: { how, field } }, isWhen = false) {
   const words = { max: "greatest", min: "least", first: "first time that", duration: "time for which" }[how];

@@ -8,7 +8,7 @@ import { ACCENT, INK } from "./colours.js";
 import { byId, make, say, sheet } from "./dom.js";
 import { clip, moment, number, quantity, shortfall, withUnit } from "./format.js";
 import { distance } from "./gestures.js";
-import { hasSeries } from "./orders.js";
+import { hasSeries, newestDefinition } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { poll } from "./poll.js";
 import { Recorded, placesOf } from "./recorded.js";
@@ -51,6 +51,7 @@ export class Plots {
       // A name that is used again starts a new series, and the gateways no longer serve the old one.
       if (order && orders.some(({ name, index }) => name === order.name && index !== order.index)) this.#remove(plot);
       else if (!order && this.#specOf(spec.name)?.incarnation !== spec.incarnation) plot.freeze();
+      else plot.curve.followDefinitions?.(orders);
     }
     this.#gauges = orders.flatMap((order) => {
       const spec = order.kind === "record" && this.#specOf(order.args.object);
@@ -172,6 +173,8 @@ class Trace {
   #columns = 1;
   #hasMoved = false;
   #wasGone = false;
+  #definition; // the newest that it reads
+  #isRedefined = false;
   #lastAt = null; // where it was last seen
 
   constructor({ spec, id, at, field, flux }) {
@@ -213,7 +216,9 @@ class Trace {
       this.#hasMoved = false;
       this.#isSuccessor = true;
     }
-    const last = this.pairs.at(-1)?.[0] ?? -1;
+    // A command in a pause changes the step at which the run stands.
+    if (this.field && pairs.length && pairs[0][0] === this.pairs.at(-1)?.[0]) this.pairs.pop();
+    const last = this.pairs.at(-1)?.[0] ?? (this.#definition?.step ?? 0) - 1;
     const fresh = pairs.filter(([step]) => step > last);
     // A series holds only so many steps, so a fast run must be asked more often.
     const hurry = pairs.length > 1 && fresh.length > pairs.length / 2;
@@ -226,6 +231,16 @@ class Trace {
     return pairs.length ? quantity(pairs.at(-1)[1], reply.result.unit) : null;
   }
 
+  /** A name that has been defined anew is another quantity, whose samples are not to be mixed with the old one's. */
+  followDefinitions(orders) {
+    const definition = newestDefinition(orders, this.spec, ...(this.flux ? [this.flux.x, this.flux.y] : [this.field]));
+    if (!definition || definition.index === this.#definition?.index) return;
+    const count = this.pairs.length + this.#earlier.length;
+    const since = (samples) => samples.filter(([step]) => step >= definition.step);
+    [this.#definition, this.pairs, this.#earlier] = [definition, since(this.pairs), since(this.#earlier)];
+    this.#isRedefined ||= this.pairs.length + this.#earlier.length < count;
+  }
+
   #drop(count) {
     this.pairs.splice(0, count - this.#earlier.splice(0, count).length);
     this.#dropped += count;
@@ -235,6 +250,7 @@ class Trace {
   get note() {
     const notes = [
       this.#isSuccessor && "Begun again, for a new point with this id.",
+      this.#isRedefined && `Begun again, as ${this.#definition.name} was defined anew.`,
       this.#dropped && `The oldest ${this.#dropped} samples were dropped.`,
       this.#earlier.length && "Earlier attempts are in the CSV.",
     ];
@@ -310,6 +326,7 @@ class Profile {
       spec,
       line,
       name,
+      source: { object: spec.name, line },
       key: encode([spec.name, line]),
       across: { name: "distance", unit: spec.unit },
     });

@@ -61,6 +61,11 @@ export class Timeline {
     return Math.max(this.step, this.#rows[0]?.[0] ?? this.step);
   }
 
+  /** It changes whenever the wanted map may have, as when a resumed run records more of the steps before it. */
+  get key() {
+    return [this.record.index, this.wanted, this.#rows[this.#place]?.[0]].join();
+  }
+
   /** The map calls this once it has shown a step. */
   playOn() {
     const next = this.#rows[this.#place + Math.ceil(this.#rows.length / FRAMES_MAX)];
