@@ -10,13 +10,13 @@ from multiprocessing import Pool
 from tests.overload.ragged import Ragged, percentile
 from tests.simulator.world import Shape, World
 
-CASES = ["calm:0", "calm:1", "overload:0", "station1:0", "station2:1", "agent5:0", "agent4:1", "rank5:0", "long:0"]
+CASES = ["calm:0", "calm:1", "overload:0", "station1:0", "station2:1", "agent5:0", "agent4:1", "rank5:0", "calm:0:long"]
 SLOW_S = 1.0
 LONG = {"step_s": 0.5, "unevenness": 0.85, "collective_s": 0.002, "delay_s": 0.02}  # Batches come unevenly, too.
 
 
 def trial(case: str) -> str:
-    name, seed = case.split(":")
+    name, seed, *long = case.split(":")
     with ExitStack() as stack:
 
         def boot(**shape):
@@ -24,7 +24,7 @@ def trial(case: str) -> str:
             world.boot()
             return world
 
-        site = Ragged(boot, {"overload": 1600, "long": 200}.get(name, 400), int(seed), **LONG if name == "long" else {})
+        site = Ragged(boot, 1600 if name == "overload" else 200 if long else 400, int(seed), **LONG if long else {})
         world = site.world
         world.run(3 if name == "overload" else 8)
         began = world.now
@@ -32,9 +32,9 @@ def trial(case: str) -> str:
             world.processes[name].frozen = True
             world.run(3)
             world.processes[name].thaw()
-        world.run({"calm": 22, "long": 40}.get(name, 8))
+        world.run((40 if long else 22) if name == "calm" else 16 if long else 8)
         asked = site.between(began - 0.5, world.now - 2)
-    bad = [it for it in asked if it.wait_s > SLOW_S or it.fate != "served"]
+    bad = [it for it in asked if it.wait_s > SLOW_S + 0.1 * len(long) or it.fate != "served"]
     served = [it for it in asked if it.fate == "served"]
     waits = "/".join(f"{1e3 * percentile(served, it):.0f}" for it in (0.5, 0.99, 1))
     back_s = max([it.at + it.wait_s - began for it in bad], default=0)

@@ -22,3 +22,10 @@ def test_which_misses_make_a_node_wary(boundaries, is_wary, by_courier):
             found.append(wariness.hear([tree.Answers(0, 1, tree.BOUNDARY, (5, 8), HAD[had], b"")], usual))
             usual = 0
     assert found == [False] * (len(found) - 1) + [is_wary]
+
+
+def test_a_first_spell_is_brief_where_steps_are_long_and_grows_while_the_node_needs_it():
+    wariness, had = Wariness(lambda: 0.6), "N"
+    for _ in range(87):
+        had += "." if wariness.hear([tree.Answers(0, 1, tree.BOUNDARY, (5, 8), HAD[had[-1]], b"")], 0) else "N"
+    assert list(map(len, had.split("N"))) == [0, 4, 16, 64, 0]

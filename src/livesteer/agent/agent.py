@@ -56,7 +56,7 @@ class Agent:
         self._asked = 0  # in the latest Want, whose answers start there or later
         self._placed: tuple[int, bytes] = (0, b"")
         self._budget = 0.0
-        self._wariness = Wariness()
+        self._wariness = Wariness(lambda: self._ranks.state().step_s)
         self._backlog = Backlog()
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
         self._noted_at, self._unnoted = -math.inf, False

@@ -11,15 +11,19 @@ ballot had left them out. So that counts as a miss only if it keeps happening.
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 from livesteer.wire import tree
 
 _AGAIN = 3  # A second miss within so many answering boundaries is no accident.
 _RACES_MAX = 2  # that may be lost in a row
 _SPELL_MIN, _SPELL_MAX = 32, 4096  # Each spell of wariness that proves too short is followed by a longer one.
+_FIRST_SPELL_S_MAX = 2.0  # Most are caused by a fault that is already over.
 
 
 class Wariness:
-    def __init__(self) -> None:
+    def __init__(self, step_s: Callable[[], float] = float) -> None:
+        self._step_s = step_s
         self._boundaries = 0
         self._missed_at = 0  # A node that has yet to show that it keeps up is wary at its first miss.
         self._wary_until = -_SPELL_MAX
@@ -40,7 +44,7 @@ class Wariness:
                 self._spell = min(4 * self._spell, _SPELL_MAX)
                 self._wary_until = now + self._spell
             elif now - self._missed_at <= _AGAIN:
-                self._spell = _SPELL_MIN
+                self._spell = min(int(_FIRST_SPELL_S_MAX / max(self._step_s(), 1e-3)) + 1, _SPELL_MIN)
                 self._wary_until = now + self._spell
             self._missed_at = now
         return now < self._wary_until
