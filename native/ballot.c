@@ -8,6 +8,9 @@
 #define HABITS 65536.0
 #define PATIENCE_S 0.1
 #define LAG_S_MAX 2.0
+#define SKEW_S 2e-3      /* between ranks as they leave a ballot that blocks, from which they then count their times */
+#define CLOCK_DRIFT 2e-5 /* between machines */
+#define DELAYS_IN_REACH 2.0
 #define HASTE 4.0 /* steering's time shortens a period by so many times as much, so that overload is met sooner */
 
 typedef struct {
@@ -149,6 +152,10 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     if ((apart && tell(it, NAME("_refuse"), NULL)) || sums_count(sensor, times)) return NULL;
     count_batches(it, words->batches, sensor->cast_at);
     sensor->slack_s += in_step == Py_True ? sensor->left_at - sensor->cast_at : times[BUSY] - sensor->busy_s;
+    if (in_step != Py_True) { /* Ranks within a few delays of the last may yet pass theirs on to it. */
+        double doubt_s = SKEW_S + CLOCK_DRIFT * times[BUSY] + DELAYS_IN_REACH * times[TAKEN];
+        sensor->lead_s = fmax(times[BUSY] - sensor->busy_s - doubt_s, 0) / DELAYS_IN_REACH;
+    }
     it->standing_least = words->standing;
     if ((it->eventful = words->news < 0) && tell(it, NAME("_count_news"), in_step)) return NULL;
     it->called |= words->call < 0 || sensor->elapsed_s + HASTE * sensor->most_s >= it->due_s;

@@ -61,7 +61,8 @@ int sums_cast(Sums *it, double now, double times[TIMES]) {
     times[SINCE] = (now - it->cast_at) * it->first; /* one rank's times add up to the clock */
     times[BUSY] = it->busy_s = now - it->busy_from;
     times[IN_CALLS] = own_s + it->felt * mates_s + elsewhere_s;
-    times[TAKEN] = times[IN_CALLS] + it->felt * agent_s;
+    times[TAKEN] = excess(times[IN_CALLS] + it->felt * agent_s, it->lead_s);
+    it->lead_s = 0;
     table[LONGEST_CALLS] = fmax(table[LONGEST_CALLS], times[IN_CALLS]);
     times[BUSY_AND_AGENT] = times[BUSY] + it->felt * agent_s;
     times[BUSY_AND_CALLS] = times[BUSY] + table[LONGEST_CALLS];
@@ -176,7 +177,7 @@ static PyMemberDef members[] = {
     OWN(first), OWN(felt), OWN(began_s), OWN(began_cpu_s), OWN(waited_s), OWN(spun_s), OWN(aside_until),
     OWN(period_s), OWN(upkeep_s), OWN(mates_s), OWN(agent_s), OWN(elsewhere_s), OWN(slack_s), OWN(commanded_s),
     OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
-    OPEN(busy_from), SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
+    OPEN(busy_from), OPEN(lead_s), SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
 };
 /* clang-format on */
 

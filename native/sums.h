@@ -14,7 +14,7 @@ typedef struct {
     double first, felt;
     double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
     double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
-    double cast_at, left_at, busy_from, busy_s;                 /* of that ballot */
+    double cast_at, left_at, busy_from, busy_s, lead_s;         /* of that ballot */
     long core;
     Totals seen;
     double period_s, upkeep_s, mates_s, agent_s, elsewhere_s, slack_s, commanded_s, drift_s; /* in this period */

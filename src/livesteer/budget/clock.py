@@ -1,12 +1,11 @@
 """Every clock that the budget reads. Callers look each one up here, so that a simulator can replace it."""
 
-from time import monotonic, thread_time, time
+from time import monotonic, thread_time
 
 from livesteer import _native
 
 now_s = monotonic
 cpu_s = thread_time
-unix_s = time
 # The seconds for which this thread has been ready to run while others had its core; None if the kernel keeps no count.
 queued_s = _native.queued_s
 # `now_s` less `queued_s`: time in which this thread computes, or waits for a disk, an accelerator or other threads.

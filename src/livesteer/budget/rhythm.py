@@ -30,7 +30,7 @@ _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes te
 _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
-_SAVINGS_LOW = 0.25
+_SAVINGS_LOW, _SAVINGS_FALL_MAX = 0.25, 0.5
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -117,7 +117,8 @@ class Rhythm:
         But one user's flood must not make modest users wait longer.
         """
         before, self._savings = self._savings, savings
-        is_low = savings < (1.0 if self._in_pairs else min(_SAVINGS_LOW, before))
+        # A sudden fall is a flood's, and gateways have yet to say whose.
+        is_low = savings < 1 if self._in_pairs else before - _SAVINGS_FALL_MAX < savings < min(_SAVINGS_LOW, before)
         self._in_pairs = is_low and not reading.signals.hogged
 
     def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:

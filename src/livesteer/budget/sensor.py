@@ -9,7 +9,8 @@ load is counted, and nor is an agent that works while the solver sleeps.
 A step ends when its slowest rank does, and halo exchanges pass a rank's delay on to its neighbours. So the step loses
 the longest calls of any rank, and then the most that an agent has taken from any. Only the time for which a rank still
 waits in the reduction comes off its agent's, and only that for which its whole node does comes off its calls'. With no
-reduction there is no such wait, and the most that was taken from any rank counts.
+reduction there is no such wait. The most that was taken from any rank then counts, unless that rank is ahead of the
+last by several times as much.
 
 Once a period they also vote what the time went on, which only divides that total.
 """

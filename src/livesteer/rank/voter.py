@@ -73,7 +73,7 @@ class Voter(Votes):
     __slots__ = (
         *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger", "_likeness"),
         *("_longest", "_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
-        *("_shown_step", "_start", "_steps_left", "_take_at", "_words", "_writer"),
+        *("_shown_step", "_start", "_met_at", "_steps_left", "_take_at", "_words", "_writer"),
         *("ballot", "compare_due", "parted", "settled", "under_way", "votes"),
     )
 
@@ -131,6 +131,7 @@ class Voter(Votes):
         self.under_way = False  # a ballot has been cast and not counted
         self._start = getattr(comm, "start_minimum", None)
         self._request: Any = None
+        self._met_at = 0.0
         self._steps_left = 0  # until the next is counted
         self.follow_ledger()
         self.follow_node(None)
@@ -202,7 +203,9 @@ class Voter(Votes):
             self._cast_alone(step)
             with self._sensor.aside(UPKEEP):
                 self._comm.minimum(self.votes)
+                self._met_at = clock.now_s()
                 self.count(False)
+                self._sensor.lead_s = 0.0
         return True
 
     def use_sensor(self, sensor: Sensor) -> None:
@@ -281,8 +284,8 @@ class Voter(Votes):
             self._writer.prove(int(self._proved), self._words[_OFFERS])
 
     def _cast_alone(self, step: int) -> None:
-        """Ranks that drift have left no reduction together, so they compare the times of day at which they vote."""
-        self._sensor.busy_from = clock.now_s() - clock.unix_s()
+        """Ranks that drift compare the times since they last left a ballot together."""
+        self._sensor.busy_from = self._met_at
         self.cast(0.0, step, self._commands.habits, self._objects.changed)
 
     def _cast_news(self) -> None:
