@@ -23,7 +23,7 @@ About 100 odd or bad calls got a right answer or a clear refusal, except that `.
 |---|---|---|
 | After any resume, restart or branch, a paused run took no command, not even `proceed` | In later attempts a command waits for the step after the one that its sender saw. Pauses had been tested only in first attempts | A step counts as seen while the run stands in it |
 | A client's track ended a job whose first checkpoint came on rank 0 alone | The ranks met in `checkpoint()` | With MPI's messages they first find out, within 10 s, whether all have come. A second round makes that verdict common. Other communicators can't time out, and keep the fault |
-| At 3.5 ms steps, one gauge and one alarm lost nearly every step after 15 s, and saved almost nothing by it | A step that was left out still took a turn, so the pace fell to its floor | It takes none. At 2.2 ms about half are served. Admission counts the turn, where it had put 5 µs on a gauge that took 150 |
+| At 3.5 ms steps, one gauge and one alarm had gaps from 15 s on, and saved almost nothing by it. Soon only 3 new gaps began in 1,400 steps, so nearly all must have been left out | A step that was left out still took a turn, so the pace kept falling | It takes none. At 2.2 ms about half are served. Admission counts the turn, where it had put 5 µs on a gauge that took 150 |
 | A large track blinded an alarm | All orders left out the same steps | The dearer kind yields first |
 | A branch that skipped a track, or a resume from before it, served the other attempt's values | Gateways' copies were found by name alone | A copy must lie on the way to the living attempt |
 | A shown value could read as a gap, with one disk new and another gateway down. Its builder had said so | An empty store counted towards a majority | It counts once it has caught up. Until then such a read is refused |
@@ -35,7 +35,7 @@ About 100 odd or bad calls got a right answer or a clear refusal, except that `.
 
 ## What remains
 
-- At steps of 2 to 6 ms, upkeep and agents take nearly all of the budget, and orders are still given half of it. One gauge at every step then made status read 7 to 9%. Leaving out more steps would not bring that under 5%; a cheaper turn would help.
+- At steps of 2 to 6 ms, upkeep and agents take nearly all of the budget, and orders are still given half of it. A gauge at every step, with or without an alarm, then made status read 6.6 to 9%. Leaving out more steps would not bring that under 5%; a cheaper turn would help.
 - A branch repeats an alarm's firing even if its cause is skipped. Skipping the firing unasked would be worse after an unrelated skip, since a new firing applies only once the branch has caught up.
 - With no ranks, `run["water"]`, `run.orders()` and `livesteer contours` wait in vain.
 - The console, tiles in a GIS, and C or Fortran solvers that save on one rank were not tried.
