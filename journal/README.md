@@ -16,7 +16,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | How do triangles get one answer, however they are cut up? | [unstructured-cells](unstructured-cells.md) |
 | Do other solvers get their own answers, and how cheap can a new window on triangles be? | [solvers-testing](solvers-testing.md) |
 | How does a value on a face go with one in a cell? | [staggered-grids](staggered-grids.md) |
-| How is the 5% kept? | [measured-budget](measured-budget.md), [fair-scheduler](fair-scheduler.md), and before them [grant](grant.md), [queue](queue.md), [overload-reserve](overload-reserve.md), [agent-placement](agent-placement.md) |
+| How is the 5% kept? | [measured-budget](measured-budget.md), [critical-path](critical-path.md), [fair-scheduler](fair-scheduler.md), and before them [grant](grant.md), [queue](queue.md), [overload-reserve](overload-reserve.md), [agent-placement](agent-placement.md) |
 | How is a query routed while patches move? | [flood](flood.md), [tree](tree.md) |
 | How does a gateway know which objects exist? | [object-list](object-list.md) |
 | How do all ranks apply a command at one step? | [ballot](ballot.md), [relay](relay.md), [commands-outcomes](commands-outcomes.md) |

@@ -1,6 +1,6 @@
 # Bug 161: a client that pipelines commands was starved for good
 
-State: partly fixed
+State: fixed
 
 Found by a model, in the fault trials. A WebSocket client with five commands in flight got none in for 30 s, while eight others
 got over 200.
@@ -54,4 +54,4 @@ A larger floor would pass it, but would break the 5% wherever upkeep is between 
 
 **It can still fail to end.** In the last campaign, seed 880811 passed, but with seed 880810 the trial's clients were still running after 11 minutes, four of them after the simulation's last output. That was not traced, and may have another cause.
 
-**Since [the budget is measured](measured-budget.md#stated-limits),** what is left is a stated limit.
+**Since [the budget is measured](measured-budget.md#stated-limits),** upkeep's share is a stated limit. [The trial's last cause](critical-path.md#the-trial-abacus-timers) was a backlog that nothing ever refused for good.

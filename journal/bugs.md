@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 536: 506 fixed, 24 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
+some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -17,7 +17,6 @@ some of them. Of 536: 506 fixed, 24 partly fixed, 4 shown to be impossible, 2 tr
 | [148](bug-148-set-up-fails-among-many-starts.md) | shown to be impossible | With many clusters starting at once, a test's set-up failed twice |
 | [153](bug-153-schedules-ignore-budget.md) | shown to be impossible | Schedules added 41 to 74%, and their debt blocked `cancel` |
 | [157](bug-157-binding-and-copies-free.md) | partly fixed | Binding, declaring and static copies were not charged |
-| [161](bug-161-pipelining-client-starved.md) | partly fixed | A client that pipelines commands was starved for good |
 | [163](bug-163-commands-time-out-with-drift.md) | partly fixed | With no `agree`, commands outwaited their timeout |
 | [164](bug-164-short-steps-exceed-when-idle.md) | partly fixed | Very short steps exceed 5% when idle |
 | [165](bug-165-traffic-not-charged.md) | partly fixed | An ordinary code on separate machines added 6 to 11%, and was charged 4 |
@@ -193,6 +192,7 @@ some of them. Of 536: 506 fixed, 24 partly fixed, 4 shown to be impossible, 2 tr
 | [158](bug-158-long-step-lifts-budget.md) | fixed | A long step switched the budget off |
 | [159](bug-159-small-object-hides-large.md) | fixed | A small object hid the cost of a large one |
 | [160](bug-160-costly-query-starved.md) | fixed | A costly query was starved for good |
+| [161](bug-161-pipelining-client-starved.md) | fixed | A client that pipelines commands was starved for good |
 | [162](bug-162-queries-hold-up-scatter.md) | fixed | Queries held up acked commands behind a scatter |
 | [168](bug-168-netcdf-from-two-threads.md) | fixed | Several gathers to NetCDF at once killed the client |
 | [169](bug-169-parameters-region-loses-system.md) | fixed | A region sent to a parameters object lost its coordinate system |

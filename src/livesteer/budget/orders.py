@@ -1,7 +1,7 @@
 """How much of the budget tracks, records and alarms may take. Nobody waits for them, so they can't be queued.
 
 A gateway admits them by what they are expected to cost. The ranks then measure the truth, and queries yield to it. Only
-if steering as a whole is still over the budget, and orders over their half of it, do the ranks leave steps out.
+if steering as a whole is still over the budget, and orders over their part of it, do the ranks leave steps out.
 The dearer of the tracks and the records go first, so a large track doesn't blind an alarm.
 """
 
@@ -12,6 +12,7 @@ from livesteer.budget.reading import Spent
 ADMITTED = 0.5  # of the budget
 TURN_US = 30.0  # The least that a rank spends on a step at which any order is due, whatever it asks for.
 _AIM = 0.9  # of the budget, for all of steering
+_FLOOR = 0.25  # of the budget is kept for orders, and about as much for requests, whatever upkeep takes
 _CREDIT_S = 4.0  # Orders may run ahead by the whole budget of so many seconds, so a hiccup costs no step.
 _CREDIT_STEPS = 20  # or of so many steps
 _RISE_IN_DEBT = 1.1  # in a period
@@ -34,7 +35,10 @@ class OrdersPace:
 
     def settle(self, now: Spent, recent: Spent, budget: float, elapsed_s: float, steps: int) -> None:
         """End a period. `now` has its shares of step time, and `recent` those of the last few seconds."""
-        allowed = max(ADMITTED * budget, _AIM * budget - (sum(recent) - recent.orders))
+        others = sum(recent) - recent.orders
+        unyielding = min(others, recent.fixed - recent.orders + _FLOOR * budget)
+        assured = min(max(budget - unyielding, _FLOOR * budget), ADMITTED * budget)
+        allowed = max(assured, _AIM * budget - others)
         credit_s = budget * max(_CREDIT_S, _CREDIT_STEPS * elapsed_s / max(steps, 1))
         owed_s = (now.orders - allowed) * elapsed_s / (1 + sum(now))
         self._debt_s = min(max(self._debt_s + min(owed_s, credit_s / 2), 0.0), 1.25 * credit_s)
