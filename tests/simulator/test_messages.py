@@ -6,6 +6,8 @@ A message is one write to a socket, since that is what wakes the other end.
 from __future__ import annotations
 
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 
 import pytest
 
@@ -31,9 +33,7 @@ def messages_a_step(world: World, steps: int) -> tuple[float, float]:
     return tuple(max(it[node] for node in world.cluster.nodes) / steps for it in (down, up))
 
 
-@pytest.mark.parametrize(
-    ("nodes", "stations", "gateways", "steps"), [(4, 0, 1, 100), (8, 2, 3, 100), (8, 2, 7, 100), (1000, 32, 3, 12)]
-)
+@pytest.mark.parametrize(("nodes", "stations", "gateways", "steps"), [(4, 0, 1, 100), (8, 2, 3, 100), (8, 2, 7, 100)])
 def test_a_node_has_one_message_each_way_in_a_step(nodes, stations, gateways, steps):
     never = {"move_every": 10**6, "checkpoint_every": 10**6}
     shape = Shape(gateways, stations, nodes, nodes, STEP_S, 0.05, lane="boundary", splitting=0.0, **never)
@@ -46,6 +46,12 @@ def test_a_node_has_one_message_each_way_in_a_step(nodes, stations, gateways, st
         down, up = messages_a_step(world, steps)
     assert 0.9 < down < 1.2 and 0.9 < up < 1.2
     assert queries.percentile(0.99) < 1.4 * STEP_S
+
+
+def test_so_has_each_of_a_thousand():
+    """They need 16,000 descriptors, which a process that has run other tests may not have left."""
+    with ProcessPoolExecutor(1, get_context("spawn")) as fresh:
+        fresh.submit(test_a_node_has_one_message_each_way_in_a_step, 1000, 32, 3, 12).result()
 
 
 def test_most_entries_and_all_receipts_ride_along():

@@ -10,7 +10,7 @@ from __future__ import annotations
 import math
 import struct
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Any
 
@@ -70,6 +70,14 @@ class PatchCells:
         self.patches, self.rows = (np.compress(hit, it).tolist() for it in (self.patches, self.rows))
         self.mask = mask[hit]
 
+    def apart(self) -> Iterator[PatchCells]:
+        """A block for each patch of one that has a mask."""
+        for patch, row, mask in zip(self.patches, self.rows, self.mask[:, None], strict=True):
+            it = object.__new__(PatchCells)
+            it._grid, it._layout, it._cut, it._slices = self._grid, self._layout, self._cut, self._slices
+            it.patches, it.rows, it.mask = [patch], [row], mask
+            yield it
+
     def is_copied(self, storage: Any) -> bool:
         """Whether `read` gives a copy, which `write` puts back, and not a view."""
         return len(self.rows) > 1 or isinstance(storage, Remote)
@@ -94,10 +102,11 @@ def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stag
     """Patches share a block only if the field is `stacked` in one array."""
     grid, found = grid_of(spec).staggered(stagger), []
     filling: dict[Cut, PatchCells] = {}
+    together = stacked or not region.is_box  # A polygon's mask takes about as long for one small patch as for many.
     for patch, *words in struct.iter_unpack(f"{CUT_WORDS}q", cuts(spec, layout, region.bounds, stagger)):
         block = filling.get(cut := tuple(words[: 1 + 2 * grid.dim]))
         if block is None or len(block.rows) >= block.rows_max:
-            found.append(block := PatchCells(spec, grid, layout, cut, stacked))
+            found.append(block := PatchCells(spec, grid, layout, cut, together))
             filling[cut] = block
         block.patches.append(patch)
         block.rows.append(layout.row.item(patch))
@@ -105,7 +114,7 @@ def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stag
         return found
     for block in found:
         block.keep(region.contains(*block.centres()))
-    return [block for block in found if block.rows]
+    return [block for block in found if block.rows] if stacked else [it for block in found for it in block.apart()]
 
 
 def overlapping(spec: ObjectSpec, layout: Layout, box: Region, stacked: bool, stagger: int) -> list[PatchCells]:
