@@ -194,3 +194,15 @@ def test_requests_by_id_for_points_that_move_need_the_solvers_word(tmp_path, mon
     for ask in (lambda: pieces.select(ids=[2]), lambda: matching(pieces, {"region": None, "ids": [2]})):
         with pytest.raises(livesteer.BadRequest, match="ids=True"):
             ask()
+
+
+def test_machines_that_were_started_at_different_times_audit_together(monkeypatch):
+    mesh = livesteer.attach().mesh("sea", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": "m"})
+    mesh.set_layout([0], [[0, 0]], [[4, 4]])
+    mesh["level"] = lambda level=np.zeros((1, 4, 4)): level
+    monkeypatch.setattr("time.time", lambda: 1e9 + 0.125)
+    for up_s in (7.3, 1234.05):
+        monkeypatch.setattr(audit.clock, "now_s", lambda up_s=up_s: up_s)
+        it = audit.Audit(mesh.spec, "level", 1)
+        it.find_fault(up_s, mesh.part(), np.ones(1))
+        assert it.due_at - up_s == pytest.approx(0.375)

@@ -24,6 +24,7 @@ from livesteer.agent.staging import Stager
 from livesteer.agent.standing import NodeStanding
 from livesteer.agent.tracks import read_band
 from livesteer.agent.wariness import Wariness
+from livesteer.budget.chime import Chime
 from livesteer.frames import board, control, life
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.mailbox import Mailbox
@@ -172,7 +173,9 @@ class Agent:
             with contextlib.suppress(OSError):
                 self._rebuild_folder()
         if now >= self._survey_at or not frames.readers:
-            self._survey_at, self._survey_s = now + self._survey_s, min(2 * self._survey_s, _SURVEY_S_MAX)
+            is_rare = self._survey_s == _SURVEY_S_MAX
+            self._survey_at = Chime(now).next_at(now + 1, _SURVEY_S_MAX) if is_rare else now + self._survey_s
+            self._survey_s = min(2 * self._survey_s, _SURVEY_S_MAX)
             frames.scan()
             if frames.readers and not self.meter.free:
                 self.meter.place(frames.readers)

@@ -11,6 +11,8 @@ import math
 import numpy as np
 
 from livesteer._native import audit
+from livesteer.budget import clock
+from livesteer.budget.chime import Chime
 from livesteer.model.expressions import resolve
 from livesteer.model.parts import MeshPart
 from livesteer.model.pieces import MeshPieces
@@ -29,6 +31,7 @@ class Audit:
 
     def __init__(self, spec: ObjectSpec, field: str, high: int) -> None:
         self.due_at = 0.0
+        self._chime = Chime(clock.now_s())
         self._spec = spec
         everywhere = (-math.inf,) * 3 + (math.inf,) * 3
         self._question = formats.question((0,) * 6, everywhere, field.encode(), sign=1 if high else -1)
@@ -42,7 +45,7 @@ class Audit:
         """Says which bound is not true, if it comes upon one. Raises whatever reading the field does."""
         period_s = self._periods * _PERIOD_S * sharers
         allowed = self._periods * self._cells_a_period if self.due_at else _ALL_CELLS
-        self.due_at = (now // period_s + 1) * period_s  # A step waits for its slowest rank, so they audit together.
+        self.due_at = self._chime.next_at(now, period_s)
         self._pieces = pieces = MeshPieces(self._spec, [part], 0, 0.0, self._pieces)
         try:
             began_midway = self._tile > 0
