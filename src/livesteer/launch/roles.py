@@ -128,8 +128,8 @@ def run(role: Role) -> None:
 
 def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """uvloop calls it fatal if a dial is given up as its handshake ends, as when another log member has answered."""
-    is_of_tls = context["message"] == "Fatal error on SSL protocol" and type(context.get("exception")) is RuntimeError
-    if not (is_of_tls and context["transport"] and context["transport"].is_closing()):
+    is_of_tls = context["message"] == "Fatal error on SSL protocol"
+    if not (is_of_tls and str(context.get("exception")).endswith("the handler is closed")):
         loop.default_exception_handler(context)
 
 
