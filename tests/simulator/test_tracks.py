@@ -6,6 +6,7 @@ import asyncio
 import math
 import os
 import re
+from collections import defaultdict
 from dataclasses import replace
 from functools import cache
 from random import Random
@@ -21,6 +22,7 @@ from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
 from livesteer.rank import tracks as rank_tracks
 from livesteer.tracks import sheet, windows
+from tests.simulator.seams import watch
 from tests.simulator.toy import Toy
 from tests.simulator.trial import Trial, random_shape
 from tests.simulator.world import Shape, World
@@ -60,6 +62,9 @@ def check(reply, left_out=()):
     assert reply.steps_missed == len(left_out), reply.problem
     field, how, more = ORDERS[reply.name]
     steps = np.array([it for it in range(reply.since_step, reply.step + 1) if it not in left_out])
+    if not len(steps):
+        assert left_out and reply.mask.all()
+        return
     values, sampled = map(np.array, zip(*[window(it, SHAPE, **more) for it in steps.tolist()], strict=True))
     values = {"h": values, "2 * h": 2 * values, "h > 7": values > 7, "h > 4": values > 4}[field]
     if how == "duration":
@@ -202,24 +207,42 @@ class Tracking(Trial):
             pass
 
 
-def test_every_whole_reply_is_exact_among_random_faults(monkeypatch):
-    monkeypatch.setattr(OrdersPace, "affords", lambda _, duties: duties)  # Some shapes would leave steps out.
-    checked = resumed = 0
+def unserved(job, thinned):
+    """The steps that the budget has left out, in this attempt and in those that it goes on from."""
+    parents = [it for it in job.world.jobs if any(job.resume is own for own in it.checkpoints + it.around_closing)]
+    return thinned[job] | {step for it in parents for step in unserved(it, thinned) if step <= job.resume.step}
+
+
+@pytest.mark.parametrize("short", [False, True])
+def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, short):
+    """Few trials last until the budget leaves steps out, so `short` has it do so from the start."""
+
+    def note(_, mark, pieces_of, node):
+        if not pieces_of:
+            (job,) = [it for it in world.jobs if any(rank.process is world.scheduler.running for rank in it.ranks)]
+            thinned[job].add(mark[0])
+
+    if short:
+        monkeypatch.setattr(OrdersPace, "settle", lambda it, *_: setattr(it, "pace", 0.7))
+    checked = resumed = lacking = 0
     for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
         print("seed", seed)
         random = Random(seed)
         shape = replace(random_shape(random), toy=(Sea, NestedSea)[seed % 2], lane=("", "boundary", "both")[seed % 3])
-        with World(shape, seed) as world:
+        thinned = defaultdict(set)
+        with World(shape, seed) as world, watch(rank_tracks.Tracks, "serve", before=note):
             trial = Tracking(world, random)
             trial.run()
         for reply in trial.replies:
             if math.isnan(reply.time):  # It was forgotten at its first step.
                 assert reply.mask.all()
             else:
-                check(reply)
+                (job,) = [it for it in world.jobs if it.attempt == reply.attempt]
+                check(reply, {it for it in unserved(job, thinned) if reply.since_step <= it <= reply.step})
+                lacking += reply.steps_missed > 0
         checked += len(trial.replies)
         resumed += any(it.attempt > 1 for it in trial.replies)
-    assert checked > 100 and resumed
+    assert checked > 100 and resumed and (lacking > 20 or not short)
 
 
 def test_a_reply_names_the_node_that_it_lacks():
