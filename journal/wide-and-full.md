@@ -78,3 +78,8 @@ A first start had steps of 1,126 ms, which is longer than the target allows. It 
 - **Commands were the largest part,** at 1.1 to 2.2% for four a second. I blamed the ranks that hold none of a target. In fact a "small" region covers whole nodes at this size.
 - **My further departures were a mistake at this size.** The reduction took 200 to 300 ms, so most of them left when no ballot could close, and each cost every node a message.
 - A fifth of the gateways' samples were TLS handshakes, since each dialled every other once a second.
+
+## The third question, written before borrowing machines again
+
+The timetable, wariness, the controller, small commands and empty nodes have each been changed since, and checked only in models and on one node.
+Together, do they serve the load within the 5% and two steps at 4,096 ranks? And how many streams can a gather run before others' replies go stale? Wide is the cheaper cluster that can say.
