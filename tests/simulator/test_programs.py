@@ -19,6 +19,7 @@ from tests.simulator.trial import Result
 
 # Any change of timing gives a seed another story, so a batch goes on until it has reached all that it must.
 SEEDS_MIN, SEEDS_MAX = 15, 200  # `python -m tests.simulator --programs` runs any number.
+PARTS = 12  # for workers to share
 RARE = {"kill", "skip", "revision", "replay refused", "difference refused", "cured by revise"}
 RARE |= {"closing not passed", "closing repeated", "replay in parts", "last step shown", "ended in a blackout"}
 RARE |= {"undone", "action undone", "failed in handler", "failed in reaction", "action cancelled"}
@@ -68,6 +69,12 @@ def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_bran
         if result.seed >= SEEDS_MIN and not missing:
             break
     assert not missing
+
+
+@pytest.mark.parametrize("part", range(PARTS))
+def test_they_agree_in_all_the_seeds_that_the_rare_branches_might_have_needed(part):
+    for result in map(trial, range(SEEDS_MIN + 1 + part, SEEDS_MAX, PARTS)):
+        assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
 
 
 @pytest.mark.parametrize("seed", [3, 5, 7, 10, 13, 14, 15])  # those up to SEEDS_MIN that vouch for their writes
