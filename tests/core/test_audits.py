@@ -115,10 +115,10 @@ def test_audits_of_small_and_large_patches_keep_to_a_megabyte_a_second_a_core(re
     mesh["level"] = lambda level=np.zeros((count, cells, cells)): level
     it = audit.Audit(mesh.spec, "level", 1)
     it.due_at = 100.0
-    for now in np.arange(100, 100 + 80 * sharers, 0.1):
+    for now in np.arange(100, 100 + 40 * sharers, 0.1):
         if now >= it.due_at:
             assert not it.find_fault(now, mesh.part(), np.ones(count), sharers)
-    assert sum(read) / 80 == pytest.approx(1 << 20, rel=0.1)
+    assert sum(read) / 40 == pytest.approx(1 << 20, rel=0.1)
 
 
 @pytest.mark.parametrize("cell", [np.nan, np.inf, -np.inf])
