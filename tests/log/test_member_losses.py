@@ -42,6 +42,25 @@ async def test_two_go_on_after_a_restart_though_the_third_has_only_just_fallen_s
     assert await count_commands(members) == 5
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 38: a killed member may be an old copy")
+@pytest.mark.parametrize("restarted", [(0,), (0, 1)])
+async def test_they_also_go_on_after_a_kill(start, monkeypatch, restarted):
+    monkeypatch.setattr("tests.log.members._MEMBER", REMOVES_NOBODY)
+    members = start()
+    await steer(members, 1)
+    await members.whole()
+    freeze(members, 2)
+    await log_up_to(members, 3)
+    members.kill(*restarted)
+    members.start(*restarted)
+    try:
+        await asyncio.wait_for(log_up_to(members, 5), 20)
+    except TimeoutError:
+        pytest.fail("the log has stayed closed")
+    freeze(members, 2, signal.SIGCONT)
+    assert await count_commands(members) == 5
+
+
 @pytest.mark.parametrize("marks", ["restored", "deleted"])
 async def test_marks_that_went_back_with_a_disk_do_not_speak_for_the_third(start, marks):
     members = start()
