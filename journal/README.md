@@ -23,7 +23,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | How does an acked command survive? | [log-state-machine](log-state-machine.md), [log-members](log-members.md), [attempts](attempts.md) |
 | How does a log know that it has lost its end, or that a disk is sound? | [log-marks](log-marks.md), [log-reading-disks](log-reading-disks.md) |
 | What does a resume repeat, and what may closing move? | [history-states-facts](history-states-facts.md), [resume-repeats-outcomes](resume-repeats-outcomes.md), [closing-is-recorded](closing-is-recorded.md), [failing-again](failing-again.md) |
-| What do the ranks settle before a command writes? | [commands-agreeing](commands-agreeing.md), [commands-one-reduction](commands-one-reduction.md), [commands-with-no-reduction](commands-with-no-reduction.md), [memory-edits-keep-the-array](memory-edits-keep-the-array.md), [handlers-arrays](handlers-arrays.md) |
+| What do the ranks settle before a command writes? | [commands-agreeing](commands-agreeing.md), [commands-one-reduction](commands-one-reduction.md), [commands-with-no-reduction](commands-with-no-reduction.md), [commands-covered-ranks](commands-covered-ranks.md), [memory-edits-keep-the-array](memory-edits-keep-the-array.md), [handlers-arrays](handlers-arrays.md) |
 | Which array is a field, and what if the solver's word is untrue? | [bindings-are-functions](bindings-are-functions.md), [audits](audits.md) |
 | How are fields on a GPU, or behind getters and setters, read and written? | [device-arrays](device-arrays.md), [bmi](bmi.md) |
 | Whose request goes next, and who pays for a dear one? | [fair-scheduler](fair-scheduler.md), [simulated-cores](simulated-cores.md) |
