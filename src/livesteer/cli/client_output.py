@@ -21,6 +21,7 @@ from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
 
 ROWS_SHOWN_MAX = 40
+_WORKED_OUT = ("program", "extent", "form", "reads", "calls", "space")  # what a gateway adds to an order, for the ranks
 NAMES_SHOWN_MAX = 8
 PIPE_COLUMNS = 10_000  # so that a line is never folded for grep
 _LANES = {"frames": "by the agents, from kept steps", "boundary": "by the ranks, between steps"}
@@ -196,7 +197,8 @@ def show_orders(orders: Sequence[Order]) -> None:
 def _call(command: Command) -> str:
     if not command.key and command.name == LOST:
         return "(lost: the backup that the log was restored from lacked it)"
-    head = f"{name_in(command.key)}.{command.name} {_arguments(command.args)}".lstrip(".").rstrip()
+    args = {name: it for name, it in command.args.items() if command.key or name not in _WORKED_OUT}
+    head = f"{name_in(command.key)}.{command.name} {_arguments(args)}".lstrip(".").rstrip()
     return f"{head} ({'; '.join(map(_call, command.parts))})" if command.parts else head
 
 

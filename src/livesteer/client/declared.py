@@ -14,6 +14,9 @@ from livesteer.model.spec import Field, ObjectSpec, Param
 
 _Method = TypeVar("_Method", bound=Callable[..., Any])
 
+# Stock views that are newer than some solvers' commands of the same names, which stay the methods.
+_GIVE_WAY = ("livesteer.views.flux:Flux", "livesteer.views.totals:Totals")
+
 
 class NoSuchObject(BadRequest, KeyError):
     __str__ = BadRequest.__str__  # KeyError's would put the message in quotes
@@ -107,18 +110,19 @@ class Declared:
         if name.startswith("_") or name == "spec":
             raise AttributeError(name)
         spec = self.spec
-        declared = spec.views.get(name) or spec.commands.get(name)
+        is_view = name in spec.views and not (name in spec.commands and spec.views[name].path in _GIVE_WAY)
+        declared = spec.views[name] if is_view else spec.commands.get(name)
         if declared is None:
             offered = f"views: {', '.join(spec.views)}; commands: {', '.join(spec.commands)}"
             raise NoSuchMethod(f"{spec.name} has no view or command {name!r} ({offered})")
-        call = self.query if name in spec.views else self.command
+        call = self.query if is_view else self.command
 
         def method(*args: Any, **named: Any) -> Any:
             return call(name, *args, **named)
 
         method.__name__ = method.__qualname__ = name
         method.__doc__ = "\n".join([declared.doc, *(describe_param(*item) for item in declared.params.items())])
-        method.__dict__["__signature__"] = _signature(declared.params, is_view=name in spec.views)
+        method.__dict__["__signature__"] = _signature(declared.params, is_view)
         self.__dict__[name] = method
         return method
 

@@ -19,6 +19,7 @@ from livesteer.model.expressions import resolve
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan
 from livesteer.views import batch as batches
+from livesteer.views.common import condition
 from livesteer.wire import api, codec, tree
 
 _ASKED = attrgetter("object", "view", "args")
@@ -149,6 +150,8 @@ def _reads(spec: ObjectSpec, args: dict[str, Any]) -> tuple[tuple[str, ...], flo
     if listed == () and not where:
         formula = resolve(spec, read) if type(read) is str else None
         return (formula.calls, formula.weight) if formula else ((), 1.0)
-    texts = [read, where, *(spec.fields if listed is None else listed)]
+    texts = [read, *(spec.fields if listed is None else listed)]
     formulas = [resolve(spec, it) for it in texts if type(it) is str and it.strip()]
+    if type(where) is str and (tested := condition(spec, where)):
+        formulas.append(tested)
     return tuple([name for it in formulas for name in it.calls]), sum([it.weight for it in formulas if it.program], 1.0)
