@@ -373,6 +373,7 @@ void batch_close(Batch *batch);
 /* ---- lane.c, courier.c ---- */
 
 int add_courier_type(PyObject *module);
+int add_pool_types(PyObject *module);
 PyObject *py_stage(PyObject *module, PyObject *args);
 PyObject *py_staged(PyObject *module, PyObject *args);
 PyObject *py_answer_staged(PyObject *module, PyObject *args);

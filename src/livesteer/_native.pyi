@@ -222,6 +222,45 @@ class Votes:
     def take_batches(self) -> list[tuple[int, int, int]]:
         """Each gateway's number, and the first and last batch that this boundary answers."""
 
+UNTIL_DROPPED: int  # as the last frame that names a buffer
+SMALL_BYTES: int  # The memory of a buffer up to this size doesn't matter.
+
+class Kept:
+    """A rank's ring of frames, and the serials of those that it must leave whole. native/kept.c has the rules."""
+
+    newest: int
+    needed: tuple[int, ...]  # what must stay now
+    unproved: tuple[int, ...]  # what must stay until the newest is proved
+    least: tuple[int, ...]  # and from then on, if there would otherwise be a further copy
+    def __init__(self, words: Any, ring: Any, generations: Any, offers: Any, /) -> None: ...
+    def begin(self, serial: int, /) -> None:
+        """A frame is about to be written. `finish` or `sit_out` must follow."""
+    def row_for(self, serial: int, /) -> int: ...
+    def finish(self, buffer: Slot, head: bytes, /, *frame: float) -> None:
+        """`frame` is its serial, step, time, index, fleetingness and revision, whether it lasts, and its ordinal."""
+    def sit_out(self, serial: int, /) -> None:
+        """This rank has no such frame. Its earlier ones stay."""
+    def offer(self) -> None:
+        """A ballot has begun that will be counted only after more frames."""
+    def prove(self, proved: int, offers: Any, /) -> None:
+        """A ballot has found that all ranks have finished a newer frame."""
+
+class Slot:
+    """The base of `frames.pool.Buffer`, which describes the attributes."""
+
+class Lender:
+    """The base of `frames.pool.Pool`, which has the methods that this calls. `with` takes its lock, which nests."""
+
+    any_in_place: bool  # the solver has asked for such arrays
+    def __init__(self, kept: Kept, free: Any, lent: Any, kinds: Any, array: type, pins: Any, loans: Any, /) -> None: ...
+    def __enter__(self) -> None: ...
+    def __exit__(self, *error: object) -> None: ...
+    def lend(self, shape: Any, dtype: Any, in_place: bool, /) -> np.ndarray: ...
+    def give_back(self, array: np.ndarray, /) -> None: ...
+    def drop(self, buffer: Slot, /) -> None: ...
+    def _take(self, size: int, span: int, /) -> Any: ...
+    def _renew(self, buffer: Slot, /) -> None: ...
+
 # native/cells.c explains these. Each fills in its last array.
 def blend(values: Any, corners: Any, shares: Any, out: Any, /) -> int: ...
 def centre_cells(connectivity: Any, coordset: Any, out: Any, /) -> int: ...

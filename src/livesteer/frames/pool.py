@@ -23,7 +23,7 @@ from weakref import WeakSet, WeakValueDictionary, finalize
 
 import numpy as np
 
-from livesteer._native import guard_forks
+from livesteer._native import SMALL_BYTES, Kept, Lender, Slot, guard_forks
 from livesteer.frames import copying, edits
 from livesteer.frames.arena import HUGE_BYTES, Arena, address_of
 from livesteer.frames.control import (
@@ -38,30 +38,23 @@ from livesteer.frames.control import (
     Control,
     span_of,
 )
-from livesteer.frames.fence import fence, full_fence
-from livesteer.frames.kept import Kept
+from livesteer.frames.fence import full_fence
 
 PINNED_MAX = 10  # of one size; beyond this the shortest pin is overruled, and its reader finds the buffer gone
-UNTIL_DROPPED = 1 << 62  # as the last frame that names a buffer
 _IDLE_S_MIN = 1.0  # It doubles whenever a large buffer has to get its pages back.
 _IDLE_S_MAX = 16.0
 _IDLE_FRAMES = 32
 _KINDS_MAX = 256
-_SMALL_BYTES = 1 << 20
 _RECORDED_BYTES_MIN = 1 << 19  # a smaller array is copied whole as quickly
 _RECORDS_MAX = 32
 _PINNED_RECORDS_MAX = 2 * _RECORDS_MAX  # of one size, beside PINNED_MAX, since a single frame may need that many
 _UNMAPPED = memoryview(b"")
 
 
-class Buffer:
+class Buffer(Slot):
     """Frames from `first` to `last` name this generation of it. Both are 0 if none does."""
 
-    __slots__ = (
-        *("committed", "first", "free", "freed_at", "generation", "in_place"),
-        *("form", "form_shape", "forerunner", "is_record", "kind", "records"),
-        *("last", "lent", "memory", "offset", "slot", "span"),
-    )
+    __slots__ = ("forerunner", "form", "offset", "records", "span")
 
     def __init__(self, slot: int, offset: int, span: int, free: list[Buffer]) -> None:
         self.slot, self.offset, self.span = slot, offset, span
@@ -83,16 +76,19 @@ class Buffer:
         return int(view.ctypes.data - self.lent.ctypes.data)
 
 
-class Pool:
-    """One thread at a time may use it. `close` leaves the solver its arrays, as memory of its own."""
+class Pool(Lender):
+    """Use it inside `with pool:`, but for `lend` and `give_back`, which take that lock themselves.
 
-    def __init__(self, fd: int, control: Control) -> None:
-        self.kept = Kept()
+    `close` leaves the solver its arrays, as memory of its own.
+    """
+
+    def __init__(self, fd: int, control: Control, kept: Kept) -> None:
+        self.kept = kept
         self.lent: dict[int, Buffer] = {}  # by the identity of the array
         self.stand_ins: WeakValueDictionary[int, np.ndarray] = WeakValueDictionary()  # for in-place ones, with no room
         self.allocating_s = 0.0  # CPU time so far, on that and on other work that doesn't recur with every frame
         self._control, self._ints = control, control.ints
-        self._pins, self._generations = control.pins, control.generations
+        self._pins = control.pins
         self.editions = control.editions
         self._arena = Arena(fd, writable=True)
         self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
@@ -107,53 +103,18 @@ class Pool:
         self._loans = np.zeros(2 * SLOTS, np.uintp).data  # by slot: its address, and how many bytes are lent
         self.close = finalize(self, _end_loans, self._arena, self.lent, [guard_forks(self._loans)])
         self.close.atexit = False
+        super().__init__(self.kept, self._free, self.lent, self._kinds, np.ndarray, self._pins, self._loans)
         _POOLS.add(self)
 
-    def take(self, size: int, span: int = 0) -> Buffer:
+    def take(self, size: int) -> Buffer:
         """A buffer for the caller to own until it drops it."""
-        free, kept, pins = self._free[span or span_of(size)], self.kept, self._pins
-        needed = kept.proved if self._ints[PROVED] >= kept.newest else kept.unproved
-        if size <= _SMALL_BYTES:
-            needed = kept.recent + needed
-        for buffer in reversed(free):  # the latest dropped, so that surplus buffers go idle
-            for serial in needed:
-                if buffer.first <= serial <= buffer.last:
-                    break
-            else:
-                if buffer.committed >= size and not (pins[buffer.slot] and pins[buffer.slot] > monotonic()):
-                    break
-        else:
-            buffer = self._make_room(span_of(size), size, needed)
-        free.remove(buffer)
-        if buffer.first:
-            self._renew(buffer)
+        buffer: Buffer = self._take(size, span_of(size))
         return buffer
-
-    def drop(self, buffer: Buffer) -> None:
-        buffer.freed_at = newest = self.kept.newest
-        if buffer.last == UNTIL_DROPPED:
-            buffer.last = newest
-        buffer.free.append(buffer)
 
     def store(self, data: bytes) -> Buffer:
         buffer = self.take(len(data) or 1)
         buffer.memory[: len(data)] = data
         return buffer
-
-    def lend(self, shape: Any, dtype: Any, in_place: bool = False) -> np.ndarray:
-        try:
-            kind = self._kinds[shape, dtype]
-        except (KeyError, TypeError):
-            kind = self._weigh(shape, dtype)
-        shape, dtype, size, span = kind
-        self.kept.in_place |= in_place
-        buffer = self.take(size, span)
-        buffer.in_place = in_place
-        if buffer.kind is not kind:
-            buffer.kind, buffer.form_shape = kind, None
-        buffer.lent = array = np.ndarray(shape, dtype, buffer.memory)
-        self.lent[id(array)], self._loans[2 * buffer.slot + 1] = buffer, size
-        return array
 
     def find(self, array: np.ndarray) -> Buffer | None:
         """The buffer behind a lent array, or behind a view of one."""
@@ -162,22 +123,16 @@ class Pool:
     def is_in_place(self, array: Any) -> bool:
         """Whether the solver has asked for this array, or a listed one, as one that it may write to at any step."""
         if not isinstance(array, np.ndarray):
-            return self.kept.in_place and any([it is not None and self.is_in_place(it) for it in array])
+            return self.any_in_place and any([it is not None and self.is_in_place(it) for it in array])
         buffer = self.find(array)
         return buffer.in_place if buffer else id(array) in self.stand_ins or id(array.base) in self.stand_ins
-
-    def give_back(self, array: np.ndarray) -> None:
-        if buffer := self.lent.pop(id(array), None) or self.lent.pop(id(array.base), None):
-            buffer.lent, self._loans[2 * buffer.slot + 1] = None, 0
-            self.drop(buffer)
 
     def save_rows(self, buffer: Buffer, array: np.ndarray, rows: np.ndarray) -> bool:
         """Let the solver write to these rows of a lent array, by keeping them for the frames that name it.
 
         False if the frames need all of it: it is pinned, or its records would outgrow it.
         """
-        slot, kept = buffer.slot, self.kept
-        needed = kept.proved if self._ints[PROVED] >= kept.newest else kept.unproved
+        slot, kept, needed = buffer.slot, self.kept, self.kept.needed
         if array.nbytes < _RECORDED_BYTES_MIN or not array.flags.c_contiguous or self._is_pinned(slot):
             return False
         total = size = edits.record_bytes(len(rows), array.nbytes // len(array))
@@ -212,7 +167,7 @@ class Pool:
         array, loans = old.lent, self._loans
         size = loans[2 * old.slot + 1]
         try:
-            new = self._take_forerunner(old, size) or self.take(size, old.span)
+            new = self._take_forerunner(old, size) or self._take(size, old.span)
         except OSError:
             return self.withdraw(old)
         copying.copy(np.frombuffer(new.memory, np.uint8, size), np.frombuffer(old.memory, np.uint8, size))
@@ -249,7 +204,7 @@ class Pool:
         """An array that is edited at every step alternates between two buffers, at the expense of the older frame."""
         (spare, generation), kept = buffer.forerunner or (buffer, -1), self.kept
         needed = kept.least if self._ints[PROVED] >= kept.newest else kept.unproved
-        if size <= _SMALL_BYTES or spare.generation != generation or spare not in spare.free:
+        if size <= SMALL_BYTES or spare.generation != generation or spare not in spare.free:
             return None
         if spare.committed < size or _is_named(spare, needed) or self._pins[spare.slot] > monotonic():
             return None
@@ -278,8 +233,9 @@ class Pool:
             self._kinds[shape, dtype] = kind
         return kind
 
-    def _make_room(self, span: int, size: int, needed: tuple[int, ...]) -> Buffer:
-        """A free buffer with pages for `size` bytes, when none has them or can be had."""
+    def _make_room(self, span: int, size: int, spared: tuple[int, ...]) -> Buffer:
+        """A free buffer with pages for `size` bytes, when none has them or can be had. `spared` frames stay too."""
+        needed = spared + self.kept.needed
         started, now, pins = thread_time(), monotonic(), self._pins
         unneeded = [it for it in reversed(self._free[span]) if not _is_named(it, needed)]
         pinned = [it for it in unneeded if pins[it.slot] > now]
@@ -347,12 +303,6 @@ class Pool:
         self._end += span
         buffer.free.append(buffer)
         return buffer
-
-    def _renew(self, buffer: Buffer) -> None:
-        self._generations[buffer.slot] = buffer.generation = buffer.generation + 1
-        self._pins[buffer.slot] = 0.0
-        buffer.first, buffer.last, buffer.is_record = 0, 0, False
-        fence()
 
 
 def _is_named(buffer: Buffer, serials: tuple[int, ...]) -> bool:

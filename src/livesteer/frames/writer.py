@@ -7,12 +7,12 @@ import errno
 import logging
 import os
 import tempfile
-from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from pathlib import Path
 
+from livesteer._native import Kept
 from livesteer.frames import control, mailbox
-from livesteer.frames.control import APPLIED, FRAME_RING, FRAME_ROW, NEWEST, PROVED, REVISED, SAFE, STEADY, Control
+from livesteer.frames.control import APPLIED, FRAME_RING, Control
 from livesteer.frames.fence import fence
 from livesteer.frames.folder import AGENTS_SOCKET, NodeFolder
 from livesteer.frames.late_bell import hand_over
@@ -46,8 +46,6 @@ class FrameWriter:
         self.shared = False
         self.sharers = 1.0  # how many ranks take turns on this one's core, once an agent has said
         self._handed_to = (0, 0)  # an agent's socket
-        self.offers = array("d", [0] * OFFERS)
-        self._steady: tuple[int, ...] = ()
         self._path = folder / f"draft-{attempt}-{rank}"
         try:
             self.control = Control(None)
@@ -61,13 +59,12 @@ class FrameWriter:
             self._path.unlink(missing_ok=True)
             self.folder.leave()
             raise
-        self.pool = Pool(self._fd, self.control)
+        self.offers = memoryview(bytearray(8 * OFFERS)).cast("d")
+        kept = self._kept = Kept(self.control.ints, self.control.ring, self.control.generations, self.offers)
+        self.pool = Pool(self._fd, self.control, kept)
         self.ints, self.floats = self.control.ints, self.control.floats
-        width = FRAME_ROW.size // 8  # with cold caches, storing each word is quicker than packing them
-        self._rows = [self.control.ring.cast("q")[at * width :][:width] for at in range(FRAME_RING)]
-        self._times = self.control.ring.cast("d")[2::width]
+        self.prove, self.sit_out = kept.prove, kept.sit_out
         self._heads: list[Buffer | None] = [None] * FRAME_RING  # each row's header has a buffer of its own
-        self._generations = self.control.generations
         self.ints[control.PROTOCOL] = PROTOCOL
         self.ints[control.SIZE] = size
 
@@ -85,7 +82,7 @@ class FrameWriter:
             if not self._share():
                 stand_in.close()
                 self._name_file()
-        self.pool.kept.begin(serial, self.ints[PROVED])
+        self._kept.begin(serial)
 
     def publish(
         self,
@@ -100,47 +97,12 @@ class FrameWriter:
         ordinal: int,
     ) -> None:
         """Raises OSError."""
-        pool, serials, at, size = self.pool, self.control.serials, serial % FRAME_RING, len(head)
-        kept = pool.kept
-        while serials[at] in kept.unproved and serials[at] not in (0, serial):
-            at = (at + 1) % FRAME_RING
-        if (buffer := self._heads[at]) is None or buffer.committed < size:
-            buffer = self._enlarge(at, size)
-        serials[at], row = 0, self._rows[at]
-        self._generations[buffer.slot] = buffer.generation = buffer.generation + 1
-        fence()
-        buffer.memory[:size] = head
-        row[1], self._times[at], row[3], row[4], row[5] = step, time, index, fleeting, revision
-        row[6], row[7], row[8], row[9] = buffer.slot, buffer.generation, size, ordinal
-        fence()
-        serials[at] = serial
-        if (fleeting, revision) != self._steady or serial != kept.newest + 1:
-            if self._steady[1:] != (revision,):
-                self.offers[2] = -serial
-            self.ints[STEADY], self._steady = serial, (fleeting, revision)
-        fence()
-        self.ints[NEWEST] = serial
-        kept.finish(serial, lasting)
-        self.offers[0], self.offers[1] = 0 if fleeting else serial, kept.lasting
-        if serial >= pool.trim_from:
-            pool.trim()
-
-    def sit_out(self, serial: int) -> None:
-        """This rank has no such frame. Its earlier ones stay."""
-        self.pool.kept.abandon()
-        self.offers[0] = self.offers[1] = 0
-        self.ints[STEADY], self._steady = serial + 1, ()
-        fence()
-        self.ints[NEWEST] = serial
-
-    def prove(self, proved: int, offers: Sequence[float]) -> None:
-        """A ballot has found that all ranks have finished a newer frame."""
-        ints = self.ints
-        ints[SAFE] = safe = max(int(offers[0]), int(offers[1]), ints[SAFE])
-        ints[REVISED] = int(-offers[2])
-        self.pool.kept.prove(proved, safe)
-        fence()
-        ints[PROVED] = proved
+        at = self._kept.row_for(serial)
+        if (buffer := self._heads[at]) is None or buffer.committed < len(head):
+            buffer = self._enlarge(at, len(head))
+        self._kept.finish(buffer, head, serial, step, time, index, fleeting, revision, lasting, ordinal)
+        if serial >= self.pool.trim_from:
+            self.pool.trim()
 
     def announce(self, applied: int) -> bool:
         """Show how far commands have applied. False if this job is superseded, and must leave the agent alone."""

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
+from time import monotonic
 from typing import Any
 
 import numpy as np
@@ -223,10 +224,11 @@ class Fielded(Steerable):
             self.check_writable(field)
         if not announced:
             self.announce(field, rows)
+        began_at = monotonic()
         values = self._read(field)
         finish = None
         if not isinstance(values, Remote):
-            self._publisher.withdraw(self, field, values, rows)
+            self._publisher.withdraw(self, field, values, rows, began_at)
             finish = self.bound[field].begin_write(values, rows) if bindings.handling else None
         else:
             bindings.forget()  # What has been fetched of other fields may be of the same cells.

@@ -5,16 +5,16 @@ from __future__ import annotations
 import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain
-from threading import RLock
 from time import monotonic, thread_time
 from typing import Any
 
 import numpy as np
 from msgspec import Raw, msgpack
 
+from livesteer._native import UNTIL_DROPPED
 from livesteer.budget.sensor import QUICK_S_MAX
 from livesteer.frames.head import Block, ContentsIndex, Head, Share
-from livesteer.frames.pool import UNTIL_DROPPED, Buffer
+from livesteer.frames.pool import Buffer
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.errors import UsageError
 from livesteer.model.remote import Remote
@@ -43,7 +43,6 @@ class Publisher:
         self._writer, self._pool = writer, writer.pool if writer else None
         self._showings: dict[str, Showing] = {}
         self._editor = Editor(writer.pool, self.owners, self._showings) if writer else None
-        self._lock = RLock()  # of the pool
         self._head = Head(NOTHING, {})
         self._catalogue: Buffer | None = None
         self._contents = ContentsIndex(Block(0, 0, 0), {})
@@ -68,13 +67,13 @@ class Publisher:
     def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
         if self._pool and not self._pool.forked:
             began_at = monotonic()
-            with self._lock:
-                try:
-                    return self._pool.lend(shape, dtype, in_place)
-                except OSError as error:
+            try:
+                return self._pool.lend(shape, dtype, in_place)
+            except OSError as error:
+                with self._pool:
                     self._lack_room(error)
-                finally:
-                    self.lending_s += spent_s if (spent_s := monotonic() - began_at) < QUICK_S_MAX else QUICK_S_MAX
+            finally:
+                self.lending_s += spent_s if (spent_s := monotonic() - began_at) < QUICK_S_MAX else QUICK_S_MAX
         array = np.empty(shape, dtype)
         if in_place and self._pool:
             self._pool.stand_ins[id(array)] = array
@@ -83,9 +82,8 @@ class Publisher:
     def release(self, array: np.ndarray) -> None:
         if self._pool and not self._pool.forked:
             began_at = monotonic()
-            with self._lock:
-                self._pool.give_back(array)
-                self.lending_s += spent_s if (spent_s := monotonic() - began_at) < QUICK_S_MAX else QUICK_S_MAX
+            self._pool.give_back(array)
+            self.lending_s += spent_s if (spent_s := monotonic() - began_at) < QUICK_S_MAX else QUICK_S_MAX
 
     def share(self, array: np.ndarray) -> np.ndarray:
         if hasattr(array, "mask"):
@@ -101,7 +99,7 @@ class Publisher:
         if not (pool := self._pool) or not (editor := self._editor) or pool.forked:
             return
         began_at = monotonic() - editor.spent_s
-        with self._lock:
+        with pool:
             buffers = map(pool.find, arrays) if arrays else [it for it in pool.lent.values() if it.in_place]
             if named := [it for it in buffers if it and it.first]:
                 for showing in self._showings.values():
@@ -121,10 +119,10 @@ class Publisher:
         if self._pool:
             self._showings[owner.key] = Showing(owner, self._pool, self.report)
 
-    def withdraw(self, owner: Fielded, field: str, values: Any, rows: Any) -> None:
+    def withdraw(self, owner: Fielded, field: str, values: Any, rows: Any, began_at: float) -> None:
         if self._editor and self._pool and not self._pool.forked:
-            began_at = monotonic() - self._editor.spent_s
-            with self._lock:
+            began_at -= self._editor.spent_s
+            with self._pool:
                 self._editor.withdraw(owner, field, values, rows)
                 self._note_announcement(began_at + self._editor.spent_s)
 
@@ -154,9 +152,9 @@ class Publisher:
         self.owners.pop(key, None)
         self.report(key, "")
         self._logged = {subject for subject in self._logged if not subject.startswith(key)}
-        with self._lock:
-            if showing := self._showings.pop(key, None):
-                showing.close()
+        if self._pool and key in self._showings:
+            with self._pool:
+                self._showings.pop(key).close()
 
     def close(self) -> None:
         if self._pool:
@@ -222,7 +220,7 @@ class Publisher:
         if not writer:
             return False
         try:
-            with self._lock, self.bindings:
+            with writer.pool, self.bindings:
                 self.may_name_lent = True
                 writer.begin(serial)
                 self.bindings.withheld = False

@@ -23,10 +23,10 @@ from typing import Any
 import numpy as np
 from msgspec import Raw, Struct, msgpack
 
-from livesteer._native import checksum, digest, same_cells
+from livesteer._native import UNTIL_DROPPED, checksum, digest, same_cells
 from livesteer.frames import copying
 from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
-from livesteer.frames.pool import UNTIL_DROPPED, Buffer, Pool
+from livesteer.frames.pool import Buffer, Pool
 from livesteer.model.errors import UsageError
 from livesteer.model.remote import Remote
 from livesteer.rank.objects import Fielded, Mesh
