@@ -112,6 +112,8 @@ class Driver:
         turn_s = LONG_TURN_S if kind in GATHERING or load.solver == "stencil" else TURN_S
         plan = Plan.fitted(load.seed, load.warm_up_s + load.duration_s, step_s, turn_s)
         planted_s = (kind == "planted") * PLANTED_SHARE * step_s / self.ranks_per_core
+        # A query that just misses a turn's last boundary waits through a bare turn, and gateways' clocks don't stop.
+        load = msgspec.structs.replace(load, timeout_s=load.timeout_s + (plan.length + 1) * step_s)
         plan = plan._replace(control=kind in CONTROLS, planted_s=planted_s)
 
         def begin() -> None:

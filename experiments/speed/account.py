@@ -6,6 +6,7 @@ CASE is one of `bench table`'s or `stencil`, on one node, with the budget lifted
 Unlike timers, samples add nothing to small functions. Kernel time goes to the place that entered the kernel.
 SEALED=1 makes the links as they are between machines. ROLES and SHOWN_US_MIN say what to print.
 COMMAND_RATE and REACH are as in the load, and PAD_MS as in the solver.
+TREES lists built copies of src/, which MPICH's ranks use in turn, so that one run compares them under the same noise.
 """
 
 from __future__ import annotations
@@ -63,6 +64,10 @@ def native_place(maps: list[tuple[int, int, str]], address: int) -> str:
     return f"[{name} {names[bisect_right(starts, address - base)]}]"
 
 
+def tree_of(maps: list[tuple[int, int, str]]) -> Path:
+    return next(Path(path).parents[1] for _, _, path in maps if "/livesteer/_native" in path)
+
+
 def show(counts: Counter[tuple[str, ...]], each_us: float, depth: int = 0) -> None:
     inner: dict[str, Counter[tuple[str, ...]]] = {}
     for stack, count in counts.items():
@@ -109,13 +114,14 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str
         print(f"{last - first} steps of {float(seconds) / (last - first) * 1e3:.1f} ms")
         for role in os.environ.get("ROLES", "rank agent").split():
             counts: Counter[tuple[str, ...]] = Counter()
-            for pid in served.pids[role]:
+            trees = {pid: tree_of(maps[pid]) for pid in served.pids[role]}
+            for pid in trees:
                 for at, address, *stack in map(str.split, (folder / str(pid)).read_text().splitlines()):
                     ours = [it[1:] for it in reversed(stack) if it[0] == "*"]
                     ours = ours[ours.index("_run") + 2 :] if "_run" in ours else ours  # from a role's event loop on
                     if span[0] <= float(at) < span[1] and (ours or role != "rank") and "Mpi.minimum" not in ours:
-                        counts[role, *ours, native_place(maps[pid], int(address, 16))] += 1
-            show(counts, PERIOD_NS / 1e3 / (last - first) / len(served.pids[role]))
+                        counts[f"{role} of {trees[pid]}", *ours, native_place(maps[pid], int(address, 16))] += 1
+            show(counts, PERIOD_NS / 1e3 / (last - first) / len(trees) * len({*trees.values()}))
 
 
 if __name__ == "__main__":

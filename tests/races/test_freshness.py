@@ -7,7 +7,7 @@ import pytest
 
 from livesteer.budget.scheduler import Job
 from livesteer.gateway import Gateway
-from tests.races.support import answered, losing
+from tests.races.support import answered, losing, outcome
 from tests.simulator.seams import watch
 
 
@@ -202,3 +202,15 @@ def test_no_reply_is_stale_where_only_some_steps_are_kept(boot, step_s):
         steps.append(answered(world, user.ask()).reply.step)
         assert (world.job.step - 1 - steps[-1]) * step_s <= 0.1
     assert max(np.diff(steps)) > 1
+
+
+@pytest.mark.parametrize("lends", [True, False])
+def test_at_long_steps_a_confirmed_command_is_shown_by_the_frame_of_its_own_step(boot, lends):
+    world = boot(step_s=0.9, lends=lends)
+    user = world.user("ann").ready()
+    answered(world, user.ask())
+    world.run(5)
+    for turn in range(12):
+        world.run(0.075 * turn)
+        step = outcome(world, user.send()).step
+        assert answered(world, user.ask()).reply.step == step

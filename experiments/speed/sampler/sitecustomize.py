@@ -3,6 +3,7 @@
 import ctypes
 import os
 import signal
+import sys
 
 
 def _start(*_: object) -> None:
@@ -11,6 +12,9 @@ def _start(*_: object) -> None:
 
 
 signal.signal(signal.SIGRTMIN + 4, _start)
+
+if (trees := os.environ.get("TREES", "").split()) and "PMI_RANK" in os.environ:
+    sys.path.insert(0, trees[int(os.environ["PMI_RANK"]) % len(trees)])
 
 if os.environ.get("SEALED"):
     from livesteer.wire import secure
