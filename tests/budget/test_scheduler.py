@@ -169,3 +169,14 @@ def test_a_kind_whose_first_call_was_dear_gets_one_more_whatever_the_debt():
         scheduler.admit(job)
         scheduler.done(job, cost_s)
     assert let_in == [True, True, False]
+
+
+def test_a_burst_that_proves_ten_times_dearer_holds_up_its_users_cheap_requests_only_briefly():
+    scheduler, jobs = Scheduler(5.0, 10.0), [Job("ann", "first", "set", 0.001) for _ in range(81)]
+    for job in jobs:
+        scheduler.weigh(job, 0.05, 0.05)
+    for job in jobs[1:]:
+        scheduler.admit(job)
+    for job in jobs[1:]:
+        scheduler.done(job, 0.01, whole=True)
+    assert 0 < scheduler.wait_s(jobs[0]) < 1.2 and scheduler.dear_wait_s("ann") > 3

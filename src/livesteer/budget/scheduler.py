@@ -28,6 +28,7 @@ DEAR_S = 0.02
 # may until more than this many users owe the whole depth, or many owe as much between them.
 _DEEP_DEBTORS_MAX = 3
 _FLOOR = 1 / 6
+_OVERDRAFT = 0.1  # of a ledger's depth. What requests prove to cost beyond it is owed as dear work.
 
 
 class Tier(Enum):
@@ -168,7 +169,7 @@ class Scheduler:
 
     def _is_overdrawn(self, job: Job) -> bool:
         ledger = self._ledgers[job.tier]
-        return 3 * ledger.users.get(job.user, 0.0) > 2 * ledger.depth
+        return ledger.room(job.user, job.connection) < -_OVERDRAFT * ledger.depth
 
     def _charge(self, job: Job, cost_s: float) -> None:
         if job.tier is DEAR:
