@@ -21,7 +21,7 @@ Each row was measured by itself: CPU time on a rank of about 488 patches, after 
 
 The `add` and the `set` include about 0.03 of the gain in the next section. Saltmarsh's `on_edit` was never worth a line of a profile.
 
-The first row is probably most of what the large run saw, since it is 40 ms of a core. In a small run every rank has had its first write within seconds, and medians hide it.
+The first row is 40 ms of a core. In a small run every rank has had its first write within seconds, and medians hide it.
 Among 4,096, most commands are some rank's first for minutes. It showed only as 80 µs a step in a mean, in `experiments.speed.one_of_many`.
 
 ## What every rank pays
@@ -61,6 +61,21 @@ Writes to a few patches gained nothing that showed. `python -m experiments.speed
 | 200 | 100, 100 | 100, 100 | 4.3, 4.4 |
 | 400 | 77, 100 | 100, 90 | 4.9, 4.8 |
 | 2,000 | 17, 24 | 29, 14 | 4.1, 4.1 |
+
+## At full size, the charge did not fall
+
+We expected the first writes to be most of the charge. But with all of this in place, 4,096 ranks were still charged 1.9 to 2.0% for commands, now at steps of 260 ms and on other machines.
+Every rank was traced. These are medians over 38 steps that had 2.3 commands on average:
+
+| CPU time in `apply`, ms | Median | p99 | p99.9 | Most |
+|---|---|---|---|---|
+| A rank | 0.30 | 1.4 | 3.5 | 7.8 |
+| A core of four | 1.25 | | | 10.3 |
+
+Three quarters of the worst core's time was one rank's, and such ranks kept recurring on the same few machines. That is a host taking the processor away, which the CPU clock counts, and not a write.
+Runs of neighbouring ranks, which we take to be the covered ones, spent 2 to 5 ms on one command. That is up to twice what a first write takes here, and was not traced further.
+
+Three of the attempt's first steps with commands held every rank for 19 to 99 ms, and no later one did. That fits the votes on the first command of each kind.
 
 ## Not kept
 
