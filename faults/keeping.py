@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from bench.record import Logged
 from bench.workload import Grid
 
 _ALARM_STEPS = 150  # between the alarms' limits, so that they fire in different jobs
@@ -27,10 +28,16 @@ class Keeping:
             "lifetime": run["water"].track("lifetime", "age >= 0", how="duration", shape=(16, 16)),
             **{name: run.alarm(name, "water", "probe", ages, above=it) for name, it in self._limits.items()},
         }
-        self.indices = [it.index for it in tickets.values()]
+        self._indices = [it.index for it in tickets.values()]
+        self._fired: list[str] = []
         self.summary = ""
         self._first = {name: it.wait().step for name, it in tickets.items()}
         self._shown: dict[int, list[float]] = {}
+
+    def own(self, history: list[Logged]) -> list[int]:
+        """The indices of its orders, and of one firing of each alarm that has fired."""
+        firings = {it.args.get("alarm"): it.index for it in history}
+        return [*self._indices, *(firings[name] for name in self._fired)]
 
     def _changed_speeds(self, run: Any) -> dict[int, list[float]]:
         """The speeds that were shown after an earlier job, and are not the same now."""
@@ -60,6 +67,5 @@ class Keeping:
         for name, limit in self._limits.items():
             if alarms[name].step != (limit + 1 if limit < last_step else None) or alarms[name].steps_missed:
                 yield f"by step {last_step} the alarm for ages above {limit} is {alarms[name]}"
-        fired = [it.index for it in alarms.values() if it.fired]
-        self.indices += [index for index in fired if index not in self.indices]
-        self.summary = f"{len(ages.steps)} steps recorded and tracked up to {last_step}; {len(fired)} alarms fired"
+        self._fired = [name for name, it in alarms.items() if it.fired]
+        self.summary = f"{len(ages.steps)} steps recorded and tracked up to {last_step}; {len(self._fired)} alarms fired"

@@ -267,7 +267,6 @@ def live(top: Path, shm: Path, setting: Setting, moves: int, only: tuple[str, ..
             if not number:
                 with week.connect(timeout=RECOVERY_S) as run:
                     keeping = Keeping(run, week.trial.grid)
-                week.trial.own = keeping.indices
                 load.enter_context(week.loaded())
             time.sleep(2 * CALM_S)
             for trouble in troubles:
@@ -279,6 +278,7 @@ def live(top: Path, shm: Path, setting: Setting, moves: int, only: tuple[str, ..
             week.trial.violations += found
             print(keeping.summary, *found, sep="\n", flush=True)
     week.trial.history = week.history()
+    week.trial.own = keeping.own(week.trial.history)
     week.back_up_and_leave(is_live=False)
     trial = week.trial
     trial.stalls = stalls(top / "steps")

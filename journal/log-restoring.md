@@ -24,7 +24,7 @@ The hope was to delete most of the code that repairs etcd. None of it could go w
 
 | Code | What would be lost |
 |---|---|
-| Witnesses, pairs and arbiters, about 330 lines | Where hosts have their own copies of the run's folder, a restart beside a lost member would need a person |
+| Witnesses, pairs and arbiters, about 330 lines | A restart beside a lost member would need a person |
 | Marking a disk's last entries committed, in a scratch copy | The last acked record: [1 trial in 6](log-members.md). Reading stopped disks for a backup needs it too |
 
 Three ways to do without etcd's private format were weighed on paper only. Acking after a second commit adds a sync to every ack.

@@ -20,6 +20,19 @@ The first versions of new files were not reviewed. Where a limit or a workload h
 
 The first three need a change to when clients move, which was not small enough to make in a review.
 
+Another model, which also changed the product, has since done this:
+
+| Test | Now |
+|---|---|
+| False alarms | Left. Its old form demands a return to a gateway that pauses every second |
+| A distant gateway | Back to 2 moves. A client that finds its gateway slow now asks the others from the top of its order |
+| All equally slow | Back to none for gateways: a silence must be four times the other's round trip. For stations, one query is overdue at the onset, so 2 moves are allowed in the first 10 s and none later |
+| Two steps behind | A new case holds spaced frames to 100 ms |
+| `faults/checks.py` | `ended` is excused only from a stop until the run is well again. The 1 s was not put back |
+| `faults/clients.py` | Every other scatter is of the default kind, on the cells' edges |
+| The ledger's verdict | The last attempt is never excused |
+| The log's members | All run with the defaults, and bug 466 has its expected failure. The case of a third that has just fallen silent ends the others, where it killed them: [only that can be made safe](log-absent-member.md#seals) with no wait in each ack |
+
 ## Eased, and then restored
 
 | Test | What had been eased | Restored by |
