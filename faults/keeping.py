@@ -68,4 +68,6 @@ class Keeping:
             if alarms[name].step != (limit + 1 if limit < last_step else None) or alarms[name].steps_missed:
                 yield f"by step {last_step} the alarm for ages above {limit} is {alarms[name]}"
         self._fired = [name for name, it in alarms.items() if it.fired]
-        self.summary = f"{len(ages.steps)} steps recorded and tracked up to {last_step}; {len(self._fired)} alarms fired"
+        self.summary = (
+            f"{len(ages.steps)} steps recorded and tracked up to {last_step}; {len(self._fired)} alarms fired"
+        )

@@ -36,6 +36,16 @@ Opening used to decode every record. A snapshot now has a checksum of them all, 
 The snapshot also lists the entries that name arrays, for which each gateway used to read the whole log again. These changes were not timed apart.
 
 **Three members miss the 15 s.** About 16 s pass while each reads its disk. One alone took 9.3 s: 0.7 to copy it, 1.2 to start etcd, and 7.4 to read it. Separate machines have not been timed.
-etcd hashes the same database in 0.05 s, so comparing members' hashes is the next thing to try.
+
+A second try, on a host with a load of 35 to 50, made one member's read quicker, but not the start of three on three cores:
+
+| Change | One member reads its disk, s |
+|---|---|
+| None: 16 packs a request | 7.9 |
+| A pack ends with its records' tags and a checksum, so it isn't unpacked; 32 packs a request. Timed under uvloop, unlike the row above | 4.8 |
+| Four requests at once | 4.0 |
+
+Cold starts took 19.9 s with the first change, and 21.2 and 19.4 s with both; one at a load of 66 took 36.9 s. I had blamed Python's unpacking, but etcd spends 3.4 CPU s on each member's JSON, and three members share the cores.
+`GOGC=800` gained nothing clear. etcd hashes its database in 0.05 s, but stopped members' revisions differ. Only the founder's disk needs reading whole, which would save two thirds here, and nothing on separate machines.
 
 The first restore onto etcd was unfinished after 170 s. All three gateways loaded the backup at once, and none loaded its snapshot.

@@ -53,7 +53,17 @@ A packet relay between network namespaces gave loss and a rate limit. Calm p99 w
 In one run at 1 Mbit/s, 22% of the first 7 s of replies were incomplete, and said so. Two trials of the earlier code had none. The cause was not traced.
 
 Loss delays a few messages by 200 ms or more and leaves the rest alone, so a figure that ignores single stalls ignores it too.
-The next thing to try is the kernel's count of retransmissions, from `TCP_INFO`.
+So a parent now reads the kernel's count of retransmissions, less the needless ones, and a link that loses over 2% counts as adding 200 ms. One run of each, with the budget lifted:
+
+| p99 in ms, from 7 s on | Calm | A gateway's link loses 20% | Then a station's loses 5% |
+|---|---|---|---|
+| Each connection has its own count | 160; 18 | 856; 479 to 682. Named after 5.6 and 4.1 s | 176. Named after 2.5 s |
+| The count outlives connections | 16 | 22 to 26. Named after 2.6 s | 16 to 20. Named after 3.4 s |
+
+Loss breaks connections, and each new one had looked sound. The price is that a healed link stays named until it has carried a few hundred packets, and an agent that only tries it now and then may stay away for many minutes.
+Two sound nodes were named too, while the gateway still was. A station's link at 1 Mbit/s still missed in the one run, before that last change: p99 was 2.2 to 3.1 s, and it was named after 14 s.
+
+The ranks answer for 10 s once queries keep coming too late for frames. That outlasted a slow station that had been left, and lapsed every 10 s behind one that couldn't be. Now only the late nodes are told, and each holds it until its way up changes or is quick.
 
 Waits for halos count as work, since the library can't see them. A client that only subscribes seldom has a request waiting, so it seldom times its gateway.
 

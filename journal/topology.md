@@ -60,6 +60,14 @@ The first of three soaks had the 34 violations above. The same seed and a new on
 After the first soak, `tend` stopped waiting 2 s for news of other nodes once it had already waited 5 s for one.
 About a quarter of all queries failed, since the load goes on while the run is down, and 2 to 3% were refused as overloaded. The soak doesn't measure added step time.
 
+### With records, a track and alarms
+
+Seed 258264, at f62c1e4e, kept two records at every step, a track and three alarms through the same troubles and 14 moves. After each of the 15 jobs, no step was lacking, lost, changed or counted twice: 1,233 in all. Two alarms fired, each once and at the right step.
+All 99,391 whole replies equalled a replay. The checker flagged the two firings as entries that no client had sent. That was its own mistake, and the mended check passes on the same record.
+
+The host was busier. Service was back within 0.92 s of losing a station or one of three gateways, though four replies were stale just after the station's loss. Replacing a live lone gateway took 2.7 s, which misses the 2 s.
+The next step came 7.4 s after a rank was killed, and 10.1 to 15.5 s after a node was lost or cut off, with the solver's start.
+
 ## Left
 
 A frozen lone gateway that holds a working lock keeps its successor out, and a dead one does until the file system drops the lock. Browsers and HTTP clients don't follow a move.

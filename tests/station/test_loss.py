@@ -6,11 +6,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from livesteer.tree.delays import _SPAN_S, _TCP_INFO, Lasting, Loss
+from livesteer.tree.delays import _SPAN_S, _TCP_INFO, Lasting, Loss, Stamper
 
 
 def link_over(stream):
-    return SimpleNamespace(transport=SimpleNamespace(get_extra_info=lambda _: stream), sent_bytes=0)
+    return SimpleNamespace(transport=SimpleNamespace(get_extra_info=lambda _: stream), sent_bytes=0, heard_at=0.0)
 
 
 def slow_spans(spans, segment_bytes=200):
@@ -43,6 +43,14 @@ def test_an_outage_rare_losses_needless_resends_and_a_full_link_are_not(segments
     assert not any(slow_spans(lossy(Random(1), 0.003, segments, 100)))
     assert not any(slow_spans([(segments // 5, segments, segments // 5)] * 50))
     assert not any(slow_spans([(segments // 5, segments, 0)] * 50, segment_bytes=1 << 20))
+
+
+def test_a_childs_next_link_starts_as_lossy_as_its_last():
+    old, new = (link_over(SimpleNamespace(getsockopt=lambda *_, n=n: _TCP_INFO.pack(n, 5 * n, 0))) for n in (40, 0))
+    loss = Loss(old)
+    assert loss.delay_s(0.0)
+    (stamper := Stamper(new, float)).go_on_from(loss)
+    assert stamper.trip.value == stamper.loss.delay_s(1.0) > 0
 
 
 def test_the_kernels_figures_are_read():

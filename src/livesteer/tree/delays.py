@@ -32,9 +32,9 @@ class Lasting:
 
     __slots__ = ("_ends_at", "_samples", "_spans", "_traffic", "value")
 
-    def __init__(self) -> None:
-        self.value = 0.0
-        self._spans = deque([0.0] * _SPANS, _SPANS)
+    def __init__(self, value: float = 0.0) -> None:
+        self.value = value
+        self._spans = deque([value] * _SPANS, _SPANS)
         self._samples: list[float] = []
         self._ends_at = 0.0
         self._traffic = 0
@@ -66,6 +66,10 @@ class Loss:
                 self._add(*_TCP_INFO.unpack(stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)))
         return _RESEND_S * (self._share > _LOSSY)
 
+    def follow(self, link: Link) -> None:
+        """Loss breaks links, and the next one takes the same path."""
+        self._link, self._before = link, (0, 0, 0)
+
     def _add(self, resent: int, segments: int, needless: int) -> None:
         before, self._before = self._before, (resent - needless, segments, self._link.sent_bytes)
         lost, sent, size = (now - then for now, then in zip(self._before, before, strict=True))
@@ -81,13 +85,18 @@ class Stamper:
         self.trip, self.work = Lasting(), Lasting()
         self.cell = tree.Cell()
         self._link, self._lag_s = link, lag_s
-        self._loss = Loss(link)
+        self.loss = Loss(link)
         link.rider = self._stamp
         link.rider_at = link.heard_at + STAMP_S
 
+    def go_on_from(self, loss: Loss) -> None:
+        """`loss` is that of the same child's earlier links."""
+        loss.follow(self._link)
+        self.loss, self.trip = loss, Lasting(loss.delay_s(self._link.heard_at))
+
     def take(self, timings: tree.Timings) -> None:
         link = self._link
-        trip_s = link.heard_at - timings.stamp + self._loss.delay_s(link.heard_at)
+        trip_s = link.heard_at - timings.stamp + self.loss.delay_s(link.heard_at)
         self.trip.add(link.heard_at, trip_s, link.received_bytes + link.sent_bytes)
         self.work.add(link.heard_at, timings.work_s)
         self.cell = timings.cell or self.cell
