@@ -83,3 +83,31 @@ A first start had steps of 1,126 ms, which is longer than the target allows. It 
 
 The timetable, wariness, the controller, small commands and empty nodes have each been changed since, and checked only in models and on one node.
 Together, do they serve the load within the 5% and two steps at 4,096 ranks? And how many streams can a gather run before others' replies go stale? Wide is the cheaper cluster that can say.
+
+## Wide at 94cb5d60
+
+The same layout, on other hosts. About ten of them kept losing their processors for 5 to 40 ms.
+
+**At the default budget it served 10.6%.** Status read 4.8% at 42 queries a second. So I started it again with a budget of 9%, and traced all 4,096 ranks for 100 steps.
+
+| Budget 9% | Mean step, ms | Served, % | Median; p99 of those served, ms | Ack p99 | Status, % |
+|---|---|---|---|---|---|
+| 30 s, mostly traced | 292 | 100 | 284; 798 | 75 | 7.0 |
+| Among seven faults | 420 | 98.3 | 465; 3,744 | 319 | 9.0 |
+
+- **The timetable now works.** 77% of queries caught their first boundary, and 8% of those that came 150 to 200 ms before it missed. The wait for that boundary alone had a p99 of 517 ms, and the links then took 219.
+- **The sensor was the regression.** The median core spent 2.7 ms of a step in the library, and the core that ended the step about 5. The sensor read about 20, since it had just been changed to count
+  the longest calls of any rank, and among 1,024 cores some host always stalls inside a call. Nothing smaller than Wide had shown that.
+- Killing or freezing a gateway, and killing a station, cost no request. A frozen station still cost 144 refusals, and its slowest query took 4.6 s, with the budget used up.
+
+The gather's streams were set by hand for 12 s each, beside the load:
+
+| Streams | Gather, MB/s | Stale replies, of about 4,800 |
+|---|---|---|
+| 6 | 80 to 120 | 52 |
+| 12 | 214 to 235 | 124 |
+| 24 | 203 to 218 | 515 |
+| As the client chose, allowing pings 30 ms more: 16 to 20 | 239 to 255 | 249 |
+| Allowing 10 ms: it fell from 24 to 11 in the first half | 261 in the second half | 151, then 20 |
+
+So the allowance is now 10 ms. The gather and the forty clients share one machine's link here, and no number of streams left every reply fresh.

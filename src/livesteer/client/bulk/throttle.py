@@ -18,7 +18,7 @@ from livesteer.wire import bulk
 STREAMS_MAX = 128
 _PER_GATEWAY, _LEAST = 4, 2
 _SLOWER, _SLACK_S = 1.6, 0.003
-_SHARED_SLACK_S = 0.03  # A ping is three round trips, and queries of such a run usually wait for a step anyway.
+_SHARED_SLACK_S = 0.01  # A ping is three round trips. More streams than this allows only make replies stale.
 _BASE_PROBES = 3
 _HELD, _FADING = 0.5, 0.98  # of the best rate: below which streams count as held; what is left after an observation
 
