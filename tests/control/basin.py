@@ -45,7 +45,12 @@ while not last:
     steering.publish(step, now)
     if "marks" in options:
         (home / f"reached{step}").touch()
-    if "savers" in options and comm.allreduce((home / "save").exists(), MPI.LAND) and step % 50 == 0:
+    saves = "savers" in options and comm.allreduce((home / "save").exists(), MPI.LAND)
+    if saves and options.get("first_together"):
+        wait_s, orders.SAVERS_WAIT_S, options["first_together"] = orders.SAVERS_WAIT_S, 600, False
+        steering.checkpoint()
+        orders.SAVERS_WAIT_S = wait_s
+    if saves and step % 50 == 0:
         state = steering.checkpoint() if comm.rank in options["savers"] else None
         if comm.rank == options["savers"][0]:
             (home / f"saved{step}").write_bytes(pickle.dumps((step, level[0, 0], state)))

@@ -13,9 +13,12 @@ from tests.support import wait_until
 from tests.system.support import LIVESTEER
 
 
-@pytest.mark.parametrize("savers", [[0], [1], [0, 1]])
-def test_it_never_ends_the_run_and_is_saved_if_all_ranks_save(tmp_path, savers):
-    with cluster_of(tmp_path, savers=savers) as cluster, cluster.connect(timeout=60) as run:
+@pytest.mark.parametrize(("savers", "first_together"), [([0], False), ([1], False), ([0, 1], False), ([0], True)])
+def test_it_never_ends_the_run_and_is_saved_if_all_ranks_save(tmp_path, savers, first_together):
+    with (
+        cluster_of(tmp_path, savers=savers, first_together=first_together) as cluster,
+        cluster.connect(timeout=60) as run,
+    ):
         run.set_budget(1.0)
         wait_until(lambda: (run.status().step or 0) > 300)
         first = run["water"].track("low", "level", how="min", shape=(4, 4)).wait().step

@@ -17,6 +17,7 @@ from livesteer.rank.tracks import Tracks
 _ALONE = "alone"  # marks a checkpoint that the ranks did not take together
 _COMPARE_STEPS = 64
 SAVERS_WAIT_S = 10.0
+_PATIENCE = 6  # times as long for ranks that have saved together before, and so are more likely to be late than absent
 
 DUTIES: list[type[Duty]] = [Recording, Tracks]
 
@@ -33,7 +34,8 @@ class Duties:
         self._comm = comm
         self._saves = 0
         self._saves_alone = _ALONE in saved  # The solver has been seen to take checkpoints on only some ranks.
-        self._knows_savers = self._saves_alone or not hasattr(comm, "post_message")  # or has no way to find out
+        self._can_ask = hasattr(comm, "post_message")  # whether all have come; never again once they haven't
+        self._have_met = False
         self._came_alone = False  # Unlike those, this may differ between ranks.
         self._last_saved: dict[str, bytes] | None = None  # once the run has ended
         self.follow()
@@ -50,10 +52,10 @@ class Duties:
         return self._last_saved is None and not self._saves_alone and any([it.saves_together for it in self._all])
 
     def find_savers(self, step: int) -> None:
-        """Before a checkpoint. The solver may take its first on only some ranks, which must not wait for ever."""
-        if self.saves_together and not self._knows_savers:
-            self._knows_savers = have_all_come(self._comm, step, SAVERS_WAIT_S)
-            self._came_alone = not self._knows_savers
+        """Before a checkpoint. The solver may take any on only some ranks, which must not wait for ever."""
+        if self.saves_together and self._can_ask:
+            self._have_met = have_all_come(self._comm, step, SAVERS_WAIT_S * (_PATIENCE if self._have_met else 1))
+            self._came_alone = not self._have_met
 
     def follow(self) -> None:
         """Call it when the orders may have changed."""
@@ -101,13 +103,14 @@ class Duties:
 
     def _doubts_savers(self) -> bool:
         """A resumed solver that had saved alone may have been mended."""
-        return self._saves_alone or (self._would_meet and not self._knows_savers)
+        return self._saves_alone or (self._would_meet and self._can_ask)
 
     def _compare_saves(self) -> None:
-        self._comm.minimum(saves := np.array([self._saves, -self._saves], float))
+        self._comm.minimum(saves := np.array([self._saves, -self._saves, -self._came_alone], float))
         if saves[1]:
             self._saves_alone = bool(saves[0] != -saves[1])
-            self._knows_savers = True
+            self._can_ask = self._can_ask and not saves[2]
+            self._have_met = not self._saves_alone
             self._came_alone = False
 
     def _save(self, duties: list[Duty], step: int) -> dict[str, bytes]:
