@@ -34,6 +34,20 @@ Ticks in `/proc/stat` are too coarse to tell it from the solver's traffic, by ou
 Two things remain unseen. A reduction with the ballot's words takes about 0.05 ms longer than the solver's own, and 4 ms longer where 16 spinning ranks had to share their cores with other programs.
 And on Desk, 4,000 queries a second added 8.1 ± 0.9% to a tuned run whose status was 4.6. That load [slows a run that it never touches](bench-neighbour.md) by as much, but the control was not repeated.
 
+## Stalls among a thousand cores
+
+On 128 machines that rule read 7% and served 11%. About ten hosts lost a core for 5 to 40 ms at random. One of them was nearly always last, and its longest call, 14 ms, was such a stall.
+The median core paid 3 ms, and the last core 7. Whether neighbours inherit those stalls could not be told from the trace, so that run's truth is unknown. Readings, in ms a step:
+
+| Rule | That trace | Modelled stalls: truth 5.7 | A moving hot spot: 3.7 | Rare large bursts: 3.0 | Lockstep's trace: 4.4 |
+|---|---|---|---|---|---|
+| As above | 16.4 | 21.9 | 4.3 | 3.4 | 4.3 |
+| Only what made the last rank last | 5.5 | 5.7 | 0.3 | 0.3 | 3.1 |
+| Usual calls for the node; a rank's own, less twice its wait | 10.0 | 11.0 | 2.9 | 2.5 | 4.3 |
+| **Usual calls, unless they pass twice the node's usual slack** | 8.4 | 6.2 | 4.3 | 3.0 | 4.3 |
+
+A single sick host that is always last has no slack, so its stalls still count in full.
+
 ## Solvers with no reduction
 
 | Cause | Evidence | Change |

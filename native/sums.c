@@ -5,7 +5,9 @@
 #define ROW_WORDS 8
 #define CORES 512
 enum { RANKS, AGENT };
-enum { ELSEWHERE, LEFT_AT = 5, LONGEST_CALLS };
+enum { ELSEWHERE, LEFT_AT = 5, LONGEST_CALLS, LAST_BUSY };
+#define USUAL_BALLOTS 16
+#define DELAYS_MAX 32 /* A longer wait may be a pause, which says nothing of the next steps. */
 enum { COMMANDS = 1, OWN_KINDS = 6 };
 
 static int read_clock(Sums *it, PyObject *name, double *reading) {
@@ -60,8 +62,12 @@ int sums_cast(Sums *it, double now, double times[TIMES]) {
     it->period_s += now - it->cast_at;
     times[SINCE] = (now - it->cast_at) * it->first; /* one rank's times add up to the clock */
     times[BUSY] = it->busy_s = now - it->busy_from;
-    times[IN_CALLS] = own_s + it->felt * mates_s + elsewhere_s;
-    times[TAKEN] = excess(times[IN_CALLS] + it->felt * agent_s, it->lead_s);
+    table[LAST_BUSY] = it->busy_s;
+    double calls_s = own_s + it->felt * mates_s + elsewhere_s, taken_s = calls_s + it->felt * agent_s;
+    times[UNSTEERED] = times[BUSY] - taken_s;
+    times[IN_CALLS] = fmin(calls_s, fmax(it->usual_calls_s, calls_s - 2 * it->usual_slack_s));
+    it->usual_calls_s += (calls_s - it->usual_calls_s) / USUAL_BALLOTS;
+    times[TAKEN] = excess(taken_s, it->lead_s);
     it->lead_s = 0;
     table[LONGEST_CALLS] = fmax(table[LONGEST_CALLS], times[IN_CALLS]);
     times[BUSY_AND_AGENT] = times[BUSY] + it->felt * agent_s;
@@ -89,7 +95,12 @@ int sums_count(Sums *it, const double times[TIMES]) {
     it->ballots++;
     it->elapsed_s += times[SINCE];
     double by_agents_s = times[BUSY_AND_AGENT] - times[BUSY]; /* so much of any wait is no slack */
-    it->delay_s += by_agents_s + fmin(times[IN_CALLS], by_agents_s + times[BUSY_AND_CALLS] - times[BUSY]);
+    double by_calls_s = fmin(times[IN_CALLS], by_agents_s + times[BUSY_AND_CALLS] - times[BUSY]);
+    double delay_s = fmax(by_agents_s + by_calls_s, times[BUSY] - times[UNSTEERED]);
+    it->delay_s += delay_s;
+    /* Twice the delay comes off, so that a low reading can't make the slack that would keep it low. */
+    double slack_s = fmin(times[BUSY] - table[LAST_BUSY], DELAYS_MAX * delay_s) - 2 * delay_s;
+    it->usual_slack_s += (slack_s - it->usual_slack_s) / USUAL_BALLOTS;
     it->most_s += times[TAKEN];
     double used_s = excess(own_row(it, table)[AGENT], it->seen.agent_s), idle_s = excess(times[BUSY], it->busy_s);
     it->seen.agent_s += used_s < idle_s ? used_s : idle_s;
@@ -139,12 +150,13 @@ static PyObject *add_quick(Sums *it, PyObject *given) {
 static PyObject *cast(Sums *it, PyObject *args) {
     double now, times[TIMES];
     if (!PyArg_ParseTuple(args, "d", &now) || sums_cast(it, now, times)) return NULL;
-    return Py_BuildValue("dddddd", times[0], times[1], times[2], times[3], times[4], times[5]);
+    return Py_BuildValue("ddddddd", times[0], times[1], times[2], times[3], times[4], times[5], times[6]);
 }
 
 static PyObject *count(Sums *it, PyObject *args) {
     double times[TIMES];
-    if (!PyArg_ParseTuple(args, "dddddd", times, times + 1, times + 2, times + 3, times + 4, times + 5)) return NULL;
+    if (!PyArg_ParseTuple(args, "ddddddd", times, times + 1, times + 2, times + 3, times + 4, times + 5, times + 6))
+        return NULL;
     return sums_leave(it) || sums_count(it, times) ? NULL : Py_NewRef(Py_None);
 }
 

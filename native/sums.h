@@ -15,6 +15,7 @@ typedef struct {
     double began_s, began_cpu_s, waited_s, spun_s, aside_until; /* of the call that is being timed */
     double quick_s, cpu_s, blocked_s;                           /* since the last ballot */
     double cast_at, left_at, busy_from, busy_s, lead_s;         /* of that ballot */
+    double usual_calls_s, usual_slack_s; /* of this rank, and of its whole node */
     long core;
     Totals seen;
     double period_s, upkeep_s, mates_s, agent_s, elsewhere_s, slack_s, commanded_s, drift_s; /* in this period */
@@ -23,7 +24,7 @@ typedef struct {
 } Sums;
 
 /* What a ballot finds the greatest of. Less BUSY, the last two are the most that was taken beyond a remaining wait. */
-enum { SINCE, BUSY, TAKEN, IN_CALLS, BUSY_AND_AGENT, BUSY_AND_CALLS, TIMES };
+enum { SINCE, BUSY, TAKEN, UNSTEERED, IN_CALLS, BUSY_AND_AGENT, BUSY_AND_CALLS, TIMES };
 
 extern PyTypeObject sums_type;
 

@@ -129,6 +129,62 @@ def test_delays_are_never_read_low_where_halos_pass_them_on_within_nodes(monkeyp
     assert lost - 1e-6 < sum(measure(monkeypatch, ranks)) < calls.max() + agent.max() + 1e-6
 
 
+def read_steps(monkeypatch, calls: np.ndarray, busy: np.ndarray) -> float:
+    """The mean loss over the second half. Both are milliseconds, by step, node and core."""
+    _, nodes, each = calls.shape
+    now, core, sensors = 1.0, 0, {}
+    monkeypatch.setattr(clock, "now_s", lambda: now)
+    monkeypatch.setattr(clock, "core", lambda: core)
+    for node, core in np.ndindex(nodes, each):
+        sensors[node, core] = Sensor(len(sensors))
+        sensors[node, core].table = sensors[node, 0].table
+    lost = []
+    for in_calls, took in zip(calls * MS, busy * MS, strict=True):
+        votes = []
+        for node, core in sorted(sensors, key=took.__getitem__):
+            sensors[node, core].add(ANSWERS, in_calls[node, core])
+            votes.append(sensors[node, core].cast(now + took[node, core]))
+        now += took.max() + MS
+        most = np.max(votes, axis=0).tolist()
+        for sensor in sensors.values():
+            sensor.count(*most)
+        lost.append(sensor._delay_s / MS)
+    return np.diff(lost)[len(lost) // 2 :].mean()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_stalls_of_a_few_hosts_among_a_thousand_cores_are_not_charged_to_steering(monkeypatch, seed):
+    draw, shape = np.random.default_rng(seed), (200, 128, 8)
+
+    def with_stalls(work_ms: float) -> np.ndarray:
+        stalls = draw.poisson(work_ms / 50 * (np.arange(128)[:, None] < 10), shape)
+        return work_ms + draw.gamma(stalls, 20)
+
+    calls, solver = with_stalls(3), with_stalls(120)
+    lost = ((solver + calls).max(axis=(1, 2)) - solver.max(axis=(1, 2)))[100:].mean()
+    assert 0.9 * lost < read_steps(monkeypatch, calls, solver + calls) < 1.5 * lost
+
+
+@pytest.mark.parametrize(("burst_ms", "share", "noise_ms"), [(4, 1, 0.5), (15, 0.3, 2), (15, 0.5, 5), (40, 0.1, 5)])
+def test_bursts_on_random_ranks_of_noisy_nodes_are_not_taken_for_stalls(monkeypatch, burst_ms, share, noise_ms):
+    draw, calls = np.random.default_rng(0), np.full((400, 16, 8), 0.3)
+    calls[np.arange(400), draw.integers(16, size=400), draw.integers(8, size=400)] += burst_ms * (
+        draw.random(400) < share
+    )
+    solver = draw.normal(100, noise_ms, calls.shape)
+    busy = solver + calls.max(axis=2, keepdims=True)
+    lost = (busy.max(axis=(1, 2)) - solver.max(axis=(1, 2)))[200:].mean()
+    assert read_steps(monkeypatch, calls, busy) > 0.85 * lost
+
+
+def test_a_pause_of_one_node_does_not_hide_the_delays_that_follow_it(monkeypatch):
+    calls = np.zeros((60, 8, 4))
+    calls[np.arange(60), np.arange(60) % 8, 0] = 5
+    busy = 100 + calls.max(axis=2, keepdims=True) + np.arange(4) / 100
+    busy[10, 0] += 60_000
+    assert read_steps(monkeypatch, calls, busy) == pytest.approx(5)
+
+
 def test_the_real_clocks_count_a_sleep_as_held_and_leave_no_descriptor_behind_a_thread():
     def read():
         before = clock.held_s(), clock.cpu_s()

@@ -11,7 +11,7 @@ RANKS, AGENT = range(2)
 # The first row is the node's. It has the agent's time that slows the ranks although it is on none of their cores, and
 # all of the agent's time once more, by what it was for: quick queries, slow views, transfers, and reports and staging.
 ELSEWHERE, QUERIES, VIEWS, TRANSFERS, REPORTS = range(5)
-# native/sums.c adds when the first rank left the last reduction, and the longest that any has been in calls since.
+# native/sums.c adds when the first rank left the last reduction, the longest calls since, and the last rank's step.
 
 _ROW_WORDS = 8  # a cache line
 _CORES = 512

@@ -12,6 +12,9 @@ waits in the reduction comes off its agent's, and only that for which its whole 
 reduction there is no such wait. The most that was taken from any rank then counts, unless that rank is ahead of the
 last by several times as much.
 
+Where machines are noisy, the last node is often one that has stalled, in a call as likely as anywhere. So on a node
+that usually waits long, a call that is longer than usual counts only as far as it has made its own rank the last.
+
 Once a period they also vote what the time went on, which only divides that total.
 """
 
