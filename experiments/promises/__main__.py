@@ -35,9 +35,9 @@ from livesteer.launch.system import ONE_THREAD
 Habits = Callable[[Client], list[Any]]
 CROWD: list[Habits] = [lambda it: [it.steer(), it.follow(1), it.follow(3), *(it.ask(0.04) for _ in range(3))]] * 3
 CROWD += [lambda it: [it.ask(0.5, LARGE), it.follow(2, MIDDLE)], lambda it: [it.follow_slowly_by_http()]]
-CROWD += [lambda it: [it.read_past()]]
+CROWD += [lambda it: [it.read_past()], lambda it: [it.overload()]]
 SLOW: list[Habits] = [lambda it: [it.read_slowly(), it.follow(2, MIDDLE), it.steer()]]
-FAULTS_S, CALM_S, ALARMS_MIN = 175.0, 0.7, 2
+FAULTS_S, CALM_S, ALARMS_MIN = 165.0, 0.7, 2
 
 
 async def crowd(habits: list[Habits], record: Record, connection: Path, seed: int, over: threading.Event) -> None:
@@ -144,6 +144,7 @@ def report(record: Record, lanes: Counter[str], lane: str, top: Path) -> bool:
         "by HTTP": sum("http" in it for it in replies),
         "large": sum(it["view"] == LARGE for it in replies),
         "partial": sum(bool(it["missing"]) for it in replies),
+        "refused": record.errors["query overloaded"],
         "series": len(record.series),
         "gaps": len(record.series[-1]["gaps"]),
         "tracks": len(record.tracks),
@@ -166,7 +167,9 @@ def report(record: Record, lanes: Counter[str], lane: str, top: Path) -> bool:
 @click.option("--lane", "lanes", type=click.Choice(["boundary", "frames", "both"]), multiple=True)
 @click.option("--lie", is_flag=True, help="One rank shows an old value at every 50th step, which must be found.")
 def main(seed: int, lanes: tuple[str, ...], lie: bool) -> None:
-    """The lane `both` switches every 3 s. A trial that fails leaves its folder."""
+    """The lane `both` switches every 3 s. With every fourth seed the solver has no reduction.
+
+    A trial that fails leaves its folder."""
     if os.getpid() != 1:
         argv = [*APART, sys.executable, "-m", "experiments.promises", f"--seed={seed}", *["--lie"] * lie]
         env, lanes = os.environ | ONE_THREAD, lanes or ("boundary", "frames")

@@ -94,6 +94,17 @@ class Client:
             await self.ask_once(view or self.small_view())
             await asyncio.sleep(self.random.uniform(0, 2 * rest_s))
 
+    async def overload(self) -> None:
+        """Now and then it asks for more than the budget pays for."""
+        while True:
+            await asyncio.sleep(15)
+            async with asyncio.TaskGroup() as group:
+                for _ in range(150):
+                    for _ in range(15):
+                        box = [self.random.randrange(200), self.random.randrange(200), SIDE, SIDE]
+                        group.create_task(self.ask_once(("sum", {"field": "age + load", "region": box})))
+                    await asyncio.sleep(0.02)
+
     async def read_slowly(self) -> None:
         """It asks for 8 MB, and blocks its loop."""
         while True:
@@ -135,7 +146,12 @@ class Client:
     def new_command(self) -> dict[str, Any]:
         x, y = (BLOCK * self.random.randrange(40) for _ in "xy")
         args = {"field": "load", "value": (value := next(self.numbers)), "region": [x, y, x + 192, y + 192]}
-        sent = {"client": self.name, "name": self.random.choice(("add", "add", "set")), "args": args, "seen": self.seen}
+        sent = {
+            "client": self.name,
+            "name": self.random.choice(("add", "pour", "set")),
+            "args": args,
+            "seen": self.seen,
+        }
         self.record.commands[value] = sent
         return sent
 

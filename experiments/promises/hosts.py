@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import shutil
 import signal
 import subprocess
 import sys
@@ -22,14 +23,14 @@ from livesteer.model.cluster import load_cluster
 KINDS = ("kill", "freeze", "cut", "starve", "throttle")
 ROLES = ("gateway", "station", "agent", "log", "rank")
 FAULTS = [(kind, role) for kind in KINDS for role in ROLES if (kind, role) != ("throttle", "log")]  # its gateway's does
-FAULTS += [("freeze", "all"), ("kill", "all")]
+FAULTS += [("freeze", "all"), ("kill", "all"), ("wipe", "log")]
 RECOVERY_S = 30.0
 
 
 class Hosts(Site):
     def __init__(self, top: Path, shm: str, lane: str, seed: int, lies: bool) -> None:
         super().__init__(top)
-        self.lane, self.lies, self.random, self.attempt = lane, lies, Random(seed), 0
+        self.options, self.random, self.attempt = (lane, lies, seed % 4 > 0), Random(seed), 0
         self.env |= {"PYTHONPATH": str(ROOT), "MPIR_CVAR_ENABLE_HEAVY_YIELD": "1", "PYTHONFAULTHANDLER": "1"}
         self.env["LIVESTEER_LANE"] = "" if lane == "frames" else lane
         counts = {"agent": ("c", NODES), "rank": ("r", NODES), "gateway": ("gw", 3), "station": ("st", 2)}
@@ -54,7 +55,7 @@ class Hosts(Site):
     def start_ranks(self) -> None:
         self.attempt += 1
         launcher = [*self.mpiexec, "-hosts", ",".join(self.of["rank"]), "-n", 5 + self.attempt % 2]
-        solver = [sys.executable, "-m", "mpi4py", "-m", "experiments.promises.solver", self.lane, self.lies]
+        solver = [sys.executable, "-m", "mpi4py", "-m", "experiments.promises.solver", *self.options]
         self.job = self.start("", "ranks", [*launcher, *solver])
 
     def inflict(self, kind: str, role: str) -> None:
@@ -65,9 +66,11 @@ class Hosts(Site):
         slots = [it for it in self.roles if role == "all" or it == (role, host)]
         pids = [self.roles[it].pid for it in slots] or [int((self.top / f"pid-{host[1:]}").read_text())]
         victims = [it for top in map(psutil.Process, pids) for it in (top, *top.children(recursive=True))]
-        if kind == "kill":
+        if kind in ("kill", "wipe"):
             family.send(victims, signal.SIGKILL)
             time.sleep(seconds)
+            if kind == "wipe":
+                shutil.rmtree(next(self.disk(host).glob(f"*/log{host[-1]}")))
             for slot in slots:
                 self.start_role(*slot)
             if role == "rank":

@@ -18,17 +18,25 @@ LO = PATCH * np.array([(patch % 4, patch // 4) for patch in range(16)])
 ROWS = CELLS.reshape(4, PATCH, 4, PATCH).swapaxes(1, 2).reshape(16, PATCH, PATCH)
 
 
-def main(lends: bool, lies: bool) -> None:
+def main(lends: bool, lies: bool, agrees: bool) -> None:
     comm, saved = MPI.COMM_WORLD, Path("checkpoint")
     Path(f"pid-{comm.rank}").write_text(str(os.getpid()))
     step, whole, state = pickle.loads(saved.read_bytes()) if saved.exists() else (0, np.zeros_like(ROWS), None)
     steering = livesteer.attach(comm, resume=state, node=f"c{comm.rank % NODES}")
-    steering.vouch_for_writes()
     fields = {"age": livesteer.Field(writable=False), "load": livesteer.Field()}
     grid = steering.mesh("grid", domain=(0, 0, SIDE, SIDE), cells=(SIDE, SIDE), fields=fields)
     arrays: dict[str, np.ndarray] = {}
     for name in fields:
         grid[name] = lambda name=name: arrays[name]
+
+    @grid.command(effects=("poured",))
+    def pour(target, field: str, value: float, region: livesteer.Region) -> None:
+        """As `add`, by the path of Saltmarsh's refine: a vouched handler with a reaction."""
+        y, x = np.divmod(ROWS[mine], SIDE)
+        target.edit(field)[region.contains(x + 0.5, y + 0.5)] += value
+
+    steering.react("poured", lambda: None)
+    steering.vouch_for_writes("grid.pour")
 
     def put(name: str, values: np.ndarray) -> None:
         old, arrays[name] = arrays.get(name), steering.empty(values.shape) if lends else np.empty(values.shape)
@@ -54,7 +62,10 @@ def main(lends: bool, lies: bool) -> None:
             mine = deal()
         put("age", CELLS.size * (step - (lies and comm.rank == 1 and step % 50 == 0)) + ROWS[mine])
         time.sleep(STEP_S - time.time() % STEP_S)  # so that all wake together, and none spins for long
-        going = bool(steering.agree(not Path("stop").exists()))
+        if agrees:
+            going = bool(steering.agree(not Path("stop").exists()))
+        elif step % MOVE_STEPS == 0:
+            going = comm.allreduce(not Path("stop").exists(), MPI.MIN)
         began = time.thread_time()
         steering.apply(step, 0.5 * step, last=not going)
         steering.publish(step, 0.5 * step)
@@ -76,4 +87,4 @@ def collect(comm: MPI.Comm, whole: np.ndarray, mine: np.ndarray, load: np.ndarra
 
 
 if __name__ == "__main__":
-    main(sys.argv[1] == "frames", sys.argv[2] == "True")
+    main(sys.argv[1] == "frames", sys.argv[2] == "True", sys.argv[3] == "True")

@@ -35,7 +35,7 @@ class Verdict:
             self.loads.append(load := self.loads[-1].copy())
             if sent := record.commands.get(entry["value"]):
                 x0, y0, x1, y1 = (it // BLOCK for it in sent["args"]["region"])
-                load[y0:y1, x0:x1] = entry["value"] + load[y0:y1, x0:x1] * (sent["name"] == "add")
+                load[y0:y1, x0:x1] = entry["value"] + load[y0:y1, x0:x1] * (sent["name"] != "set")
 
     def broken(self) -> Broken:
         for part in (self.ranks_hold, self.commands, self.replies, self.subscriptions, self.past, self.pace):
