@@ -166,20 +166,21 @@ def report(record: Record, lanes: Counter[str], lane: str, top: Path) -> bool:
 @click.option("--seed", default=1)
 @click.option("--lane", "lanes", type=click.Choice(["boundary", "frames", "both"]), multiple=True)
 @click.option("--lie", is_flag=True, help="One rank shows an old value at every 50th step, which must be found.")
-def main(seed: int, lanes: tuple[str, ...], lie: bool) -> None:
+@click.option("--shm", hidden=True)
+def main(seed: int, lanes: tuple[str, ...], lie: bool, shm: str) -> None:
     """The lane `both` switches every 3 s. With every fourth seed the solver has no reduction.
 
     A trial that fails leaves its folder."""
     if os.getpid() != 1:
         argv = [*APART, sys.executable, "-m", "experiments.promises", f"--seed={seed}", *["--lie"] * lie]
         env, lanes = os.environ | ONE_THREAD, lanes or ("boundary", "frames")
-        trials = [subprocess.Popen([*argv, f"--lane={it}"], cwd=ROOT, env=env) for it in lanes]
-        sys.exit(any([it.wait() for it in trials]))
+        with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="promises-") as shm:  # Live agents would make it again.
+            trials = [subprocess.Popen([*argv, f"--lane={it}", f"--shm={shm}"], cwd=ROOT, env=env) for it in lanes]
+            sys.exit(any([it.wait() for it in trials]))
     top, deadline = Path(tempfile.mkdtemp(prefix=f"promises-{lanes[0]}-")), time.monotonic() + FAULTS_S
     print(f"Seed {seed}, in {top}", flush=True)
     (top / "couriers").touch()
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as shm:
-        record, seen = asyncio.run(trial(Hosts(top, shm, lanes[0], seed, lie), seed, deadline))
+    record, seen = asyncio.run(trial(Hosts(top, shm, lanes[0], seed, lie), seed, deadline))
     (top / "record.pickle").write_bytes(pickle.dumps(record))
     if report(record, seen, lanes[0], top):
         sys.exit(1)
