@@ -32,7 +32,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 | How are expressions worked out, and how does a GIS get one step? | [expressions](expressions.md), [for-a-gis](for-a-gis.md) |
 | Why is there any C? | [views-native](views-native.md), [compiled-solvers](compiled-solvers.md) |
 | How do we know that the promises hold? | [simulator](simulator.md), [generated-programs](generated-programs.md), [faults-check](faults-check.md), [faults-abacus](faults-abacus.md), [promises-and-the-manual](promises-and-the-manual.md) |
-| What happens at full size? | [scale](scale.md), [boundary-burst](boundary-burst.md), [bursts-after-long-steps](bursts-after-long-steps.md), [full-size](full-size.md), [wide-and-full](wide-and-full.md) |
+| What happens at full size? | [scale](scale.md), [boundary-burst](boundary-burst.md), [bursts-after-long-steps](bursts-after-long-steps.md), [full-size](full-size.md), [wide-and-full](wide-and-full.md), [one-node-of-many](one-node-of-many.md) |
 | What does steering cost on one machine? | [desk-results](desk-results.md) |
 
 ## Frames and the boundary

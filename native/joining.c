@@ -68,7 +68,8 @@ static int condense(const Span *bodies, size_t count, Output *out, Loans *loans,
     if (!status && tallies) status = output_add(out, &tally, sizeof tally);
     size_t listed = rows.size / sizeof *lists;
     bool merges = listed > 1 && (is_last || !are_within_limit(lists, listed));
-    for (size_t at = 0; !status && !merges && at < listed; at++) status = output_add(out, lists[at].data, lists[at].size);
+    for (size_t at = 0; !status && !merges && at < listed; at++)
+        status = output_add(out, lists[at].data, lists[at].size);
     if (!status && merges) status = merge_rows(lists, listed, out);
     if (!status && records.size) status = merge_records((Span *)records.data, records.size / sizeof(Span), out);
     Py_XDECREF(records.owner);
