@@ -86,6 +86,8 @@ So the margin for each ballot fell from 0.15 ms to 0.02, the rate rises while qu
 Pairs [had lost before](measured-budget.md#refusing-saves-little), since they double modest users' waits beside a flood. Ending them after 3 s of shortage, or at a deep debt, halved the service of a load that was just beyond them, with no way back.
 Only gateways know whether there is a modest user to protect, so their batches now say that.
 
+Where the fixed cost alone was 7% of a 260 ms step, pairs still served only 22% in the model, and at 10% the run added 10.2. Going on to every fourth step served 93 and 74% over the first 40 s, adding 4.4.
+
 A gather's pace had a floor, so that slow views could not stop it. With many nodes, each holding up other steps, that floor is several times its part. The two are now measured apart.
 
 Where ranks share cores, the agent chose among them by differences in slack that were noise. Ignoring those, with visits of 0.5 ms, cut its share from 2.6% to 1.9. Shorter visits and half the slack gave 2.2.

@@ -44,6 +44,7 @@ class Costs:
     upkeep_s: float = 4e-5  # of a ballot
     binding_s: float = 3e-5  # whenever the field is asked for
     fetch_s: float = 0.0  # for which that also blocks, as in a copy from an accelerator
+    answering_s: float = 0.0  # at each boundary that has queries, however few
     query_s: float = 2e-5  # An agent takes this for each of its ranks.
     view_s: float = 0.3  # of an agent's thread, for the toy's own view
     wake_s: float = 5e-5  # of an agent, for each message from above
@@ -290,6 +291,7 @@ class CoreWorld(World):
         def answer(board: Any, outbox: Any, asked: list[Any], mark: Any, *args: Any) -> None:
             hot = self.cluster.nodes[int(_drawn(mark[0]) * 127.5) % self.shape.nodes]
             each_s = costs.query_s * (not costs.hot_spot or self._running().host == hot)
+            self._running().compute(costs.answering_s)
             for batches in asked:
                 work_on(batches[3] if batches[3:] else board.questions(*batches)[2], each_s)
                 in_ranks(board, outbox, [batches], mark, *args)

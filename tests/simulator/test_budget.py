@@ -242,3 +242,12 @@ def test_such_a_load_is_all_served_again_after_a_flood():
         queries.forget()
         world.run(5)
     assert queries.served == 1
+
+
+def test_queries_are_not_refused_for_long_where_that_would_save_nothing():
+    with started("ordinary", Costs(answering_s=2e-3, query_s=5e-6)) as world:
+        queries = Stream(Team(world, "team", 10), probe, 150, burst=4)
+        world.run(15)
+        queries.forget()
+        stretch = measure(world, 20)
+    assert queries.served == 1 and stretch.added < BUDGET

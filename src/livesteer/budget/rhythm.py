@@ -30,7 +30,8 @@ _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes te
 _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
-_SAVINGS_LOW, _SAVINGS_FALL_MAX = 0.25, 0.5
+_SAVINGS_LOW = {1: 0.25, 2: -0.25}  # Below these, twice as many steps share a boundary.
+_SAVINGS_FALL_MAX = 0.5
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -49,7 +50,7 @@ class Rhythm:
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.overdrawn = False  # commands have taken far more than their rate
         self._lane = LaneChoice()
-        self._in_pairs = False  # the queries of two steps share a boundary
+        self._shared_steps = 1  # the queries of so many steps share a boundary
         self._savings = 0.0
         self._blocking_owes_s = 0.0  # what the last ballots that blocked have cost
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
@@ -71,7 +72,7 @@ class Rhythm:
         self._follow_steps(reading)
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
-        self._plan_pairs(reading, controller.savings)
+        self._plan_sharing(reading, controller.savings, step_s)
         self._plan_answers(reading, allowance.budget, step_s)
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
@@ -106,26 +107,32 @@ class Rhythm:
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
         if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:
             span = min(span, self.span_steps - (reading.drift < share))
-        if span == 1 and self._in_pairs:
+        if span == 1 and self._shared_steps > 1:
             span = 2
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
 
-    def _plan_pairs(self, reading: Reading, savings: float) -> None:
+    def _plan_sharing(self, reading: Reading, savings: float, step_s: float) -> None:
         """Much of a boundary's cost is the same for one query as for twenty, so refusing half saves little.
 
-        A load that is too much is answered at every other step instead, until its savings are whole again.
+        A load that is too much is answered at every second or fourth step instead, until its savings are whole again.
         But one user's flood must not make modest users wait longer.
         """
         before, self._savings = self._savings, savings
-        # A sudden fall is a flood's, and gateways have yet to say whose.
-        is_low = savings < 1 if self._in_pairs else before - _SAVINGS_FALL_MAX < savings < min(_SAVINGS_LOW, before)
-        self._in_pairs = is_low and not reading.signals.hogged
+        is_short, steps = reading.signals.short, self._shared_steps
+        # A first sudden fall may be a flood's, and gateways have yet to say whose.
+        is_falling = savings < before and (savings > before - _SAVINGS_FALL_MAX or before < 0 or is_short)
+        if reading.signals.hogged:
+            self._shared_steps = 1
+        elif savings >= 1 or steps * step_s >= _SPAN_S_MAX:
+            self._shared_steps = max(steps // 2, 1)
+        elif is_falling and savings < _SAVINGS_LOW.get(steps, -math.inf) and 2 * steps * step_s < _SPAN_S_MAX:
+            self._shared_steps = 2 * steps
 
     def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
         """Fetching the solver's arrays costs the same for one query as for a hundred, so it has a share of its own."""
         share = FOLLOWED_SHARE if reading.signals.followed else FETCHING_SHARE
         fetching_s = min(reading.fetch_s / (share * budget), _SPAN_S_MAX)
-        self.answer_steps = max(math.ceil(fetching_s / step_s), 1 + (self._in_pairs and 2 * step_s < _SPAN_S_MAX))
+        self.answer_steps = max(math.ceil(fetching_s / step_s), self._shared_steps)
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
