@@ -95,6 +95,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [The topology is data: replacing a host while the run goes on](topology.md)
 - [Resuming with nobody awake](restarts.md)
 - [A model's testing of recovery, as an operator](recovery-testing.md)
+- [A model's testing of the upgrade from earlier releases](upgrade-testing.md)
 - [Slow log disks, and a week of commands](log-staying-quick.md)
 - [Starting processes from a warm parent](launch-supervisor.md)
 - [Each rank is signalled once, and no script is read](launch-signals.md)
