@@ -154,6 +154,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [Fifth review: tests that were changed](review-fifth.md)
 - [Sixth review: changed fault tests, the tree's records, and the new budget](review-contracts-and-budget.md)
 - [A check of the new tree and pushed subscriptions](check-of-the-new-tree.md)
+- [A check of the courier, the new budget and the console](check-of-the-courier.md)
 - [Seventh review: fault tests changed for the roofline, scale and recovery](review-roofline-scale-recovery.md)
 - [Eighth review: tests changed for history and solvers](review-history-and-solvers.md)
 - [The last check](last-check.md)

@@ -38,8 +38,9 @@ Clients ask for windows of 2 MB, one blocks its loop with 8 MB on the way, and o
 | 15db042d | 1 | 75 | 998 | 70,776 | 2,746 | None |
 | 15db042d | 4, with no reduction | 73 | 955 | 70,192 | 1,235 | None |
 | de627e7e | 6 | 74 | 926 | 69,655 | 2,914 | None |
+| b0cefcf8 | 1 | 61 | 878 | 58,073 | 3,052 | None |
 
-Only the last three had the overload, the wipe, and a vouched handler with a reaction, which is the path of Saltmarsh's refine.
+Only the last four had the overload, the wipe, and a vouched handler with a reaction, which is the path of Saltmarsh's refine.
 The first had one resume, and its HTTP reader got nothing, since it didn't use TLS. So a trial now fails if it lacks any kind of evidence.
 
 **The checker is itself checked in every trial.** It must name 27 violations that are planted in copies of the record, and did.
@@ -73,6 +74,7 @@ The first three were in `livesteer follow` too.
 ## Left open
 
 - A track took half the budget on top of upkeep, so status rested at 6.4% on triangles that change at every step. Orders now get what upkeep leaves, but keep a floor. That run reads 5.4%, of which upkeep and frames are 4.1.
+- After a resume from step 0, a few readings of a track got `BadRequest`, and did not wait. Its command had probably not been applied again yet; the message was not kept.
 - A forcing file with a line such as `Station,4021` above its headings is refused, and the message names that line.
 - On triangles and stretched grids, a map's last row and column of samples can lie just outside the domain.
 - A profile or discharge that is drawn on a recorded map is of the present. It names its step, and the manual now says so.
