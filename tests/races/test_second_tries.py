@@ -29,6 +29,19 @@ def test_a_query_that_needs_a_pin_gets_one_though_others_keep_asking_the_same(bo
     assert max(it.finished - it.began for it in asked) < 0.5
 
 
+def test_a_second_try_leaves_no_pin_for_which_ranks_would_allocate(boot):
+    world = boot(step_s=0.02)
+    user, pins = timed(world), []
+
+    def is_first(batch):
+        pins.append(batch.pin)
+        return not batch.pin
+
+    with losing(world, is_first):
+        assert answered(world, user.ask("sum")).reply.complete
+    assert any(pins) and not any([any(it.control.pins) for it in world.roles["agent1"].frames.readers])
+
+
 @pytest.mark.parametrize("view", ["census", "sum"])  # one that has been timed, and one that has not
 def test_a_query_waits_for_a_slow_rank_when_a_quick_one_has_written_over_the_last_step(boot, view):
     """As when ranks keep a single frame, if they end a long step at different times."""

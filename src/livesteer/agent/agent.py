@@ -315,7 +315,7 @@ class Agent:
                 self._courier.stage_like(batch, ranks.board)
             return  # its cost is charged with the boundary's
         self._courier.await_look()
-        if batch.pin:
+        if batch.pin and (batch.pin == tree.LEASED or batch.ask or batch.wanted_s):  # The last two may have to queue.
             self.answerer.pin(batch)
         if batch.ask.view in self.answerer.services if batch.ask else not batch.wanted_s:
             try:

@@ -45,6 +45,11 @@ class Answerer:
             for key in filter(None, map(frame.keys.get, batch.covers)):
                 frame.pin(key, lease_s)
 
+    @staticmethod
+    def unpin(batch: tree.Batch, frame: NodeFrame) -> None:
+        for key in filter(None, map(frame.keys.get, batch.covers)):
+            frame.unpin(key)
+
     def answer(self, batch: tree.Batch) -> list[tree.Answers]:
         """On the event loop. Raises Later."""
         ask, until = batch.ask, monotonic() + _HURRY_S
@@ -118,12 +123,18 @@ class Answerer:
             frame = self.frame_of(batch)
             if again and frame.ranks != self._frames.ranks:
                 break
+            pinned = None
             try:
+                if batch.pin == tree.WHILE_READ:
+                    self.pin(batch, pinned := frame.apart())
                 return self.read(batch, frame, hurry, batches.BATCH_BYTES_MAX)
             except TooSlow:
                 raise
             except Abort:
                 self._frames.discard(frame)
+            finally:
+                if pinned:
+                    self.unpin(batch, pinned)
         return None
 
     def _serve(

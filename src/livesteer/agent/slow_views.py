@@ -128,8 +128,7 @@ class SlowViews:
         if worker.timer:
             worker.timer.cancel()
         if not self._waiting:  # or each rank would allocate a set of buffers for nothing
-            for key in filter(None, map(frame.keys.get, batch.covers)):
-                frame.unpin(key)
+            self._answerer.unpin(batch, frame)
         self._idle.append(worker)
         self._send(link, batch, answer, cpu_s)
         if answer is None and batch.ask:

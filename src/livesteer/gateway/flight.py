@@ -83,6 +83,7 @@ class Flight(Struct, eq=False, gc=False):
     held_up: bool = False  # it has started again long after that, so it gives way to new queries
     rounds: int = 0
     losses: int = 0  # of frames
+    pin: int = tree.UNPINNED  # what those have shown that it needs
     lost_serial: int = 0  # the newest frame that won't do
     absent: int = 0  # the ranks that an earlier round went ahead without
     bill: Bill = field(default_factory=lambda: _NO_BILL)  # of this try

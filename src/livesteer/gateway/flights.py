@@ -89,9 +89,10 @@ class Flights:
         questions, sent, leaders, serial = [], [], self._leaders, mark.serial
         answers: dict[int, None] = {}
         covers: dict[str, int] = {}
-        room, cost_s, pin = self._tallies.room_on_boards() if serial < 0 else 0, 0.0, False
+        room, cost_s, pin = self._tallies.room_on_boards() if serial < 0 else 0, 0.0, tree.UNPINNED
         for flight in flights:
-            pin = pin or flight.losses > 0
+            if flight.pin > pin:
+                pin = flight.pin
             if flight.name in leaders and not flight.rounds and self._joins_batch(flight, mark):
                 continue
             packed = b""
@@ -107,7 +108,7 @@ class Flights:
                     continue
                 room -= len(packed)
             if flight.followers:
-                pin = pin or any([it.losses for it in flight.followers])
+                pin = max(pin, *[it.pin for it in flight.followers])
             questions.append(packed)
             sent.append(flight)
             cost_s += flight.work_s
@@ -117,7 +118,7 @@ class Flights:
             batch = tree.Batch(self._run_state.attempt, serial, b"".join(questions), short=self._admission.shortage)
             batch.cost_s = cost_s
             if serial > 0:
-                batch.pin = pin or cost_s > _PIN_S
+                batch.pin = pin or tree.WHILE_READ * (cost_s > _PIN_S)
             else:
                 batch.aim = self._owner.boarding.aim
             self._send(sent, mark, batch, answers, covers)
@@ -375,6 +376,7 @@ class Flights:
             flight.needs_frame = True
         if tally.serial > 0 and tally.lost:
             flight.lost_serial, flight.losses = tally.serial, flight.losses + 1
+            flight.pin = tree.LEASED if flight.rounds or flight.losses > 1 else tree.WHILE_READ
             if not run_state.lasting or run_state.lasting.serial < tally.serial:
                 self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)
             if flight.needs_frame and flight.losses >= _TRIES_MAX - 1 and tally.heard_at - tally.sent_at > _FRESH_S:
@@ -394,6 +396,7 @@ class Flights:
         for it in (flight, *self._land(flight)):  # or followers would each have to learn the same in turn
             it.needs_frame, it.losses = it.needs_frame or flight.needs_frame, max(it.losses, flight.losses)
             it.lost_serial, it.slow = max(it.lost_serial, flight.lost_serial), it.slow or flight.slow
+            it.pin = max(it.pin, flight.pin)
             self._owner.readmit(it)
 
     def _results_so_far(self, flight: Flight, tally: Tally) -> list[Any]:

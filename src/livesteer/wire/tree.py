@@ -182,6 +182,8 @@ class Ask(Struct, array_like=True):
 
 
 SHORT, HOGGED = 1, 2  # The second means that one user is the cause, while others ask for little.
+# A batch's frame may be pinned while it is read, or for a while after too, which makes every rank allocate buffers.
+UNPINNED, WHILE_READ, LEASED = range(3)
 
 
 class Batch(Message, gc=False):
@@ -194,7 +196,7 @@ class Batch(Message, gc=False):
     number: int = 0  # a gateway's batches for boundaries are numbered without gaps
     covers: dict[str, bytes] = {}  # by query key, for a frame; an empty one is the whole domain
     cost_s: float = 0.0
-    pin: bool = False  # keep the frame while answering
+    pin: int = UNPINNED
     ask: Ask | None = None  # unless all of the views are stock ones
     wanted_s: float = 0.0  # if it is one query that may be slow: how long its answer is waited for
     mark: Mark | None = None  # of the frame
