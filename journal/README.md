@@ -41,6 +41,7 @@ at which it was written. [The manual](../README.md#documentation) describes toda
 - [What answering costs a rank](boundary-answers.md)
 - [A native ballot, and what is left of a boundary](native-ballot.md)
 - [A courier for the agent's usual step, and the distance left to each limit](courier.md)
+- [Native lending, and the pins of second tries](native-lending.md)
 - [Testing the contracts as a new user](contracts-testing.md)
 - [Compiled solvers: where a field is, what an error does, and what a variable holds](compiled-contracts.md)
 - [Very short steps, and compiled solvers](short-steps.md)

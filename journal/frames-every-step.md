@@ -86,7 +86,7 @@ ranks' caches by more than is charged. With `--share` on shared cores, the ranks
 Turns probably overstate the waits of arrays in place, since a bare turn overwrites the newest frame. They understate lent memory's cost, since a solver borrows and edits in bare turns too.
 
 **A rank still spends 600 to 700 µs a step, where 1.5% allows 375.** A frame in which only the step has changed takes 160 to 210 µs, against a limit of about 50. A third is
-the solver's own functions. The rest is some 200 lines of Python with cold caches, and no one of them stands out. These were not built, and their gains are guesses:
+the solver's own functions. The rest is some 200 lines of Python with cold caches, and no one of them stands out. These gains were guesses, and [two have since been tried](native-lending.md):
 
 | Next | µs a step |
 |---|---|
