@@ -166,7 +166,7 @@ def watchers(cases: tuple[str, ...], tuned: bool, seconds: float, watchers: int,
     setting = Setting(**layout, **size)
     cores = setting.cores()
     spare = sorted(os.sched_getaffinity(0) - {*cores["ranks"], *cores["agents"], *cores["gateways"]}) or cores["load"]
-    crowd_cores = spare[1:] or spare
+    crowd_cores = spare[1:7] or spare  # Their processes all start on one core, so more would join late.
     solver = setting.solver(fresh_seed(), witness=True)
     options = flags({name: value for name, value in solver.items() if name not in ("ranks", "pin")})
     warm_up()
