@@ -139,7 +139,8 @@ class Members:
         etcd = connect(self.cluster)
         try:
             call = etcd.call_one(etcd.endpoints[index], method, msgspec.json.encode(request or {}))
-            return msgspec.json.decode(await asyncio.wait_for(call, 2))
+            async with asyncio.timeout(2):  # Python 3.11's wait_for can swallow the caller's own timeout
+                return msgspec.json.decode(await call)
         except (Unavailable, TimeoutError):
             return {}
         finally:

@@ -63,10 +63,15 @@ def chain_of(first: int, records: list[bytes]) -> bytes:
 
 def chain_in(pack: Pair) -> bytes:
     """Of a sound pack. Only one from an earlier release, or one whose end is damaged, has to be unpacked for it."""
+    return chain_at_end(pack) or chain_of(*unpack(pack))
+
+
+def chain_at_end(pack: Pair) -> bytes:
+    """Empty unless the pack ends with a chain, and with the right checksum of its key and all of itself."""
     value = memoryview(pack.value)
     if len(value) > 8 and zlib.crc32(value[:-4], zlib.crc32(pack.key)) == int.from_bytes(value[-4:]):
         return bytes(value[-8 - int.from_bytes(value[-8:-4]) : -8])
-    return chain_of(*unpack(pack))
+    return b""
 
 
 async def _packed(key: bytes, first: int, records: list[bytes]) -> bytes:

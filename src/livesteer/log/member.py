@@ -367,7 +367,7 @@ class Member:
                 await self._until(self._voice.serves, lambda: self._is_listed(me))
             try:
                 if not await self._copy.is_closed():  # Its founder has only just read a closed log whole.
-                    await self._copy.check()
+                    await self._copy.check(data)
             except Damaged as error:
                 raise Unavailable(f"the copy that the others gave it is damaged: {error}") from error
             self._disk.sync(data)
@@ -538,7 +538,7 @@ class Member:
                 await asyncio.wait_for(is_copied.wait(), max(AUDIT_S, took_s / AUDIT_SHARE))
             began = self._now()
             try:
-                await self._copy.check()
+                await self._copy.check(self._data)
             except Damaged as error:
                 raise Unavailable(f"its disk is damaged: {error}") from error
             except Unavailable as error:
@@ -556,7 +556,7 @@ class Member:
                 for data in old:
                     readings.append(await self._read(data))
                     await self._trials.clear()
-                tags = await self._copy.check()
+                tags = await self._copy.check(current)
                 if all([await self._retire_one(*each, tags) for each in zip(old, readings, strict=True)]):
                     return
             except (SteeringError, OSError) as error:

@@ -20,8 +20,17 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.log import wal
-from livesteer.log.etcd import LOOSE_READ_MAX, PACK_RECORDS_MAX, EtcdStore, chain_in, chain_of, key_of, key_prefix
+from livesteer.log import bolt, wal
+from livesteer.log.etcd import (
+    LOOSE_READ_MAX,
+    PACK_RECORDS_MAX,
+    EtcdStore,
+    chain_at_end,
+    chain_in,
+    chain_of,
+    key_of,
+    key_prefix,
+)
 from livesteer.log.etcd_client import Pair, Range, TooLarge, connect
 from livesteer.log.etcd_process import LOOPBACK, EtcdProcess
 from livesteer.log.marks import Mark
@@ -79,6 +88,12 @@ def _join(chain: bytearray, first: int, more: bytes) -> None:
     chain += more[len(shared) :]
 
 
+def _chains_on_file(data: Path, prefix: bytes) -> dict[bytes, bytes]:
+    """Those of the sound packs in etcd's database file, by key. A pack is written once, and never changed."""
+    packs = (pair for pair in bolt.pairs(data) if pair.key.startswith(prefix))
+    return {pack.key: chain for pack in packs if (chain := chain_at_end(pack))}
+
+
 class OwnCopy:
     """The records on one running etcd. It needs no quorum, and may be a learner."""
 
@@ -89,8 +104,8 @@ class OwnCopy:
     async def is_closed(self) -> bool:
         return bool(await self._get(self._prefix + b"closed"))
 
-    async def check(self) -> Tags:
-        """Raises Damaged unless every record is there and sound."""
+    async def check(self, data: Path) -> Tags:
+        """Raises Damaged unless every record is there and sound. `data` is the folder that etcd runs on."""
         has_records = await self._get(self._prefix + b"p/", self._prefix + b"r0", limit=1, keys_only=True)
         head = await self._get(self._prefix + b"head")
         if not head:
@@ -99,25 +114,26 @@ class OwnCopy:
             return Tags()
         last = int(named) if (named := head[0].value.partition(b" ")[0]).isdigit() else 0
         chain = bytearray(first_link(self._run_id))
-        while len(chain) <= last * TAG_BYTES and await self._extend(chain):
+        filed = await asyncio.to_thread(_chains_on_file, data, self._prefix + b"p/")
+        while len(chain) <= last * TAG_BYTES and await self._extend(chain, filed):
             pass
         del chain[(last + 1) * TAG_BYTES :]
         if head[0].value != b"%d %s" % (len(chain) // TAG_BYTES - 1, chain[-TAG_BYTES:]):
             raise Damaged("the command log's records stop short of its last position")
         return Tags(bytes(chain[TAG_BYTES:]))
 
-    async def _extend(self, chain: bytearray, count: int = 8 * LOOSE_READ_MAX) -> bool:
+    async def _extend(self, chain: bytearray, filed: dict[bytes, bytes], count: int = 8 * LOOSE_READ_MAX) -> bool:
         """Adds the tags of some more sound records. A pack's were checked as it was made, and it has a checksum."""
         position = len(chain) // TAG_BYTES
         for _ in range(2):  # Loose records may be packed meanwhile.
             try:
-                if await self._extend_by_packs(chain, max(count // 8, 1)):
+                if await self._extend_by_packs(chain, filed, max(count // 8, 1)):
                     return True
                 loose = await self._get(*(key_of(self._prefix, b"r", at) for at in (position, position + count)))
             except TooLarge:
                 if count == 1:
                     raise
-                return await self._extend(chain, max(count // 16, 1))
+                return await self._extend(chain, filed, max(count // 16, 1))
             for at, (before, pair) in enumerate(pairwise(loose), position + 1):
                 decode_record(pair.value, at, tag_of(before.value))
             if loose:
@@ -125,21 +141,28 @@ class OwnCopy:
                 return True
         return False
 
-    async def _extend_by_packs(self, chain: bytearray, count: int) -> bool:
+    async def _extend_by_packs(self, chain: bytearray, filed: dict[bytes, bytes], count: int) -> bool:
         """etcd walks all the keys of a range whatever its limit, so the range is short too."""
         position = len(chain) // TAG_BYTES
         span = count * PACK_RECORDS_MAX
         keys = [key_of(self._prefix, b"p", position + at * span) for at in range(self._pages + 1)]
-        pages = await asyncio.gather(*(self._get(*ends, limit=count) for ends in pairwise(keys)))
-        for pack in (pack for page in pages for pack in page):
-            more = chain_in(pack)
-            first = int(pack.key.rpartition(b"/")[2]) + 2 - len(more) // TAG_BYTES
+        pages = await asyncio.gather(*(self._chains(ends, filed, count) for ends in pairwise(keys)))
+        for key, more in (it for page in pages for it in page.items()):
+            first = int(key.rpartition(b"/")[2]) + 2 - len(more) // TAG_BYTES
             if first * TAG_BYTES > len(chain):
                 break
             _join(chain, first, more)
         added = len(chain) // TAG_BYTES - position
         self._pages = _PAGES_MAX if added > span - PACK_RECORDS_MAX else 1  # Packs of large records leave gaps.
         return added > 0
+
+    async def _chains(self, ends: tuple[bytes, bytes], filed: dict[bytes, bytes], count: int) -> dict[bytes, bytes]:
+        """etcd says which packs there are, and reads each to do so. It sends them only if the file's won't do."""
+        if filed:
+            chains = {it.key: filed.get(it.key, b"") for it in await self._get(*ends, limit=count, keys_only=True)}
+            if all(chains.values()):
+                return chains
+        return {pack.key: chain_in(pack) for pack in await self._get(*ends, limit=count)}
 
     async def _get(self, key: bytes, end: bytes | None = None, **options: Any) -> list[Pair]:
         request = {"key": key, "range_end": end, "serializable": True, **options}
@@ -191,7 +214,7 @@ class Trials:
         copy = await self._empty(data.name)
         tail = await to_the_end(copy_for_restart, data, copy)
         async with self._running(copy, {"force-new-cluster": "true"}) as voice:
-            tags = await OwnCopy(voice, self._cluster).check()
+            tags = await OwnCopy(voice, self._cluster).check(copy)
             await voice.move_to(self._peer)
             return Reading(tags, tail, await voice.close_log(), copy)
 

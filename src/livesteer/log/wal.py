@@ -63,7 +63,7 @@ def _varint(value: int) -> bytes:
     return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + _varint(value >> 7)
 
 
-def _fields(data: bytes) -> dict[int, Any]:
+def fields_of(data: bytes) -> dict[int, Any]:
     """A protobuf message of integers and bytes, by field number."""
     fields: dict[int, Any] = {}
     at = 0
@@ -83,7 +83,7 @@ def _records(data: bytes) -> Iterator[tuple[int, bytes, int, int]]:
     while length := int.from_bytes(data[at : at + 7], "little"):
         try:
             end = at + 8 + length + (data[at + 7] & 7)
-            record = _fields(data[at + 8 : at + 8 + length])
+            record = fields_of(data[at + 8 : at + 8 + length])
             kind, payload = record[1], record.get(3, b"")
             crc = record[2] if kind == _CRC else google_crc32c.extend(crc, payload)
             if crc != record[2] or end > len(data):
@@ -111,7 +111,7 @@ def _known_records(file: Path) -> Iterator[tuple[int, dict[int, Any], int, int]]
     data, count, end = file.read_bytes(), 0, 0
     for count, (kind, payload, crc, end) in enumerate(_records(data), 1):
         try:
-            fields = _fields(payload)
+            fields = fields_of(payload)
         except (IndexError, ValueError):
             raise UnknownFormat(file) from None
         if kind not in _FIELDS or not fields.keys() <= _FIELDS[kind] or (count == 1 and kind != _CRC):
@@ -137,7 +137,7 @@ def read_tail(data_dir: Path) -> Tail | None:
                 me = fields[1]
             elif kind == _ENTRY:  # it replaces any earlier entries from its index on
                 tail.term, tail.index = fields[2], fields[3]
-                change = _fields(fields[4]) if fields.get(1) == _CHANGE_OF_MEMBERS else {}
+                change = fields_of(fields[4]) if fields.get(1) == _CHANGE_OF_MEMBERS else {}
                 tail.changed = max(tail.changed, tail.index if fields.get(1) or not tail.changed else 0)
                 if (change.get(2), change.get(3)) == (_REMOVE, me):
                     tail.removals += (end,)
@@ -170,7 +170,7 @@ def blank_removals(tail: Tail, copy: Path) -> Tail:
     frames, running = bytearray(), 0
     for kind, payload, crc, end in _records(copy.read_bytes()):
         if end in tail.removals:
-            entry = _fields(payload)
+            entry = fields_of(payload)
             payload = b"\x08\x00\x10" + _varint(entry[2]) + b"\x18" + _varint(entry[3])
         running = crc if kind == _CRC else google_crc32c.extend(running, payload)
         frames += _frame(kind, payload, running)
