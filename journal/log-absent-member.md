@@ -58,3 +58,19 @@ A seeded test plays that with stale reports and each cut. The switch, the cards,
 | Inodes and file times show a restored disk | A snapshot restores them too |
 
 So what is left is a member that is killed while the third is away and still a voter, and [bug 466](bug-466-pair-restarted-seconds-apart.md). Both are waits, and both have a test that is expected to fail.
+
+## Ending two members during a partition
+
+`python -m experiments.log_cut_and_ended FOLDER SEED 9` runs real members in network namespaces, with four clients that write through three gateways' logs. It cuts one member off, waits for more acks, ends two with SIGTERM, starts them again, and later mends the cut.
+A seed tries each pair under each of three cuts. **Seeds 1 to 5 lost none of 17,392 acks in 45 rounds**, and in 24 of those commands were acked again before the cut was mended. No disk was rolled back, and all shared the run's folder.
+
+Seeds 1 to 3 ran before packs were read from etcd's file, and mended each cut after 12 s, which was often too soon. Seeds 4 and 5 waited 30 s, on three busy cores:
+
+| The member is cut off from | Rounds | Acks again while cut |
+|---|---|---|
+| Everybody | 6 | All, after 12 to 18 s |
+| Both members, but no gateway | 6 | All, after 10 to 20 s |
+| One member only | 6 | One, after 14 s |
+
+**A cut of one link can keep the log closed until it is mended**, though two members hear each other. It was whole within 6 s of that. The likely cause is that the member in the middle sees all three stopped, and gives up its pair so that all can compare disks, which the other two cannot do. This is open.
+Reopening is also slow, probably because each round of reports waits 1 s for the silent member.

@@ -35,7 +35,7 @@ Errands are used only above 10 ms a sync, so that a busy first gateway can't del
 Opening used to decode every record. A snapshot now has a checksum of them all, which SQLite's records are compared with in bulk. Gateways leave that check to the run's own members, which trust each pack's checksum.
 The snapshot also lists the entries that name arrays, for which each gateway used to read the whole log again. These changes were not timed apart.
 
-**Three members miss the 15 s.** About 16 s pass while each reads its disk. One alone took 9.3 s: 0.7 to copy it, 1.2 to start etcd, and 7.4 to read it. Separate machines have not been timed.
+**Three members missed the 15 s.** About 16 s passed while each read its disk. One alone took 9.3 s: 0.7 to copy it, 1.2 to start etcd, and 7.4 to read it. Separate machines have not been timed.
 
 A second try, on a host with a load of 35 to 50, made one member's read quicker, but not the start of three on three cores:
 
@@ -49,3 +49,30 @@ Cold starts took 19.9 s with the first change, and 21.2 and 19.4 s with both; on
 `GOGC=800` gained nothing clear. etcd hashes its database in 0.05 s, but stopped members' revisions differ. Only the founder's disk needs reading whole, which would save two thirds here, and nothing on separate machines.
 
 The first restore onto etcd was unfinished after 170 s. All three gateways loaded the backup at once, and none loaded its snapshot.
+
+## Reading the packs from etcd's file
+
+Each member had etcd send its database of 380 MB as JSON, over TLS, only to checksum it and keep 8 bytes a record. It now reads the packs from the database file, in `log/bolt.py`.
+The file is only a hint. etcd still lists the packs, and sends any page of them with one that the file lacks, has unsound, or has from an earlier release. Nothing stored has changed, and old packs are read as slowly as before.
+
+These are all the cold starts timed, of one log, on three cores of a host with a load of 45 to 64. The steps were those of `log_long`, with each process's CPU time sampled.
+
+| Series | Through JSON, s | From the file, s |
+|---|---|---|
+| First | 23.1, 24.0 | 16.3, 12.8 |
+| Second | 13.6 | 12.2, 10.1, 8.7 |
+| By turns | 17.9, 19.2, 21.0 | 10.1, 14.3, 13.0 |
+| Median | 20.1 | 12.5 |
+
+**Seven of eight meet the 15 s, and none is near the aim of 3.** The second series shows how much the host varies. Retiring the old folders, after the first ack, fell from 8 to 15 s to 1.5 to 4.6.
+
+| Where the seconds go | The start of 23.1 s | That of 12.8 s |
+|---|---|---|
+| Nine Python processes start, and each member copies its disk | 5.6 | 5.0 |
+| Each starts etcd on its copy, and reads it whole | 12.5 | 3.4 |
+| The founder starts etcd again | 1.9 | 1.6 |
+| A second member copies the log, and votes | 2.1 | 2.2 |
+| Gateways open the log, the solver resumes, and a command is acked | 1.0 | 0.6 |
+
+Three further steps are not built. A member could read the original file while it copies it. It could clone its disk, where the file system allows. And a joiner whose records match the founder's could keep its own database.
+The last changes the rule that a restarted disk never votes, so it needs the seeded tests first.
