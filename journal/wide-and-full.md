@@ -111,3 +111,7 @@ The gather's streams were set by hand for 12 s each, beside the load:
 | Allowing 10 ms: it fell from 24 to 11 in the first half | 261 in the second half | 151, then 20 |
 
 So the allowance is now 10 ms. The gather and the forty clients share one machine's link here, and no number of streams left every reply fresh.
+
+## The fourth question, written before borrowing machines again
+
+The sensor now passes over rare stalls on nodes that usually wait. On that trace it reads 3.2%. Is the load then served at the default budget, and does the step really grow by no more than it says?
