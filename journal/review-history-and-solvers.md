@@ -21,6 +21,8 @@ Its verdicts are model-labelled, by a model that wrote none of the changes in th
 | `simulator/seams.py` | Only `rank/pauses.py` may sleep in the loop |
 | `simulator/test_budget.py` | No limit has changed. Its baseline now follows the last rank. It runs with the courier off, so it says nothing of the courier's charges |
 | `budget/test_{sensor,controller}.py`, `core/test_slack.py` | Exact values, for new rules. The sensor has gained a random test that it never reads low |
+| `faults/keeping.py` | It excuses the soak's own orders by index, and one firing of each alarm |
+| `log/members.py` | The same 2 s, by a call that cannot swallow its caller's deadline |
 | `faults/`, `launch/test_losses.py`, `log/test_old_names.py`, `races/test_freshness.py` | Stricter, or the same through a new interface |
 
 ## Still weaker
@@ -41,6 +43,8 @@ Its verdicts are model-labelled, by a model that wrote none of the changes in th
 | The dear query was retried once | It forbade the designed retry of a batch that a boundary splits. At 81f3c168 it fails at 2 of 40 nearby step times | With wary nodes it allows no retry. Otherwise it allows one, for a batch that was seen to be late. A second model read this and found it as strict |
 | Frames were kept at the target | The target had risen above the test's load | The load is the target plus 0.3 points, as it was |
 
+The second whole run, at 23d2fcde, had no failure in 6,849 tests.
+
 ## Tests that depended on luck
 
 - The console's dead run was killed from outside, perhaps at a kept step. The solver now dies three steps after its last frame.
@@ -49,7 +53,7 @@ Its verdicts are model-labelled, by a model that wrote none of the changes in th
 
 ## Open
 
-- Seed 67 of the tracks' trial, which the checks don't run, fails its test of life with thinning on or off.
-  Orders are not the cause. One user's commands take 0.70 s of the first 3 s, where a collective takes 2 ms, and that user is then refused for over 12 s.
-  Seeds 0 to 66 pass.
+- Seed 67 of the tracks' trial, which the checks don't run, failed its test of life with thinning on or off.
+  Orders were not the cause. One user's commands take 0.70 s of the first 3 s, where a collective takes 2 ms, and that user was then refused for over 12 s.
+  It passes since de627e7e, but the overshoot at the start remains. Seeds 0 to 66 pass.
 - The checks install JAX but not PyTorch, so the cases for PyTorch, CuPy and Numba's arrays are never made there, and show as no skip.
