@@ -110,8 +110,8 @@ def test_going_back_to_the_first_log_tells_of_what_a_restored_one_had_acked(site
     restore = ("--resume", "--from", "backup", "--port", cluster.layout.port)
     job = Job(site, "first", last=30, checkpoints=[5], pauses=[10])
     job.reach(10)
-    site.must("livesteer", "backup", "backup", "--dir", site.folder)
     with connect(site) as run:
+        site.must("livesteer", "backup", "backup", "--dir", site.folder)
         add(job, 10, run, 1000.0)
     job.state()
     site.end(*roles)
