@@ -44,6 +44,9 @@ Its verdicts are model-labelled, by a model that wrote none of the changes in th
 | Frames were kept at the target | The target had risen above the test's load | The load is the target plus 0.3 points, as it was |
 
 The second whole run, at 23d2fcde, had no failure in 6,849 tests.
+Later commits changed the simulator's timing, and a client then left one of three equally slow gateways, after one lucky round trip to another.
+A short silence now moves no client whose gateway has lately been slow, unless the other is much quicker. The test is unchanged.
+Two first guesses were wrong: an overdue query, and an answer to an earlier login.
 
 ## Tests that depended on luck
 

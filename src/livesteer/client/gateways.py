@@ -341,6 +341,8 @@ class Gateways:
 
     def _is_outrun_by(self, other: Peer) -> bool:
         """A silence of a few round trips is usual, if all gateways are as far as the one that has just answered."""
+        if self._slowness.is_shared_by(other.lag_s):  # One quick trip over a slow way is luck.
+            return False
         quiet_s = min(peer.quiet_s for peer in self.peers if peer.link is self.link)
         return self.is_in_doubt(self.link) and quiet_s > 4 * (self._loop.time() - other.asked_at)
 
