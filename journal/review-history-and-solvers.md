@@ -60,3 +60,10 @@ Two first guesses were wrong: an overdue query, and an answer to an earlier logi
   Orders were not the cause. One user's commands take 0.70 s of the first 3 s, where a collective takes 2 ms, and that user was then refused for over 12 s.
   It passes since de627e7e, but the overshoot at the start remains. Seeds 0 to 66 pass.
 - The checks install JAX but not PyTorch, so the cases for PyTorch, CuPy and Numba's arrays are never made there, and show as no skip.
+
+## A second model's check of those restorations
+
+Model-labelled. The generated programs, the console's dead run, the history, order and backup tests are as strict as before. Two things are not:
+
+- The tracks' random-fault test excuses any step that was left out. Dropping every 17th passes it, though `exact_through_deaths` catches that.
+- Commit 03a48717 also holds back an early failover on links with round trips over 40 ms. At 50 ms, leaving a frozen gateway takes 0.65 s where it took 0.35.

@@ -115,3 +115,13 @@ So the allowance is now 10 ms. The gather and the forty clients share one machin
 ## The fourth question, written before borrowing machines again
 
 The sensor now passes over rare stalls on nodes that usually wait. On that trace it reads 3.2%. Is the load then served at the default budget, and does the step really grow by no more than it says?
+
+## Wide at 170d221c
+
+[The manual](../docs/performance.md#full-size) has its table. Service is back, and the 5% is not shown: 5.3 ± 2.8%, or 6.9 ± 3.5 with the stencils' imbalance left in, while status said 2.9 to 4.4.
+
+- Of queries that came 100 to 150 ms before a boundary, 2% missed it. The 15% of the first run's turns had been the timetable's fault.
+- The first phase refused 109 queries, and ended with frames at 2.5%. A spare copy, which takes a core 40 to 100 ms, probably cut the rate. I didn't confirm that.
+- A frozen gateway cost nothing in the run before, and 7.7 s here. The two that are left then have nearly full links.
+- The gather ran at 0.35 GB/s, and 4% of replies beside it were stale, against 7.5% at first.
+- A tuned run was to follow, but I had cut a gateway's power, and a new log needs all its members. Its ranks ended, as they do on one machine with that gateway missing.
