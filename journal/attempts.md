@@ -27,7 +27,7 @@ Advancing steps count too, for when some agent is down. My first version took on
 rightful resume with it: a report of the dead job had been held in a frozen agent. Steps must now advance in all five rounds.
 
 A fenced job is told with a warning, and runs on unsteered. Raising would protect the live job's checkpoints from being overwritten, but
-steering must not end a run that works. [Bug 315](bug-315-old-job-overwrites-checkpoints.md) changed that for a job whose checkpoints can no longer be resumed.
+steering must not end a run that works. [Bug 315](bugs/bug-315-old-job-overwrites-checkpoints.md) changed that for a job whose checkpoints can no longer be resumed.
 
 A copy of the run's folder lacks the mark of the first start, so rank 0 also gives a gateway half a second to say that the run has begun.
 Two first starts from separate copies, with no gateway up, still both call themselves attempt 1.

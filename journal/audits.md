@@ -5,11 +5,11 @@ A mistake that is made only now and then can still give a wrong reply first. Tha
 
 | Statement | Check | Cost | What is left |
 |---|---|---|---|
-| A static field doesn't change without `edit` ([69](bug-69-unannounced-writes-found-late.md)) | Under 256 kB, every cell is compared at each frame. A lent one is compared at every eighth, since frames read its memory anyway | 29 µs for 246 kB | Larger fields keep the tripwire and the sweep |
+| A static field doesn't change without `edit` ([69](bugs/bug-69-unannounced-writes-found-late.md)) | Under 256 kB, every cell is compared at each frame. A lent one is compared at every eighth, since frames read its memory anyway | 29 µs for 246 kB | Larger fields keep the tripwire and the sweep |
 | `writing` comes before any write | Every cell is compared in the first three frames that name the array | Six reads of the array, once | A later write waits for the sweep |
-| Bounds are true ([338](bug-338-false-bounds.md)) | All are compared before the first is used, and then 1 MB a second. Derived fields are included | One read of the field, then 512 kB twice a second, or [2 MB every 2 s](boundary-answers.md) for a large field | A bound that turns false is used until the audit comes round |
-| Ids stay with their points ([339](bug-339-renumbered-ids.md)) | Once an id has changed its position, requests by id are refused unless `ids=True` was declared | Comparing positions in `set_rows`, only while neither is known | `ids=True` can be untrue |
-| Each cell has one owner ([74](bug-74-overlaps-unnoticed.md)) | When a silent node returns and the areas exceed the domain's, status names the steps in doubt | None | A copy that is gone by then, or lies beside a hole |
+| Bounds are true ([338](bugs/bug-338-false-bounds.md)) | All are compared before the first is used, and then 1 MB a second. Derived fields are included | One read of the field, then 512 kB twice a second, or [2 MB every 2 s](boundary-answers.md) for a large field | A bound that turns false is used until the audit comes round |
+| Ids stay with their points ([339](bugs/bug-339-renumbered-ids.md)) | Once an id has changed its position, requests by id are refused unless `ids=True` was declared | Comparing positions in `set_rows`, only while neither is known | `ids=True` can be untrue |
+| Each cell has one owner ([74](bugs/bug-74-overlaps-unnoticed.md)) | When a silent node returns and the areas exceed the domain's, status names the steps in doubt | None | A copy that is gone by then, or lies beside a hole |
 
 ## Writes before `writing`
 

@@ -24,4 +24,4 @@ that now counts, and the limit is 0.94 ms. That run kept its frames, with a p99 
 
 After both changes, 60 such runs passed.
 
-The full Desk then showed that the tuned case does lose its frames: see [bug 281](bug-281-tuned-case-loses-its-frames.md).
+The full Desk then showed that the tuned case does lose its frames: see [bug 281](bugs/bug-281-tuned-case-loses-its-frames.md).

@@ -7,10 +7,10 @@ This is a model's testing. It wrote none of the product, and tried on real proce
 
 | Bug | State | What was seen |
 |---|---|---|
-| [580](bug-580-update-lacks-confirmed-command.md) | Fixed at 3bfb6809 | 693 WebSocket updates lacked their client's confirmed command |
-| [581](bug-581-clean-end-gives-status-9.md) | Fixed at 6f5e3ca5 | Two runs that were asked to end gave status 9 |
-| [582](bug-582-old-replies-while-ranks-drift.md) | Open | Ranks that drift give replies up to 0.7 s old |
-| [161](bug-161-pipelining-client-starved.md) | Open | Under an overload of commands, WebSocket clients that repeat each by itself are starved |
+| [580](bugs/bug-580-update-lacks-confirmed-command.md) | Fixed at 3bfb6809 | 693 WebSocket updates lacked their client's confirmed command |
+| [581](bugs/bug-581-clean-end-gives-status-9.md) | Fixed at 6f5e3ca5 | Two runs that were asked to end gave status 9 |
+| [582](bugs/bug-582-old-replies-while-ranks-drift.md) | Open | Ranks that drift give replies up to 0.7 s old |
+| [161](bugs/bug-161-pipelining-client-starved.md) | Open | Under an overload of commands, WebSocket clients that repeat each by itself are starved |
 
 ## The promises
 
@@ -48,7 +48,7 @@ Subscribers use asyncio, the blocking client, WebSocket and HTTP. One blocks its
 Four more trials gave no verdict: two met bug 581, and two ran out of the time that they were given. A solver with a planted wrong value failed, as it should.
 
 The checker at first asked that every attempt apply a command at its outcome's step, and so flagged 38 commands in four trials. That is too strict: a dead attempt may have passed that step before it had the command.
-Seeds 12, 15 and 33 had 37 of them. Their records were not kept, so only the nine that were printed were read. In seed 101, five ranks of six applied a command as the sixth died, and the resume applied it a step later. That is [bug 31](bug-31-told-step-changes.md)'s limit, with no gateway's death.
+Seeds 12, 15 and 33 had 37 of them. Their records were not kept, so only the nine that were printed were read. In seed 101, five ranks of six applied a command as the sixth died, and the resume applied it a step later. That is [bug 31](bugs/bug-31-told-step-changes.md)'s limit, with no gateway's death.
 The checker now holds an attempt to the step if all of its ranks applied the command, or any client was shown it.
 
 When the ranks answer, a rank's death makes nearly every Python subscription raise, since it has shown a later step than the last that was kept. The manual says so. Asked again, each went on after the resume.

@@ -1,7 +1,7 @@
 # Every HTTP command has a name
 
-**The problem.** `curl --retry` sends a request again when its answer is lost, and one such `add 1` added 2 ([bug 110](bug-110-nameless-http-command-applies-twice.md),
-[362](bug-362-equal-nameless-commands.md)). The gateway guessed which nameless requests were repeats, from a file on its disk for each one that it had not answered.
+**The problem.** `curl --retry` sends a request again when its answer is lost, and one such `add 1` added 2 ([bug 110](bugs/bug-110-nameless-http-command-applies-twice.md),
+[362](bugs/bug-362-equal-nameless-commands.md)). The gateway guessed which nameless requests were repeats, from a file on its disk for each one that it had not answered.
 Three more bugs were in that guess (373, 381, 430). It could never be right, since a repeat and a second command can be the same bytes.
 
 | Option | Result |

@@ -2,7 +2,7 @@
 
 **The problem.** `livesteer run` printed the owner's token in the console's link. In a batch job that line went to a file of mode 0644, and the token
 still steered after `--resume`. The browser held the same lasting token, so riddles and a pad guarded it from whoever took the port next, and
-a link that was opened afresh couldn't be guarded at all ([bug 121](bug-121-plain-http-gives-token-to-port-holder.md)).
+a link that was opened afresh couldn't be guarded at all ([bug 121](bugs/bug-121-plain-http-gives-token-to-port-holder.md)).
 
 **The rule.** A link holds a ticket, which works once, within ten minutes, at the gateway process that gave it. The browser trades it for a session key.
 The key is signed with a secret that exists only in the memory of the process that holds the port. A stranger can have the port only once that secret is gone.
@@ -28,14 +28,14 @@ Nor does a supervisor hold the near end of a tunnel. Its next holder can be sent
 
 ## Tokens of earlier releases
 
-Release 8e7a9b2 revoked a token by deleting its file, which left it working in copies of the folder ([bug 450](bug-450-old-revocation-not-spread.md)).
+Release 8e7a9b2 revoked a token by deleting its file, which left it working in copies of the folder ([bug 450](bugs/bug-450-old-revocation-not-spread.md)).
 A copy can't know that, so the default is turned round: an earlier token counts only where the original folder vouches for it. `init`, `run` and `demo`
 mark those that their folder has, and so does `token adopt`. Release 8e48277 wrote the folder's inode in `cluster.json`, so its original folders need no step.
 
 Keeping the list of tokens in the log was weighed. It would replace `front/revocations.py` (73 lines), but revoking would then need a quorum, and a token outlasts its run's log.
 It would not have closed bug 450 either, since some folder must give the log its first list.
 
-**A wrong step.** I first had the gateway rewrite the files as it started. The test of a stalled folder then hung, as [bug 226](bug-226-slow-token-folder-locks-all-out.md) had. The gateway now only reads.
+**A wrong step.** I first had the gateway rewrite the files as it started. The test of a stalled folder then hung, as [bug 226](bugs/bug-226-slow-token-folder-locks-all-out.md) had. The gateway now only reads.
 
 An owner's token that an earlier release printed is kept too, since connection files that were handed out hold it. The changelog says to revoke it.
 

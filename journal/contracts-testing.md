@@ -42,8 +42,8 @@ The first checker reported two false faults, since it ran a step's actions in th
 
 - **A copy that the solver keeps.** With `host = np.array(u)` at each step and `lambda: host`, a write is `applied` and lost. Nothing tells that from a solver which makes a new array at each step.
 - **A rare write with no `writing`.** One cell of an 8 MB shared array, written early at every fifth step, spoiled 51 of 370 replies and was not found in 20 s. Each lap of the sweep has one chance in five.
-- **`last` on only some ranks** hangs the job, like any collective that only some call ([529](bug-529-last-on-some-ranks-hangs.md)).
-- **A made-up `seen`** holds up all later commands of a resumed run until that step. Over HTTP it is now refused ([530](bug-530-false-seen-holds-up-commands.md)).
+- **`last` on only some ranks** hangs the job, like any collective that only some call ([529](bugs/bug-529-last-on-some-ranks-hangs.md)).
+- **A made-up `seen`** holds up all later commands of a resumed run until that step. Over HTTP it is now refused ([530](bugs/bug-530-false-seen-holds-up-commands.md)).
 - **A query's unknown ids are left out,** and only `ids` or `count` shows that.
 - **An array that is no finer than the mesh fills cells as `set` does,** so its integral can change (8 for 11.2) and it is still `applied`.
 
@@ -58,7 +58,7 @@ These verdicts are model-labelled too. Beyond the stated limits, it found no los
 |---|---|---|
 | The minimum of cells that were all infinite was `None`, as for an empty region | An infinity counted only in the extreme that it wins, and the tests' reference had the same rule | It always counts, for points too |
 | A WebSocket subscription with `float32` was off by 24,000 times its `tolerance` | The front narrowed the samples after the nodes had rounded them | It doesn't narrow an update that has a tolerance |
-| After `vouch_for_writes`, a checkpoint on one rank hung the job with no message | Its reduction met no other | It is refused, or at least says why it waits ([532](bug-532-lone-checkpoint-after-vouching.md)) |
+| After `vouch_for_writes`, a checkpoint on one rank hung the job with no message | Its reduction met no other | It is refused, or at least says why it waits ([532](bugs/bug-532-lone-checkpoint-after-vouching.md)) |
 
 | What held | Checked against |
 |---|---|

@@ -10,7 +10,7 @@ of a busy virtual machine, where the same code varies by a third from run to run
 
 ## Edited rows
 
-The largest item was the [mirror](bug-281-tuned-case-loses-its-frames.md) of each lent static field. It copied every edited row twice, and took two copies of the field.
+The largest item was the [mirror](bugs/bug-281-tuned-case-loses-its-frames.md) of each lent static field. It copied every edited row twice, and took two copies of the field.
 
 | Way | Outcome |
 |---|---|

@@ -18,11 +18,11 @@ A fetch by a field's function no longer counts as the solver's. It had made a de
 | Copying for solvers that fetch, too | One that keeps fetched arrays as earlier states would have them overwritten, which 8e7a9b2 never did |
 | The same, only where steps are seen to write in place | A handler may keep that array as a backup. And a resumed attempt has seen no steps, so it would differ |
 
-So a solver that fetches only to look still loses such a command, which is what remains of [bug 213](bug-213-handlers-array-replaces-function.md).
+So a solver that fetches only to look still loses such a command, which is what remains of [bug 213](bugs/bug-213-handlers-array-replaces-function.md).
 
 ## A rule with no history
 
-Whether the solver has fetched is in neither checkpoint nor log, which is [bug 459](bug-459-resume-forgets-fetches.md). These were weighed to be rid of it, and none was built.
+Whether the solver has fetched is in neither checkpoint nor log, which is [bug 459](bugs/bug-459-resume-forgets-fetches.md). These were weighed to be rid of it, and none was built.
 
 | Rule | Why not |
 |---|---|

@@ -59,7 +59,7 @@ The fence needs no decision in the log: a gateway that hasn't heard of the resum
 - **A handler's own variables.** `changed` lists edits, and can't see a list in a closure, or a file. Two runs of a handler that end alike may also have computed different values. Only the solver's own checksum can show that.
 - **Bug 452, if every node and gateway forgets.** A step that no living process knows of can't be waited for. A Python client still states what it has seen.
 - **Bugs 497 and 525 in logs of formats 1 to 3.** Those don't say where in its step an action ran. They replay as they did, so keep calling `apply` as that run did.
-- **`steering.index` between commands** counts a skipped one as soon as it is passed, which is sooner in a replay. Replies and gateways share that count, and [an earlier try](bug-497-index-differs-after-a-skip.md) to change it broke them. Handlers, checks and reactions see the same index in every attempt.
+- **`steering.index` between commands** counts a skipped one as soon as it is passed, which is sooner in a replay. Replies and gateways share that count, and [an earlier try](bugs/bug-497-index-differs-after-a-skip.md) to change it broke them. Handlers, checks and reactions see the same index in every attempt.
 - **Bug 309** needs a communicator that says it `overlaps` and doesn't. That is a false statement, which shows only as the hang.
 
 ## Wrong guesses

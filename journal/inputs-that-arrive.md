@@ -50,7 +50,7 @@ The hard part is a cell that the array covers in part. `experiments/scatter_edge
 
 Blending was the first guess, since it alone conserves for every array. But a source could then never be turned off, and tiles of terrain would leave trenches.
 The winner is not exact either: the sources above lie at least half a cell inside the array. One that is nearer its edge can be lost or spread, and no rule avoids that without state below the cell.
-That case is reported as `partial`, when the edge [misplaces over 1%](bug-527-coarse-scatter-changes-its-integral.md) of the array's integral.
+That case is reported as `partial`, when the edge [misplaces over 1%](bugs/bug-527-coarse-scatter-changes-its-integral.md) of the array's integral.
 Smaller errors at the edge are not reported, nor are those at a polygon's edge. There the region selects cells by their centres, as it does for `set`.
 
 A mean costs more than a sample. For the same million cells:

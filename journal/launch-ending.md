@@ -43,7 +43,7 @@ none, it gets SIGTERM as it is. A background command is known by its input and t
 
 What is still wrong: a solver with no handler, beside a helper that handles SIGTERM and stays, is never told. A second Ctrl-C kills both.
 
-Scripts that are passed over are now paused, and told last: see [bug 271](bug-271-exit-trap-confuses-signals.md). Pausing traps and all Python drivers too [was tried, and undone](launch-turns.md).
+Scripts that are passed over are now paused, and told last: see [bug 271](bugs/bug-271-exit-trap-confuses-signals.md). Pausing traps and all Python drivers too [was tried, and undone](launch-turns.md).
 
 ## Why not a simpler rule
 

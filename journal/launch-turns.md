@@ -23,7 +23,7 @@ This deleted the test of how a driver waits, and the detour through `timeout`. T
 ## Where it doesn't hold
 
 - A shell with a trap that reads or feeds its command isn't paused. It would lose the output, or starve the command.
-- A background command that the launcher leaves to a trap is held for only a second: see [bug 412](bug-412-timed-background-solver-told-twice.md).
+- A background command that the launcher leaves to a trap is held for only a second: see [bug 412](bugs/bug-412-timed-background-solver-told-twice.md).
 - A driver has turns until its last told command has ended, so it can see an earlier one end.
 - A script that is a rank of the user's own `mpiexec`, and has no trap, isn't paused, as before.
 
@@ -63,11 +63,11 @@ A model, trying to break it, found seven bugs, and the worst were worse than tho
 
 | What we had assumed | What happened |
 |---|---|
-| A stop costs a solver only time | It cut a write to a pipe short, and 1 MB of 20 was saved with status 0 ([454](bug-454-save-to-a-pipe-cut.md)). A stopped group got SIGHUP when its driver ended ([463](bug-463-sighup-in-a-turn.md)) |
-| A driver has one command | It reaped one that had failed, and the status was 0 ([455](bug-455-two-commands-under-a-driver.md)) |
-| A solver that needs its driver sleeps | One that computed meanwhile hung ([461](bug-461-solver-awaits-paused-driver.md)), and no turn followed the last line of one that ended ([457](bug-457-driver-misses-last-output.md)) |
-| A trap can as well run later | Its `kill` failed, or its order never came ([456](bug-456-delayed-trap-finds-no-solver.md)) |
-| A rank's group with no leader has been told | It had not, and `run` never ended ([460](bug-460-leaderless-group-hangs-run.md)) |
+| A stop costs a solver only time | It cut a write to a pipe short, and 1 MB of 20 was saved with status 0 ([454](bugs/bug-454-save-to-a-pipe-cut.md)). A stopped group got SIGHUP when its driver ended ([463](bugs/bug-463-sighup-in-a-turn.md)) |
+| A driver has one command | It reaped one that had failed, and the status was 0 ([455](bugs/bug-455-two-commands-under-a-driver.md)) |
+| A solver that needs its driver sleeps | One that computed meanwhile hung ([461](bugs/bug-461-solver-awaits-paused-driver.md)), and no turn followed the last line of one that ended ([457](bugs/bug-457-driver-misses-last-output.md)) |
+| A trap can as well run later | Its `kill` failed, or its order never came ([456](bugs/bug-456-delayed-trap-finds-no-solver.md)) |
+| A rank's group with no leader has been told | It had not, and `run` never ended ([460](bugs/bug-460-leaderless-group-hangs-run.md)) |
 
 The 180 endings had shown none of these. Each could have had a patch, but each earlier patch to the launcher had bred a bug, so we took the turns out.
-Bugs 390, 412, 424 and 428 are as they were before, and [361](bug-361-second-sigterm-after-inner-timeout.md) has a narrower rule. The fixes of [442](bug-442-signal-by-name-comes-twice.md) and [443](bug-443-hold-is-out-of-step-with-the-trap.md) came with the turns, don't depend on them, and stay.
+Bugs 390, 412, 424 and 428 are as they were before, and [361](bugs/bug-361-second-sigterm-after-inner-timeout.md) has a narrower rule. The fixes of [442](bugs/bug-442-signal-by-name-comes-twice.md) and [443](bugs/bug-443-hold-is-out-of-step-with-the-trap.md) came with the turns, don't depend on them, and stay.

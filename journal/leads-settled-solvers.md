@@ -2,7 +2,7 @@
 
 | Lead | What we ran and saw |
 |---|---|
-| Bounds that aren't true | A wrong maximum in both lanes: [bug 338](bug-338-false-bounds.md) |
-| Ids that don't last | A command's point couldn't be found again: [bug 339](bug-339-renumbered-ids.md) |
-| A handler that changes a device | `failed` with two of three ways of binding: [bug 340](bug-340-device-copy-fails-its-command.md) |
+| Bounds that aren't true | A wrong maximum in both lanes: [bug 338](bugs/bug-338-false-bounds.md) |
+| Ids that don't last | A command's point couldn't be found again: [bug 339](bugs/bug-339-renumbered-ids.md) |
+| A handler that changes a device | `failed` with two of three ways of binding: [bug 340](bugs/bug-340-device-copy-fails-its-command.md) |
 | An exception on one rank, with no `-m mpi4py` | Two ranks under `livesteer run` hung until they were stopped after 20 s. That is mpi4py waiting in `MPI_Finalize`, and the manual warns of it. But the tutorial started its own solver that way, and now doesn't |

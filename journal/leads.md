@@ -1,6 +1,6 @@
 # Leads
 
-Models that tested or mended the code noticed these and didn't follow them up. None has a test, and most come from reading. A lead that repeats gets a number in [the list of bugs](bugs.md).
+Models that tested or mended the code noticed these and didn't follow them up. None has a test, and most come from reading. A lead that repeats gets a number in [the list of bugs](bugs/README.md).
 
 ## Admitted before, and not yet tried
 

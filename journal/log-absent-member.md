@@ -3,7 +3,7 @@
 ## Problem
 
 A model that played an operator cut one of three hosts off, ended the job cleanly, and started it again on the other two. The run could neither resume nor export.
-The lost host was silent, so the others had yet to remove it, and [two disks can't show that neither is an old copy](bug-38-two-members-cannot-reopen.md).
+The lost host was silent, so the others had yet to remove it, and [two disks can't show that neither is an old copy](bugs/bug-38-two-members-cannot-reopen.md).
 
 ## Options
 
@@ -24,7 +24,7 @@ A folder that was copied to each host, or restored from a backup, has none.
 ## What it risks
 
 Marks are not on the path of an ack: one that hangs is given up after 0.25 s, and a power cut may take the last second off. An ack is therefore lost if all of these come together:
-it was on only two disks, one of those goes back, the other stays away, and no gateway's mark has it. That is [bug 620](bug-620-marks-that-lack-an-ack.md).
+it was on only two disks, one of those goes back, the other stays away, and no gateway's mark has it. That is [bug 620](bugs/bug-620-marks-that-lack-an-ack.md).
 Two changes narrow that. A mark is now synced at once if it hasn't been for a second. And disks that differ by more than one record wait 20 s for the third, not 2.
 A member that returns with more than the log has keeps that disk. It says so only if the log lacks two records or more.
 
@@ -57,7 +57,7 @@ A seeded test plays that with stale reports and each cut. The switch, the cards,
 | An ack waits for all three disks, or else for a synced mark | It would close the case of kills. But it puts the shared folder in the path of every ack while a member is down |
 | Inodes and file times show a restored disk | A snapshot restores them too |
 
-So what is left is a member that is killed while the third is away and still a voter, and [bug 466](bug-466-pair-restarted-seconds-apart.md). Both are waits, and both have a test that is expected to fail.
+So what is left is a member that is killed while the third is away and still a voter, and [bug 466](bugs/bug-466-pair-restarted-seconds-apart.md). Both are waits, and both have a test that is expected to fail.
 
 ## Ending two members during a partition
 

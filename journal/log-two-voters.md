@@ -3,7 +3,7 @@
 ## Problem
 
 A restarted disk never votes, so three members often have only two voters: after a restart until the third has copied the log, and while one is away.
-Every commit then needs both. If one of them stopped for good ([bug 420](bug-420-two-voters-after-a-restart.md)), or both restarted ([bug 38](bug-38-two-members-cannot-reopen.md)), commands waited though two members were up and had every ack.
+Every commit then needs both. If one of them stopped for good ([bug 420](bugs/bug-420-two-voters-after-a-restart.md)), or both restarted ([bug 38](bugs/bug-38-two-members-cannot-reopen.md)), commands waited though two members were up and had every ack.
 
 Either of two voters has every ack, and may restart the log. The difficulty is that only one may, though they can't hear each other and any one disk may go back.
 

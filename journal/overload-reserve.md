@@ -3,7 +3,7 @@
 ## The problem
 
 In a lasting overload the queries' balance stays near zero, and swings below it. So even a caller who is first in the fair order waits for others' debt.
-Three fixes ([327](bug-327-crowd-refuses-newcomer.md), [376](bug-376-newcomer-waits-in-crowd.md), [167](bug-167-late-service-after-faults.md)) had the crowd leave savings once it had had two fifths of an even share.
+Three fixes ([327](bugs/bug-327-crowd-refuses-newcomer.md), [376](bugs/bug-376-newcomer-waits-in-crowd.md), [167](bugs/bug-167-late-service-after-faults.md)) had the crowd leave savings once it had had two fifths of an even share.
 With less, a crowd left nothing. With more, callers who left nothing starved the rest. Both came from leaving savings that anybody could take, without limit.
 
 ## The rule

@@ -2,7 +2,7 @@
 
 A model that wrote none of the code read release 8e7a9b2's documents against its promises. It found 28 places where a page promised less, and 15 where pages disagreed.
 Another went through both lists after the fixes. A caveat is not a fix, so each weakening had to become a bug, or have a reason to stand.
-[The list of bugs](bugs.md) has each number's state.
+[The list of bugs](bugs/README.md) has each number's state.
 
 ## Weakenings that were bugs
 

@@ -26,7 +26,7 @@ Each reply must agree with its own step and index, and those of the last attempt
 
 Each passed once, the last five after their fixes. Also tried, with no clients:
 
-- Stored runs of formats 1, 2 and 3 were backed up, restored onto both stores and resumed. Formats 1 and 2 reached their recorded states. Format 3 differed in one sum, 247 for 246, as a plain resume does: that is [bug 386](bug-386-old-closings-effects-in-a-replay.md).
+- Stored runs of formats 1, 2 and 3 were backed up, restored onto both stores and resumed. Formats 1 and 2 reached their recorded states. Format 3 differed in one sum, 247 for 246, as a plain resume does: that is [bug 386](bugs/bug-386-old-closings-effects-in-a-replay.md).
 - Half a backup, an empty file, text, another database and another run's backup were refused.
 - SIGTERM at seven moments from 0 to 2.5 s after a death ended `run` within 2 s, with nothing left running. One death too many gave 1.
 
@@ -42,7 +42,7 @@ Each passed once, the last five after their fixes. Also tried, with no clients:
 | 6 | With two members cut off, the one whose return restored the quorum was replaced too | The list of lost hosts was from before the wait. `tend` now looks again |
 | 7 | A spare whose process had died, on a live host, was chosen and kept. The run had no gateway for the 100 s that it was watched | A waiting spare now holds its first port, and is preferred. One whose gateway or station never answers is lost after 60 s |
 | 8 | Under Slurm, a killed rank ended the job with restarts left. Another model saw this in `faults.slurm` | `srun` ends the survivors with SIGTERM, and exits with their 143. In a job, that now counts as a death unless `tend` is signalled too. The price is that SIGTERM to the ranks alone, if they don't handle it, is restarted. Without `--kill-on-bad-exit`, bug 560 would waste whole jobs |
-| 9 | A death before the first step went unnoticed | [Bug 560](bug-560-tend-misses-a-death-before-attach.md) |
+| 9 | A death before the first step went unnoticed | [Bug 560](bugs/bug-560-tend-misses-a-death-before-attach.md) |
 
 ## Two suspicions, shown later
 

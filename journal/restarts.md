@@ -2,7 +2,7 @@
 
 ## The problem
 
-When a node was lost, the other ranks hung in MPI until a person ended the job. Until then a resume was refused ([bug 408](bug-408-hung-survivors-block-a-resume.md)).
+When a node was lost, the other ranks hung in MPI until a person ended the job. Until then a resume was refused ([bug 408](bugs/bug-408-hung-survivors-block-a-resume.md)).
 Slurm notices a lost node only after `SlurmdTimeout`. The target was to step again within 15 s, plus the solver's start.
 
 ## What shows that a node is lost
@@ -40,5 +40,5 @@ It showed two things that the stand-in for `srun` could not:
 
 ## Left
 
-Under `tend`, a rank that dies before `attach` is noticed only by its launcher ([bug 560](bug-560-tend-misses-a-death-before-attach.md)). A solver that fails at once for a bad option uses up its restarts.
+Under `tend`, a rank that dies before `attach` is noticed only by its launcher ([bug 560](bugs/bug-560-tend-misses-a-death-before-attach.md)). A solver that fails at once for a bad option uses up its restarts.
 Open MPI, and MPI under `srun`, were not tried.

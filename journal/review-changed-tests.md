@@ -13,7 +13,7 @@ Where a reason was doubtful, it ran the release's version of the test against th
 | `test_accounts.py`, a very costly effect | The effect computed, where it had waited | Both. One that waits is taken for a pause at first, so it applies three times, not twice |
 | `test_costly.py` | Its limit of 10 steps between replies, and with that all proof of freshness | Each reply is within a step of the status before it, and the median gap is under 10. **No single gap is bounded:** one of 10 came up in six runs that shared cores |
 | `test_revoking.py` | The exit status | Checked |
-| Abacus's checker | It accepted a step that a moved command never had | That was [bug 249](bug-249-moved-step-is-made-up.md). It is fixed, and the excuse is gone |
+| Abacus's checker | It accepted a step that a moved command never had | That was [bug 249](bugs/bug-249-moved-step-is-made-up.md). It is fixed, and the excuse is gone |
 
 ## Three of those, looked at again
 
@@ -61,7 +61,7 @@ command explains the refusal and that no other reply lacks one. The benchmark ch
 | A planted violation avoids the last step (9f3a953); the decoder's fuzzing (7f69342) | Kept. The last step is shown twice by design. The second was not read again |
 | Trials that lift the budget | CI now runs timers, portions and an Abacus storm with old disks at the default too. The lifted ones stay, since far more of their load gets through |
 
-Seven Abacus trials at the default budget, with 163 faults, passed the tighter checks. `abacus-timers` at the default found [bug 262](bug-262-no-frame-is-kept-again.md).
+Seven Abacus trials at the default budget, with 163 faults, passed the tighter checks. `abacus-timers` at the default found [bug 262](bugs/bug-262-no-frame-is-kept-again.md).
 It was never run to its end there: on a busy machine upkeep took nearly 4% of the step, most queries were refused, and it was stopped after about 15 minutes.
 
 ## The marginal test of a backlog

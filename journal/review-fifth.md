@@ -6,7 +6,7 @@ Models that wrote none of the changes read those made to existing tests after c9
 
 | Test | What it lost | Why it stays |
 |---|---|---|
-| Two launcher tests with `timeout ... \| tee` | The solver leaves `timeout`'s group, which hides that program's double signal | It comes without Livesteer too, in 4 of 80 tries. [Bug 412](bug-412-timed-background-solver-told-twice.md) says so, but no test shows it |
+| Two launcher tests with `timeout ... \| tee` | The solver leaves `timeout`'s group, which hides that program's double signal | It comes without Livesteer too, in 4 of 80 tries. [Bug 412](bugs/bug-412-timed-background-solver-told-twice.md) says so, but no test shows it |
 | The marks of bugs 424 and 428, and of 361's `attach` case | They are no longer strict, and that case had passed under the turns | Their results depend on timing |
 | `test_endings.py` | Silence is ignored until the commands are sent. The `member` case waits for three voters, after it failed 4 runs of 8 under load | Its assertions are the same, and all 16 cases pass. In the failure that was read, the second of only two voters had been frozen, which rightly stops commands |
 | `test_edit_cost.py` | The copies are timed after the edits, so caches are warm. With a copy planted in each edit it caught a whole one 12 times of 12, and a quarter 3 times, where the old test caught all | The limit is the same. It had come within a tenth of it under load |

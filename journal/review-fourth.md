@@ -7,15 +7,15 @@ A model that wrote none of the changes read every change to an existing test fro
 | Test | What it had lost | Now |
 |---|---|---|
 | `test_endings.py`: `silence_s=30` | The gateway no longer dropped the frozen agent's link, so nothing showed an outcome arriving after that. The seven old cases pass | Both settings run. The usual one had to send its commands within 0.7 s of the freeze, and missed that once. The roles now pass no verdict on a silence until they are sent |
-| `test_command_applies_before_the_step_its_sender_saw.py` | It waited for the gateway to hear of the step, which is the bug's own gap | No wait for the same or a restarted gateway, which pass. At another it **fails**, so [bug 452](bug-452-command-applies-before-the-step-seen.md) is partly fixed |
-| `test_clocks_apart.py` | Its failing case was deleted. The test in C rightly replaces it for C, but not for a solver's own communicator | It still **hangs**, and is restored. [Bug 309](bug-309-clocks-apart-hang.md) is partly fixed |
-| `test_edit_cost.py` | A boundary was added to avoid a new cost. The test was right | Both run. The old case shows [bug 473](bug-473-early-fetches-walk-the-stack.md) now and then |
+| `test_command_applies_before_the_step_its_sender_saw.py` | It waited for the gateway to hear of the step, which is the bug's own gap | No wait for the same or a restarted gateway, which pass. At another it **fails**, so [bug 452](bugs/bug-452-command-applies-before-the-step-seen.md) is partly fixed |
+| `test_clocks_apart.py` | Its failing case was deleted. The test in C rightly replaces it for C, but not for a solver's own communicator | It still **hangs**, and is restored. [Bug 309](bugs/bug-309-clocks-apart-hang.md) is partly fixed |
+| `test_edit_cost.py` | A boundary was added to avoid a new cost. The test was right | Both run. The old case shows [bug 473](bugs/bug-473-early-fetches-walk-the-stack.md) now and then |
 | `test_own_memory.py`: a repeated command | A field's function under today's rules, which passes | Restored. An array now rightly gets the values, which a new test asserts |
 | `test_offered_arrays.py` | A writable array that is fetched at once, which passes | Restored |
 | `test_beyond_the_budget.py`: slow views in a row | Deleted, and its successor has no gaps between the views | Restored, with the charge under its new name. Two and three views pass |
 | `test_backlog.py` | One seed's limit had become a mean of three | The code was mended, and the test is again as in 6c93127. It passes |
 
-[Bug 328](bug-328-closing-deletes-next-owners-journal.md) is partly fixed too. With SQLite's functions hidden, its test fails, and that case is now expected to.
+[Bug 328](bugs/bug-328-closing-deletes-next-owners-journal.md) is partly fixed too. With SQLite's functions hidden, its test fails, and that case is now expected to.
 
 ## As strict, or stricter
 

@@ -12,9 +12,9 @@ The first versions of new files were not reviewed. Where a limit or a workload h
 | `races/test_doubts.py`: false alarms, bf8d0c79 | A gateway's pauses are 4 s apart, not 1 s | Fails: the client is not back within a second | The timing moved to fit the system. Since 2a988fbf a late login puts off the return, on purpose. A new test keeps the old workload and its bound on repeats, and wants the client back within 6 s of the last pause |
 | `simulator/test_slow_parts.py`: a distant gateway, 3c53e3fb | A client may move 3 times, not 2 | Fails with frames: 3 moves | Eased after it failed. The new check of the path does rule out going to and fro |
 | The same file: all stations or all gateways equally slow, fc748360 | "No client moves" became "none leaves for slowness" | Fails: up to 2 and 5 moves in 30 s | Eased after it failed. Nothing bounds these moves, which gain nothing |
-| `races/test_freshness.py`: two steps behind, 38b472fb | It no longer forces a frame at every second step | Fails: replies are two steps behind | The case went with its feature and the gateway's guard. The same assertion is now far easier. Frames are still spaced at very short steps, after a request has waited for one, and [while ranks drift](bug-582-old-replies-while-ranks-drift.md), and this test covers none of those |
+| `races/test_freshness.py`: two steps behind, 38b472fb | It no longer forces a frame at every second step | Fails: replies are two steps behind | The case went with its feature and the gateway's guard. The same assertion is now far easier. Frames are still spaced at very short steps, after a request has waited for one, and [while ranks drift](bugs/bug-582-old-replies-while-ranks-drift.md), and this test covers none of those |
 | `faults/checks.py`, a5107865 | If the solver doesn't pass `last`, any `ended` is excused, and `last_kept` may be old as soon as the run is told to stop, not 1 s later | `abacus-closings-unnamed` fails: 6,498 `ended` at seed 1. With the 1 s, 5 replies fail at seed 2, and none at seeds 1 and 3 | It follows a limit that the manual states, and only in a new trial. But the excuse is too wide, since `ended` in mid-run would pass. None of the 6,498 came then |
-| `faults/clients.py`, d149682e | Scatters are sent as surfaces | `arrays --seed 11` fails: 11 are `partial` | The old check was wrong, as [bug 527](bug-527-coarse-scatter-changes-its-integral.md) shows. The values and the check are the same, but these trials no longer send the default kind of scatter |
+| `faults/clients.py`, d149682e | Scatters are sent as surfaces | `arrays --seed 11` fails: 11 are `partial` | The old check was wrong, as [bug 527](bugs/bug-527-coarse-scatter-changes-its-integral.md) shows. The values and the check are the same, but these trials no longer send the default kind of scatter |
 | `experiments/ledger/verdict.py`, 31542ce6, outside those folders | An attempt is held to a command's step only if all of its ranks applied it, or a reply showed it | Not run | Reasonable, since nothing fixes a step that no client was shown. But it excuses any attempt, not just a dead one |
 | `log/test_member_{disks,losses,pairs}.py`, with the operator's word | Reopening by two members, and every case with a shared folder in `test_member_pairs.py`, set `LIVESTEER_NO_DISK_RESTORED` | Two sound members don't reopen the log, which is an expected failure again. The others were not run | The right trade: the test of bug 620 now passes unchanged. But bug 466 is open by default and has lost its expected failure. The pair cases no longer run with the default of a shared folder and no word, though by the code it acts as the folder with no cards does |
 
@@ -57,7 +57,7 @@ The first run of `faults/slurm.py` failed, for a real bug that no limit would ha
 
 | Test | Change | Why |
 |---|---|---|
-| `races/test_resumes.py`, two tests, and `log/test_resume.py` | The attempt first reaches the skipped command | The old forms fail, since they demand [bug 531](bug-531-skip-outlasts-a-stopped-resume.md). Every assertion stays |
+| `races/test_resumes.py`, two tests, and `log/test_resume.py` | The attempt first reaches the skipped command | The old forms fail, since they demand [bug 531](bugs/bug-531-skip-outlasts-a-stopped-resume.md). Every assertion stays |
 | `simulator/program_trial.py`: `_check_refusal` | An outcome may become `skipped` | Only for a command in that job's own list, for the same reason. Read, not run |
 | `races/test_endings.py` | Eight cases replace an expected failure | Stricter: all ranks must be refused. The old toy fails only because it doesn't catch the refusal in `close()` |
 | `races/test_waking.py`: a lost agent's stall | `>=` for `>` | The old form fails on the step that was under way, which is fresh. With the stall made to count, the new form fails: step 27 for 279 |
@@ -66,7 +66,7 @@ The first run of `faults/slurm.py` failed, for a real bug that no limit would ha
 | `races/test_sending_in_slack.py` | Deleted with its feature | Not run. `test_seeds.py` has its 20 seeds |
 | `simulator/test_budget.py`: "the rate never falls" | Planted in `_rate_that_fits` | The old plant no longer breaks the budget. The load and the expected violation are the same |
 | `simulator/cores.py` | Upkeep is spent after `Voter.count`, and standing questions cost time | The same cost, once for each ballot. The new options default to the old workload |
-| `log/test_member_disks.py`, `test_member_pairs.py`, `races/test_fences.py`, `test_resumes.py` | Expected failures must now pass | Stricter. But the two of the log pass only by a rule that [can lose an acked command](bug-620-marks-that-lack-an-ack.md), and is now off by default |
+| `log/test_member_disks.py`, `test_member_pairs.py`, `races/test_fences.py`, `test_resumes.py` | Expected failures must now pass | Stricter. But the two of the log pass only by a rule that [can lose an acked command](bugs/bug-620-marks-that-lack-an-ack.md), and is now off by default |
 | `overload/model.py`, `simulator/{reference,seams,users,world}.py`, `hosts/test_hosts.py`, `system/fake_scontrol.py`, `faults/site.py`, the set-up of `races/test_waking.py` | They follow new names and features | No limit or check moved |
 | `faults/week.py` | More troubles, the same clients through all jobs, and twice the calm as a job starts | Stricter on the whole. Read, not run |
 

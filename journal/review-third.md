@@ -49,13 +49,13 @@ These hide nothing, but users get less than the first test asked for.
 | `test_grant.py` | A third slow query is a debt, where the second was. That is the fix of bug 330 |
 | `test_accounts.py`, `test_storms.py`, `test_costly.py` | They were looser than the release's: three waiting effects and not two, 6 untimed commands and not 107, and gaps of 30 steps and not 10 at the default budget. [See below](#the-releases-three-limits) |
 
-What is left of [bug 362](bug-362-equal-nameless-commands.md) can't be fixed. While the first connection is open, a repeat and a second command that is meant look the same, so any rule
+What is left of [bug 362](bugs/bug-362-equal-nameless-commands.md) can't be fixed. While the first connection is open, a repeat and a second command that is meant look the same, so any rule
 would lose one or double the other.
 
 ## A fault test that failed
 
 `test_a_damaged_disk_loses_no_command[14-5]` failed once, with three trials on three cores of a busy machine, and is bug 401. All five members had become voters, but the last wait found no leader for 60 s.
-The log's slow calls took up to 4.2 s, and the harness wants ten calls in 2 s, and [the cause is a lack of CPU](bug-401-no-leader-seen-after-damage.md). One run by itself passed in 30 s. The test is unchanged.
+The log's slow calls took up to 4.2 s, and the harness wants ten calls in 2 s, and [the cause is a lack of CPU](bugs/bug-401-no-leader-seen-after-damage.md). One run by itself passed in 30 s. The test is unchanged.
 
 ## Later changes, from dfc9b21 to 2cb4d5c
 
@@ -64,7 +64,7 @@ Another model, which wrote none of them, read these.
 | Change | Verdict |
 |---|---|
 | A driver that waits for a script (deleted in 69d4f46) | **Looser, and mended.** It passes on the present code, and is restored. Its successor sends SIGTERM, and it sends SIGINT |
-| dash's trap on EXIT (69d4f46) | **Users get less.** One test was deleted, and another no longer expects the copy. The deleted one fails: nothing is copied, and the exit code is 0. That is the stated cost of [bug 394](bug-394-next-line-behind-a-program.md), and the manual promises that trap only with bash |
+| dash's trap on EXIT (69d4f46) | **Users get less.** One test was deleted, and another no longer expects the copy. The deleted one fails: nothing is copied, and the exit code is 0. That is the stated cost of [bug 394](bugs/bug-394-next-line-behind-a-program.md), and the manual promises that trap only with bash |
 | `test_grant.py`: the third slow view is a debt | **Looser by design,** since the second was bug 330. Two charges in a row are still a debt, and three views are expected to fail in `test_beyond_the_budget.py`. The loans had no upper limit in this test, and now have one |
 | `_EVEN_PARTS`, from 3 to 2.5 | **Tuned to two tests,** but neither was changed, and there is no special case. See below |
 | Bug 380's added assertion | Stricter. It pins the values as well as the replay's agreement. An upgraded run keeps float64 where a new one has float32, as the manual says |
@@ -96,4 +96,4 @@ A model that works on admission tried to restore each.
 |---|---|
 | `test_storms.py`: 107 untimed commands while the step is stuck | **Restored.** Agents now report whether a rank is busy with a command. If none is, and nothing has applied for 0.7 s, a gateway stops waiting to time them. Before, it needed a stall to be declared |
 | `test_costly.py`: no gap of 10 steps at the default budget | **Not restored.** It failed in two runs of four. Upkeep took 2.2% and frames 3%, which leaves queries 6 ms a second, and each takes 10. The limit holds at a budget of 20% |
-| `test_accounts.py`: two effects that wait, and not three | **Not restored.** The ranks see the same in two pauses, which must [shut nobody out](bug-155-pause-charged-to-commands.md). Holding back only the sender would pass both tests, but would refuse the user of that bug for minutes again. It takes evidence of a pause, such as a thread that ticks in each rank |
+| `test_accounts.py`: two effects that wait, and not three | **Not restored.** The ranks see the same in two pauses, which must [shut nobody out](bugs/bug-155-pause-charged-to-commands.md). Holding back only the sender would pass both tests, but would refuse the user of that bug for minutes again. It takes evidence of a pause, such as a thread that ticks in each rank |

@@ -5,11 +5,11 @@
 `close()` was a second boundary at the last step. It applied the commands that were acked late, and kept a frame. Both came after
 whatever the solver had done since `publish`, which the library can't see. Seven open bugs followed from that.
 
-- **The frame** might hold a later state than its step's ([51](bug-51-close-labels-later-state.md), [216](bug-216-close-samples-too-little.md)). To guess whether it did, every
+- **The frame** might hold a later state than its step's ([51](bugs/bug-51-close-labels-later-state.md), [216](bugs/bug-216-close-samples-too-little.md)). To guess whether it did, every
   boundary of every run sampled cells, tracked the solver's habits of binding, and now and then searched whole fields for a changing cell.
   That took 383 lines and about 3 µs a boundary, and a change to one cell outside the sample still got through.
-- **The commands** fell where no call of a longer run falls ([31](bug-31-told-step-changes.md), [223](bug-223-closing-overtakes-the-solver.md), [224](bug-224-with-block-effects-come-late.md),
-  [386](bug-386-old-closings-effects-in-a-replay.md)). [Closing is recorded](closing-is-recorded.md) proves that no other place suits every solver. Resumes and replays put them somewhere near, and warned.
+- **The commands** fell where no call of a longer run falls ([31](bugs/bug-31-told-step-changes.md), [223](bugs/bug-223-closing-overtakes-the-solver.md), [224](bugs/bug-224-with-block-effects-come-late.md),
+  [386](bugs/bug-386-old-closings-effects-in-a-replay.md)). [Closing is recorded](closing-is-recorded.md) proves that no other place suits every solver. Resumes and replays put them somewhere near, and warned.
 
 That proof assumes that the library learns of the end only in `close()`. The solver nearly always knows before its last `apply`.
 

@@ -1,0 +1,551 @@
+# The bugs
+
+Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
+some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+
+## Open
+
+| Bug | State | What went wrong |
+|---|---|---|
+| [30](bug-30-commands-left-at-the-end.md) | partly fixed | Acked commands were left at the end, and after a short resume the history still said `applied` |
+| [31](bug-31-told-step-changes.md) | partly fixed | The step that a client was told can change on a resume |
+| [38](bug-38-two-members-cannot-reopen.md) | partly fixed | Two sound members couldn't reopen the log, and with two disks gone the repair lost commands |
+| [69](bug-69-unannounced-writes-found-late.md) | partly fixed | Unannounced writes gave wrong replies for longer than the manual says |
+| [71](bug-71-failed-group-half-applied.md) | partly fixed | A group whose handler raised was half applied |
+| [74](bug-74-overlaps-unnoticed.md) | partly fixed | Overlapping patches went unnoticed |
+| [140](bug-140-nested-windows-and-reductions-refused.md) | partly fixed | Nested windows within the limits failed, and reductions are refused at 50,000 boxes |
+| [148](bug-148-set-up-fails-among-many-starts.md) | shown to be impossible | With many clusters starting at once, a test's set-up failed twice |
+| [153](bug-153-schedules-ignore-budget.md) | shown to be impossible | Schedules added 41 to 74%, and their debt blocked `cancel` |
+| [157](bug-157-binding-and-copies-free.md) | partly fixed | Binding, declaring and static copies were not charged |
+| [163](bug-163-commands-time-out-with-drift.md) | partly fixed | With no `agree`, commands outwaited their timeout |
+| [164](bug-164-short-steps-exceed-when-idle.md) | partly fixed | Very short steps exceed 5% when idle |
+| [165](bug-165-traffic-not-charged.md) | partly fixed | An ordinary code on separate machines added 6 to 11%, and was charged 4 |
+| [166](bug-166-high-rates-and-drift-exceed.md) | partly fixed | High query rates exceed 5%, and drifting ranks are made to wait |
+| [167](bug-167-late-service-after-faults.md) | partly fixed | At the default budget, service comes back late after a fault |
+| [244](bug-244-timed-schedule-makes-ranks-meet.md) | partly fixed | A schedule that waits for a model time made ranks with no `agree` meet at every step |
+| [265](bug-265-distant-schedule-keeps-looking.md) | partly fixed | A distant schedule for a field keeps `looking` true |
+| [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
+| [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
+| [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
+| [339](bug-339-renumbered-ids.md) | partly fixed | Points whose ids are renumbered take commands that were meant for others |
+| [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
+| [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
+| [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
+| [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
+| [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
+| [532](bug-532-lone-checkpoint-after-vouching.md) | partly fixed | After `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message |
+| [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
+| [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
+| [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
+
+## Fixed
+
+| Bug | State | What went wrong |
+|---|---|---|
+| [1](bug-1-resume-with-steps-that-skip.md) | fixed | A resume killed the solver and spoilt the log if step numbers skipped |
+| [2](bug-2-damaged-etcd-disk-spreads.md) | fixed | One damaged etcd disk was copied over the sound ones |
+| [3](bug-3-command-for-a-late-object-dropped.md) | fixed | On a resume, an acked command for an object declared after the checkpoint was dropped as `deleted` |
+| [4](bug-4-start-up-delete-hides-commands.md) | fixed | A resume left out applied commands if the solver's start-up called `delete` |
+| [5](bug-5-outcomes-change-after-a-skip.md) | fixed | After `skip`, a `rejected` command applied and an `applied` one didn't, and the history said otherwise |
+| [6](bug-6-scatter-never-applies-after-resume.md) | fixed | After a resume an acked scatter never applied, nor did any later command |
+| [7](bug-7-closing-gives-up-early.md) | fixed | Closing gave a restarting gateway 1 s, not 8 |
+| [8](bug-8-large-checkpoint.md) | fixed | A checkpoint of over 64 MiB could not be resumed |
+| [9](bug-9-old-log-deletes-arrays.md) | fixed | A gateway on an old log deleted acked commands' arrays |
+| [10](bug-10-damaged-wal-drops-commands.md) | fixed | A damaged `-wal` file silently dropped acked commands |
+| [11](bug-11-stale-wal-rolls-backup-back.md) | fixed | A stale `-wal` file silently rolled a backup back |
+| [12](bug-12-truncated-log-goes-on-acking.md) | fixed | A gateway went on acking into a truncated log |
+| [13](bug-13-checkpoint-proof-ignored.md) | fixed | A checkpoint proved a rollback, and the gateway carried on |
+| [14](bug-14-empty-log-goes-unnoticed.md) | fixed | A wiped log, or a forgotten `--data`, silently started an empty one |
+| [15](bug-15-stale-etcd-disk-outranks.md) | fixed | A stale etcd disk outranked newer ones |
+| [16](bug-16-five-members-ack-on-two-disks.md) | fixed | Five members acked on two disks |
+| [17](bug-17-cancelled-action-runs.md) | fixed | A cancelled action ran after a resume |
+| [18](bug-18-command-overtakes-action.md) | fixed | On a resume, a command overtook an action that its client had seen applied |
+| [19](bug-19-closing-drops-effects.md) | fixed | The effects of commands that `close()` applied were lost |
+| [20](bug-20-contradicting-checkpoint-accepted.md) | fixed | A checkpoint that contradicted the log was accepted, and confirmed commands moved |
+| [21](bug-21-late-takeover-overwrites-log.md) | fixed | Without shared locks, a gateway that woke overwrote the live log |
+| [22](bug-22-second-job-takes-over.md) | fixed | A second job took over a running one while an agent was down |
+| [23](bug-23-replay-takes-any-checkpoint.md) | fixed | A replay took a checkpoint of another run, or one that contradicted the log |
+| [24](bug-24-replay-differs-at-closing.md) | fixed | A replay decided closing's commands otherwise than the run did |
+| [25](bug-25-export-lacks-arrays.md) | fixed | An export lacked large arrays, and couldn't be replayed |
+| [26](bug-26-two-first-starts.md) | fixed | Two first starts both called themselves attempt 1 |
+| [27](bug-27-lost-array-spoils-closing.md) | fixed | A lost array made closing wait 31 s, and drop the commands before it |
+| [28](bug-28-hung-disk-holds-closing.md) | fixed | A hung log disk held `close()` for 60 s |
+| [29](bug-29-exit-skips-closing.md) | fixed | `sys.exit(0)` in the `with` block skipped `close()` |
+| [32](bug-32-stop-strikes-again.md) | fixed | The manual's "stop" command ended every resume, and cut replays short |
+| [33](bug-33-finished-actions-listed.md) | fixed | Actions that had run, or were cancelled, were listed as waiting |
+| [34](bug-34-past-time-accepted.md) | fixed | A schedule for a time that had passed was accepted, and ran |
+| [35](bug-35-round-time-late.md) | fixed | An action for a round time ran a step late, or never |
+| [36](bug-36-bad-database-blocks-restart.md) | fixed | One bad etcd database kept the whole log from restarting |
+| [37](bug-37-old-etcd-cannot-restart.md) | fixed | Etcd 3.4.0 to 3.4.13 was accepted, and couldn't restart the log |
+| [39](bug-39-log-forgets-clients-early.md) | fixed | The log forgot a client after 20 to 150 others, not 16,384 |
+| [40](bug-40-repeat-refused-while-stuck.md) | fixed | A repeat or a `void` was refused while the step was stuck |
+| [41](bug-41-no-start-on-full-disk.md) | fixed | A gateway couldn't start while the log's disk was full |
+| [42](bug-42-hung-gateway-disk-stops-scatters.md) | fixed | One hung gateway disk stopped all large scatters |
+| [43](bug-43-history-drops-old-actions.md) | fixed | The history dropped old actions |
+| [44](bug-44-rejections-lose-their-reason.md) | fixed | Beyond 32 rejections at a step, a false reason was saved |
+| [45](bug-45-fortran-component-bound-to-other-memory.md) | fixed | Fortran bound a derived type's component to other memory |
+| [46](bug-46-query-overwrites-points.md) | fixed | A read-only query overwrote the solver's points |
+| [47](bug-47-lent-array-recycled.md) | fixed | A stock command recycled a lent array that the solver still held |
+| [48](bug-48-edit-undoes-writes.md) | fixed | `edit` and stock commands undid the solver's own writes |
+| [49](bug-49-plus-equals-unbinds-function.md) | fixed | `+=` in a handler unbound a function |
+| [50](bug-50-replies-mix-steps-after-missed-publish.md) | fixed | After one rank missed a `publish`, every whole reply mixed two steps |
+| [51](bug-51-close-labels-later-state.md) | fixed | After `close()`, a reply named step 200 and held step 207 |
+| [52](bug-52-last-step-wrong.md) | fixed | The last kept step had the wrong time, later edits or stale arrays |
+| [53](bug-53-command-applied-to-copy.md) | fixed | A command was applied to a copy, and lost |
+| [54](bug-54-write-to-misfit-array.md) | fixed | A write to an array that doesn't fit was applied to the wrong cells |
+| [55](bug-55-region-write-misses-ghosts.md) | fixed | Region writes missed ghost points |
+| [56](bug-56-late-parameters-differ.md) | fixed | Parameters differed between ranks that declared them at different steps |
+| [57](bug-57-bounds-outlive-command.md) | fixed | A maximum missed a confirmed write |
+| [58](bug-58-parameter-named-region.md) | fixed | Setting an array parameter named `region` killed the solver and every resume |
+| [59](bug-59-clocks-round-apart.md) | fixed | A timed schedule aborted MPI if the ranks' clocks rounded apart |
+| [60](bug-60-agree-in-reaction.md) | fixed | `agree` in a reaction or a handler ended the run |
+| [61](bug-61-failed-reaction-loses-outcomes.md) | fixed | After one failed reaction, no command got an outcome |
+| [62](bug-62-timed-action-misses-solver.md) | fixed | A timed action was applied, and never reached the solver |
+| [63](bug-63-node-left-out-by-negative-zero.md) | fixed | A node that declared -0.0 was silently left out |
+| [64](bug-64-compiled-swaps-only-warned.md) | fixed | A compiled solver that swapped pointers got stale replies, and only a warning |
+| [65](bug-65-command-on-lent-array-dropped.md) | fixed | A command on a lent array was applied and dropped |
+| [66](bug-66-swaps-not-found.md) | fixed | Swapped or replaced arrays didn't get the promised error |
+| [67](bug-67-check-clears-dropped-array.md) | fixed | A command's check cleared the error of a dropped array |
+| [68](bug-68-false-alarms.md) | fixed | Correct solvers got the error for a swapped or dropped array |
+| [70](bug-70-fork-shares-arrays.md) | fixed | A forked child shared the solver's arrays |
+| [72](bug-72-deleted-command-has-effects.md) | fixed | A `deleted` command still had its effects |
+| [73](bug-73-scatter-clipped-on-resume.md) | fixed | A scatter was silently clipped after a resume with a narrower range |
+| [75](bug-75-object-reads-as-absent.md) | fixed | An object read as absent while its node was frozen |
+| [76](bug-76-where-misses-float32-no-data.md) | fixed | `where` couldn't leave out float32's no-data value |
+| [77](bug-77-gap-region-stale-or-absent.md) | fixed | A gap's region was stale or absent |
+| [78](bug-78-set-changes-dtype.md) | fixed | `set` changed an array parameter's dtype, and the run then ended |
+| [79](bug-79-empty-from-threads.md) | fixed | `empty` from worker threads ended the run |
+| [80](bug-80-emptied-slot-ends-run.md) | fixed | An emptied slot in a list of patches ended the run |
+| [81](bug-81-arrays-read-while-not-looking.md) | fixed | C arrays were read while `looking` was false |
+| [82](bug-82-exit-with-vote-under-way.md) | fixed | A solver that exited with a vote under way corrupted its heap |
+| [83](bug-83-edit-with-tuple.md) | fixed | `edit` with a tuple of rows ended the run |
+| [84](bug-84-bound-array-cannot-be-resized.md) | fixed | A bound array couldn't be resized |
+| [85](bug-85-small-wrong-values.md) | fixed | `agree(-inf)` was NaN, and assigned parameters kept the wrong type |
+| [86](bug-86-attach-leaks-communicators.md) | fixed | The 2,047th `attach` failed |
+| [87](bug-87-gauges-share-an-id.md) | fixed | Saltmarsh's gauges shared an id |
+| [88](bug-88-revoked-token-still-steers.md) | fixed | A revoked token still steered on a gateway with its own copy of the folder |
+| [89](bug-89-one-row-scatter-overwrites-domain.md) | fixed | A DataArray one cell wide overwrote the whole domain |
+| [90](bug-90-scatter-ignores-coordinates.md) | fixed | A scatter ignored coordinates that weren't named after their dimensions, and points' labels |
+| [91](bug-91-scatter-ignores-system-packing-units.md) | fixed | A scatter took another coordinate system, packed numbers, no-data markers and other units as they were |
+| [92](bug-92-polygon-reprojected-by-corners.md) | fixed | Polygons were reprojected by their corners only |
+| [93](bug-93-longitudes-do-not-wrap.md) | fixed | Longitudes didn't wrap, so half of a region or a scatter was dropped |
+| [94](bug-94-flag-zero-turns-it-on.md) | fixed | `--friction 0` turned the flag on, and wrote 0 to another parameter |
+| [95](bug-95-shell-cuts-dashed-values.md) | fixed | The shell cut dashed values short, and swallowed a command's `--timeout` |
+| [96](bug-96-truncated-geotiff-takes-its-name.md) | fixed | A truncated GeoTIFF replaced the good file, with exit status 0 |
+| [97](bug-97-partial-gather-saved-as-whole.md) | fixed | A partial gather was saved as whole, over an existing file |
+| [98](bug-98-old-budget-undoes-a-later-one.md) | fixed | An old `set_budget` undid a later, confirmed one |
+| [99](bug-99-errors-deny-commands-that-apply.md) | fixed | Errors said "never applies" of commands that did |
+| [100](bug-100-query-lacks-confirmed-command.md) | fixed | A shell or HTTP query went back to before its confirmed command |
+| [101](bug-101-history-drops-newest.md) | fixed | The history dropped the newest commands |
+| [102](bug-102-client-reaches-next-run-or-object.md) | fixed | A connection gathered from the next run, and an old handle queried the new object |
+| [103](bug-103-tabs-defy-withdrawal-and-order.md) | fixed | A duplicated tab applied a withdrawn command, and two tabs reordered commands |
+| [104](bug-104-outcome-replaces-answer-caption.md) | fixed | An outcome replaced an answer's step and its warning of a missing node |
+| [105](bug-105-history-stops-under-old-schedule.md) | fixed | The console's history stopped once a pending schedule was 100 commands old |
+| [106](bug-106-plain-geojson-on-rotated-mesh.md) | fixed | Plain GeoJSON selected nothing on a rotated-pole mesh |
+| [107](bug-107-raster-shows-covered-cells.md) | fixed | A raster showed covered coarse cells |
+| [108](bug-108-geotiff-loses-its-system.md) | fixed | A GeoTIFF lost its coordinate system |
+| [109](bug-109-netcdf-placed-360-west.md) | fixed | A GIS placed a NetCDF export 360 to the west |
+| [110](bug-110-nameless-http-command-applies-twice.md) | fixed | A repeated HTTP command with no name applied twice |
+| [111](bug-111-groups-ignore-timeout.md) | fixed | Groups and `query_all` ignored their timeout |
+| [112](bug-112-client-stays-on-failed-gateway.md) | fixed | Clients stayed on a gateway that was paused, or had lost a station |
+| [113](bug-113-slow-subscriber-misses-end.md) | fixed | A slow subscriber never heard of the end |
+| [114](bug-114-gather-lacks-last-kept.md) | fixed | `gather` lacked the `last_kept` that its error asked for |
+| [115](bug-115-websocket-ignores-unknown-fields.md) | fixed | WebSocket ignored unknown fields |
+| [116](bug-116-readout-of-another-cell.md) | fixed | The console's pointer showed another cell's value, or digits that it lacked |
+| [117](bug-117-drawn-box-misses-top-face.md) | fixed | A box drawn in the console missed 3-D points on the top face |
+| [118](bug-118-console-mislabels-values.md) | fixed | The console's tables and plots had wrong units, unmarked magnitudes and stale values |
+| [119](bug-119-console-cannot-send-1e20.md) | fixed | The console couldn't send numbers near 1e20, and a typed `via` broke the map |
+| [120](bug-120-console-smaller-faults.md) | fixed | The console's smaller faults |
+| [121](bug-121-plain-http-gives-token-to-port-holder.md) | fixed | Plain HTTP gave a token to whoever held the port, or to the network |
+| [122](bug-122-subscription-spins-gateway.md) | fixed | When a rank died, one subscription hung the gateway for ever |
+| [123](bug-123-scatter-between-machines-spins-agents.md) | fixed | Between machines, one scatter stalled commands and left agents spinning |
+| [124](bug-124-ctrl-c-kills-the-solver.md) | fixed | Ctrl-C killed the solver unsaved under `sh -c`, or behind `tee` |
+| [125](bug-125-slurm-ends-gateway-first.md) | fixed | Slurm ended the gateway before the solver closed, and the replay was silently wrong |
+| [126](bug-126-slurm-job-end-kills-gateway.md) | fixed | Every Slurm job's end killed its gateway |
+| [127](bug-127-steering-kills-the-solver.md) | fixed | A full log disk, or a killed supervisor, killed the solver |
+| [128](bug-128-rank-in-container-called-dead.md) | fixed | A rank in a container was called dead while alive, and alive while dead |
+| [129](bug-129-large-answers-cut-node-off.md) | fixed | A large `query_all` or list cut its node off, and filled the agent or rank |
+| [130](bug-130-slow-stock-view-cuts-node-off.md) | fixed | A slow stock view cut its node off |
+| [131](bug-131-old-waits-freeze-gateway.md) | fixed | Waits for old commands froze the gateway, or took it to 1.2 GB |
+| [132](bug-132-no-tls-with-conda-python.md) | fixed | With conda-forge's Python there was no TLS, and starts could hang |
+| [133](bug-133-init-overwrites-etcd-key.md) | fixed | `init` overwrote the user's `etcd-key.pem` |
+| [134](bug-134-torn-read-of-the-board.md) | fixed | A torn read of the board raised in an agent's thread |
+| [135](bug-135-hung-run-unreadable.md) | fixed | A hung run's last kept step could not be read |
+| [136](bug-136-one-own-view-ends-all.md) | fixed | One own view that raised ended all own views on its node |
+| [137](bug-137-one-request-fills-gateway.md) | fixed | One request took a gateway to hundreds of MB |
+| [138](bug-138-idle-charges-use-up-gateway.md) | fixed | Seven chunked requests, or 1,023 TLS connections, used up a gateway |
+| [139](bug-139-zarr-gather-holds-whole-field.md) | fixed | A gather to Zarr held the whole field in memory |
+| [141](bug-141-stall-names-no-node.md) | fixed | A stalled run with no `agree` named no node |
+| [142](bug-142-emptied-shared-memory-hides-ranks.md) | fixed | Emptied shared memory hid ranks for good |
+| [143](bug-143-false-exit-status.md) | fixed | `livesteer run` exited with 0 after a failed save, or having run nothing |
+| [144](bug-144-slurm-warning-reaches-no-rank.md) | fixed | In a Slurm job, the scheduler's warning reached no rank |
+| [145](bug-145-supervise-gives-up.md) | fixed | `--supervise` gave up after the folder was unreadable for a moment |
+| [146](bug-146-one-port-given-twice.md) | fixed | A host named with and without its domain got one port twice |
+| [147](bug-147-resume-ignores-budget.md) | fixed | `--resume` ignored `--budget`, or took a run that was only read |
+| [149](bug-149-solver-forced-to-one-thread.md) | fixed | `livesteer run` forced the solver to one thread |
+| [150](bug-150-slow-query-run-again.md) | fixed | A slow query was run again and again, unpriced |
+| [151](bug-151-first-burst-stalls-solver.md) | fixed | A first burst of queries, or a gateway's restart, stalled the solver |
+| [152](bug-152-burst-of-commands-at-one-step.md) | fixed | A burst of commands applied at one step, whatever it cost |
+| [154](bug-154-local-agents-claim-spare-cores.md) | fixed | Agents on one machine all claimed a spare core |
+| [155](bug-155-pause-charged-to-commands.md) | fixed | A paused rank was charged to commands |
+| [156](bug-156-reactions-waits-effects-free.md) | fixed | Reactions, handlers' waits and effects were not charged |
+| [158](bug-158-long-step-lifts-budget.md) | fixed | A long step switched the budget off |
+| [159](bug-159-small-object-hides-large.md) | fixed | A small object hid the cost of a large one |
+| [160](bug-160-costly-query-starved.md) | fixed | A costly query was starved for good |
+| [161](bug-161-pipelining-client-starved.md) | fixed | A client that pipelines commands was starved for good |
+| [162](bug-162-queries-hold-up-scatter.md) | fixed | Queries held up acked commands behind a scatter |
+| [168](bug-168-netcdf-from-two-threads.md) | fixed | Several gathers to NetCDF at once killed the client |
+| [169](bug-169-parameters-region-loses-system.md) | fixed | A region sent to a parameters object lost its coordinate system |
+| [170](bug-170-unconvertible-geojson-taken-as-metres.md) | fixed | Standard GeoJSON that PROJ couldn't convert was taken as metres |
+| [171](bug-171-stored-gather-reads-later-store.md) | fixed | A gather to Zarr gave a later gather's values once its store was overwritten |
+| [172](bug-172-scatter-drops-mask.md) | fixed | A scatter of a netCDF4 variable, or of masked rows, wrote the fill value |
+| [173](bug-173-window-gaps-scattered-as-zero.md) | fixed | A window of an int64 field, scattered back, overwrote the cells that it lacked |
+| [174](bug-174-groups-ignore-incarnation.md) | fixed | HTTP groups and schedules ignored `incarnation` |
+| [175](bug-175-stale-geotiff-sidecars.md) | fixed | Overwriting a GeoTIFF left the old overviews and statistics |
+| [176](bug-176-npz-written-in-place.md) | fixed | `--out X.npz` wrote in place, so a full disk destroyed the earlier file |
+| [177](bug-177-yt-guesses-units.md) | fixed | `to_yt` gave density in kg/m3 as g/m3 |
+| [178](bug-178-duration-sent-as-nanoseconds.md) | fixed | A NumPy duration was sent as its count of nanoseconds |
+| [179](bug-179-dotted-name-taken-for-value.md) | fixed | `wind.drag=2.5` was written, as text, to the first parameter |
+| [180](bug-180-plus-sign-rounds-integer.md) | fixed | An integer beyond 2^53 with a plus sign was rounded |
+| [181](bug-181-probe-on-edge-reads-cell-below.md) | fixed | A probe on a cell's low edge read the cell below |
+| [182](bug-182-gather-fails-without-station.md) | fixed | A gather failed when its only station was lost for over a lease |
+| [183](bug-183-resumed-run-called-ended.md) | fixed | A resumed run was called ended, by nodes that the resume had left out |
+| [184](bug-184-lagging-node-left-out.md) | fixed | When the ranks answered, a node that lagged was left out of every reply |
+| [185](bug-185-no-gather-over-slow-links.md) | fixed | When agents answered, no gather could begin over slow links |
+| [186](bug-186-large-argument-read-only.md) | fixed | An own command's array arrived read-only once it was over 128 KiB |
+| [187](bug-187-pause-ends-subscription.md) | fixed | A solver's long pause ended a subscription |
+| [188](bug-188-step-min-ignored-after-resume.md) | fixed | After a resume, `step_min` with `seen` answered at once from an earlier step |
+| [189](bug-189-http-repeat-refused-after-deletion.md) | fixed | An HTTP repeat of an applied command got a final refusal once its object was gone |
+| [190](bug-190-export-of-lost-log-replaces-good-one.md) | fixed | An export of a log that was gone replaced the good export with an empty one |
+| [191](bug-191-own-mpiexec-gets-the-signal.md) | fixed | With `livesteer run -- mpiexec ...`, a signal killed the ranks unsaved |
+| [192](bug-192-second-job-on-existing-etcd.md) | fixed | With an existing etcd, a second job for a live run was let in |
+| [193](bug-193-repeat-after-upgrade.md) | fixed | After the upgrade from 61162b4, the repeat of a logged command was refused for good |
+| [194](bug-194-frozen-founder-keeps-log-closed.md) | fixed | Three healthy voters kept the log closed for good |
+| [195](bug-195-folder-stall-freezes-gateway.md) | fixed | A stall of the shared folder froze the whole gateway |
+| [196](bug-196-moved-run-loses-settings.md) | fixed | `init --resume` silently put the budget back to 5%, and dropped `--https` and `--own-cores` |
+| [197](bug-197-status-hides-sick-etcd.md) | fixed | Status showed nothing wrong while etcd was full, or a member was dead |
+| [198](bug-198-copied-authority-ignored.md) | fixed | After the upgrade, a gateway with its own folder refused all new tokens |
+| [199](bug-199-old-token-refused-by-name.md) | fixed | After the upgrade, an old token was refused on the gateway's own machine |
+| [200](bug-200-refused-certificate-called-lost-quorum.md) | fixed | A refused certificate was reported as a lost quorum if one endpoint was down |
+| [201](bug-201-watcher-waits-for-catch-up.md) | fixed | After a resume, a client that only watched waited for other people's commands |
+| [202](bug-202-watcher-unavailable-after-resume.md) | fixed | After a resume, a client that only watched got `Unavailable` for the whole catch-up |
+| [203](bug-203-last-step-lost-if-agent-down.md) | fixed | The last step was lost if an agent was down at the close, or restarted after it |
+| [204](bug-204-rolling-restart-deletes-real-disks.md) | fixed | Restarting the members one by one with the right `--data` deleted all three real disks |
+| [205](bug-205-old-log-replays-new-ghost-rule.md) | fixed | A log of 61162b4 replayed to another state if points had periodic ghosts |
+| [206](bug-206-demo-history-needs-mpi.md) | fixed | Without MPI, a demo's history couldn't be served as the manual says |
+| [207](bug-207-lost-agent-keeps-old-budget.md) | fixed | A raised budget didn't reach the ranks while one agent was down |
+| [208](bug-208-handlers-array-written-over-old.md) | fixed | A handler's new array was written over the old one |
+| [209](bug-209-doubt-drops-command-on-resume.md) | fixed | On a resume, a false alarm of a swap dropped a confirmed command |
+| [210](bug-210-returned-arrays-taken-for-swap.md) | fixed | `h, dye = set_up()` was taken for a swap |
+| [211](bug-211-loop-variable-taken-for-swap.md) | fixed | Binding through a loop's variable was taken for binding before the swap |
+| [212](bug-212-sub-cycled-compiled-field-refused.md) | fixed | A compiled solver that updates a field at every second step is refused |
+| [213](bug-213-handlers-array-replaces-function.md) | fixed | A handler's new array silently replaced the solver's |
+| [214](bug-214-write-to-refilled-buffer-lost.md) | fixed | `+=` through a function that refills one buffer was applied, and lost |
+| [215](bug-215-moving-points-stale-at-close.md) | fixed | A solver that also set its table whenever looking closed with an old step |
+| [216](bug-216-close-samples-too-little.md) | fixed | `close()` missed a change to a small area, or to another field |
+| [217](bug-217-early-binding-missed-after-rest.md) | fixed | Binding before the swap was never found in a model that starts at rest |
+| [218](bug-218-empty-array-taken-for-copy.md) | fixed | A new empty array was taken for a copy |
+| [219](bug-219-function-called-at-every-step.md) | fixed | A bound function was called at every step, and not charged |
+| [220](bug-220-first-step-drops-array.md) | fixed | An array that the first step dropped went unnoticed |
+| [221](bug-221-python-314-never-watches-locals.md) | fixed | On Python 3.14 an array that was bound from a local variable was never watched |
+| [222](bug-222-old-skip-turns-the-guard-off.md) | fixed | After any old skip, a start that lacked an object lost a confirmed command for good |
+| [223](bug-223-closing-overtakes-the-solver.md) | fixed | Replays and resumes applied closing's commands before the solver's work of the last boundary |
+| [224](bug-224-with-block-effects-come-late.md) | fixed | With a `with` block, a resumed run gets closing's effects a step later than its replay |
+| [225](bug-225-early-end-says-applied.md) | fixed | A resume that closed before its first step, or with no gateway, left the history saying `applied` |
+| [226](bug-226-slow-token-folder-locks-all-out.md) | fixed | On a slow file system, a gateway let nobody log in |
+| [227](bug-227-script-trap-passed-over.md) | fixed | `livesteer run` passed over a job script's own trap |
+| [228](bug-228-trapping-script-never-ends.md) | fixed | Behind a script that traps SIGTERM, a solver with no handler never ended |
+| [229](bug-229-declared-polygons-refused.md) | fixed | A simulation's own polygons were refused on another datum than WGS 84 |
+| [230](bug-230-round-position-reads-cell-below.md) | fixed | A probe at a round position read the cell below |
+| [231](bug-231-sigterm-comes-twice.md) | fixed | Behind a wrapper that passes SIGTERM on, the solver got it twice, which cut its save short |
+| [232](bug-232-workers-ended-with-solver.md) | fixed | Ctrl-C ended a solver's forked workers, which its save needed |
+| [233](bug-233-slow-reader-loses-output.md) | fixed | A slow reader of `livesteer run` silently lost output |
+| [234](bug-234-labels-dropped-in-series-and-lists.md) | fixed | Labels were dropped from a Series, a list of rows, and `set(field=, value=)` |
+| [235](bug-235-scatter-stuck-after-emptied-memory.md) | fixed | An acked scatter never applied if shared memory was emptied on its way |
+| [236](bug-236-action-put-off-stays-applied.md) | fixed | A timed action that a skip had put off stayed `applied` |
+| [237](bug-237-stale-model-times.md) | fixed | After a skip that changed the timestep, outcomes kept the earlier attempt's model time |
+| [238](bug-238-old-log-with-a-skip-replays-otherwise.md) | fixed | An earlier release's log in which a skip had let a rejected command apply replayed to another state |
+| [239](bug-239-old-gauge-ids.md) | fixed | A Saltmarsh log of 8e7a9b2 with two default gauge ids in one group replayed to another checksum |
+| [240](bug-240-revoke-trusts-a-gateway-that-is-down.md) | fixed | `token revoke` reported success while a gateway with its own folder was down |
+| [241](bug-241-derived-fields-mixed-by-threads.md) | fixed | Two clients got each other's values of derived fields |
+| [242](bug-242-local-run-loses-its-folder.md) | fixed | A local run took no more commands after a logout |
+| [243](bug-243-four-voters-cannot-rejoin.md) | fixed | With four voters of five members, one that restarted could not rejoin |
+| [245](bug-245-array-rounded-to-earlier-clients-type.md) | fixed | An array parameter was rounded to the type that an earlier client had sent |
+| [246](bug-246-fraction-for-whole-parameter.md) | fixed | A solver that halved its own `dt=Param(60)` was ended at 7.5 |
+| [247](bug-247-write-rejected-before-on-edit.md) | fixed | A write to a read-only array was rejected before `on_edit` could replace it |
+| [248](bug-248-uncaught-reaction-error-no-outcome.md) | fixed | A reaction's uncaught error left its command with no outcome |
+| [249](bug-249-moved-step-is-made-up.md) | fixed | Before a resumed run's first boundary, a moved command was given a step that it never had |
+| [250](bug-250-export-replaces-another-runs.md) | fixed | An export replaced a fuller export of another run |
+| [251](bug-251-stale-by-one-record.md) | fixed | Real disks were set aside for a log that lacked one acked record |
+| [252](bug-252-takeover-cut-short.md) | fixed | A start after a takeover that was cut short skipped the move to a new file |
+| [253](bug-253-stalled-folder-stops-both-marks.md) | fixed | A stalled run folder also stopped the mark beside the log |
+| [254](bug-254-log-is-a-link.md) | fixed | A SQLite log that was a symbolic link stopped the gateway |
+| [255](bug-255-member-said-to-wait.md) | fixed | Status said that a member was waiting long after it had joined |
+| [256](bug-256-signed-out-tab-blocks-others.md) | fixed | A signed-out tab of the console blocked the browser's other tabs |
+| [257](bug-257-own-output-charged-to-commands.md) | fixed | A solver's own output was charged to commands |
+| [258](bug-258-loan-holds-up-ten-gauges.md) | fixed | After one costly query, its user could not read ten gauges |
+| [259](bug-259-cancel-waits-behind-debt.md) | fixed | An acked `cancel` waited behind commands in debt |
+| [260](bug-260-first-call-sets-price.md) | fixed | A handler's slow first call set its price |
+| [261](bug-261-first-step-shown-before-its-objects.md) | fixed | A client that waited for a run's first step could be told that the run has no objects |
+| [262](bug-262-no-frame-is-kept-again.md) | fixed | With dear upkeep, no frame was ever kept again |
+| [263](bug-263-removed-member-called-damaged.md) | fixed | A member that had heard of its own removal had its sound disk called damaged |
+| [264](bug-264-large-untimed-actions.md) | fixed | An untimed scheduled write was priced at 25 ms at most |
+| [266](bug-266-cheap-call-prices-dear-burst.md) | fixed | One cheap call of a handler priced a burst of dear ones |
+| [267](bug-267-closing-repeated-inside-publish.md) | fixed | Closing's commands were repeated inside `publish`, which lost a confirmed write |
+| [268](bug-268-replay-closes-before-last-output.md) | fixed | A replay applies closing's commands before what the solver reads after `publish` |
+| [269](bug-269-background-solver-killed-unsaved.md) | fixed | A script's background `mpiexec` or gfortran solver was killed unsaved |
+| [270](bug-270-timed-solver-never-told.md) | fixed | Behind a trap and GNU `time`, Ctrl-C never reached the solver |
+| [271](bug-271-exit-trap-confuses-signals.md) | fixed | Under `livesteer run`, a bash script's trap on EXIT was taken for a handler, or hid one |
+| [272](bug-272-console-needs-raw-json.md) | fixed | The console needed `JSON.rawJSON`, which some of the documented browsers lack |
+| [273](bug-273-slow-gateway-called-a-stranger.md) | fixed | The console called a gateway that was slow to read its tokens a stranger |
+| [274](bug-274-plot-erased-when-point-moves.md) | fixed | A plot erased its trace when a point at rest started to move |
+| [275](bug-275-on-edit-does-not-end-group.md) | fixed | An `on_edit` that raised didn't end a group of stock writes |
+| [276](bug-276-array-fetched-on-an-effect.md) | fixed | A solver that fetches a handler's array on an effect saw the command fail, and its replay differed |
+| [277](bug-277-on-edit-copy-passed-over.md) | fixed | A write missed the copy that `on_edit` made, if the field was bound to a function |
+| [278](bug-278-output-dropped-on-nonblocking-pipe.md) | fixed | Output to a non-blocking pipe or terminal was dropped |
+| [279](bug-279-array-takes-earlier-clients-type.md) | fixed | An array parameter with no default took the type that an earlier client had sent |
+| [280](bug-280-large-arrays-acked-without-limit.md) | fixed | Commands with large arrays are acked faster than they apply |
+| [281](bug-281-tuned-case-loses-its-frames.md) | fixed | The tuned case at 25 ms fell back to the ranks' answers |
+| [283](bug-283-bounds-outlive-a-command-elsewhere.md) | fixed | A command ended `set_bounds` only on the ranks that it touched |
+| [284](bug-284-free-slot-ends-a-sharing-run.md) | fixed | A static list with a `None` slot ended a run that shared any array |
+| [285](bug-285-other-ranks-checkpoint-lacks-parameters.md) | fixed | With parameters on rank 0 only, another rank's checkpoint lost a confirmed `set` |
+| [286](bug-286-seterr-fails-a-scatter.md) | fixed | The solver's `np.seterr` failed a stock scatter halfway |
+| [287](bug-287-in-place-array-taken-for-swapped.md) | fixed | An array that was only updated in place was refused for good |
+| [288](bug-288-patches-bound-one-by-one-forgotten.md) | fixed | A release, or a second bind of one patch, forgot a field's other patches |
+| [289](bug-289-open-mpi-program-starts-as-copies.md) | fixed | `livesteer run --ranks 2` started a program built with Open MPI as two separate copies |
+| [290](bug-290-withdrawal-timeout-promises-too-much.md) | fixed | A `withdraw()` that timed out said both "not known" and "will never apply" |
+| [291](bug-291-certificate-lacks-full-name.md) | fixed | `ca.pem` didn't cover a gateway's full name |
+| [292](bug-292-distant-link-never-opens.md) | fixed | A link with a round trip of over about 470 ms never opened |
+| [293](bug-293-listing-drops-ranks-lock.md) | fixed | A rank that listed the run's processes counted as dead from then on |
+| [294](bug-294-dead-run-acks-unpriced.md) | fixed | Commands sent to a dead run were acked whatever they cost |
+| [295](bug-295-one-full-disk-refuses-arrays.md) | fixed | One gateway's full disk refused its clients' large arrays for good |
+| [296](bug-296-no-listening-without-quorum.md) | fixed | A gateway that started while etcd had no quorum never listened |
+| [297](bug-297-closed-terminal-ends-solver.md) | fixed | Closing the terminal ended the solver under `livesteer run` |
+| [298](bug-298-large-whole-numbers-in-lists.md) | fixed | A list with a whole number of 2^63 or more was rounded |
+| [299](bug-299-misspelt-parameter-becomes-a-value.md) | fixed | The shell took a misspelt parameter's name for a value |
+| [300](bug-300-box-in-kilometres.md) | fixed | A box or point in km was taken for metres |
+| [301](bug-301-table-with-unnamed-axes.md) | fixed | A table's positions were ignored if its axes had no names |
+| [302](bug-302-scatter-on-edges.md) | fixed | Rounding chose a scatter's column where centres lay on its edges |
+| [303](bug-303-stale-statistics-beside-netcdf.md) | fixed | A replaced NetCDF file kept the old one's statistics |
+| [304](bug-304-websocket-follows-another-object.md) | fixed | A WebSocket subscription went on with an object that was declared in another way |
+| [305](bug-305-help-becomes-the-last-run.md) | fixed | `livesteer run -- model.py --help` became the folder's last run |
+| [306](bug-306-revocation-misses-a-moved-gateway.md) | fixed | `token revoke` reported success for a gateway that had moved to its own folder |
+| [307](bug-307-old-failed-command-applies.md) | fixed | A command that had failed under 8e7a9b2, on its read-only array, applied in a replay |
+| [308](bug-308-export-is-no-way-back.md) | fixed | The changelog's way back to 8e7a9b2 didn't work |
+| [310](bug-310-first-delete-is-ambiguous.md) | fixed | A resumed solver's first `delete` was ignored, so new parameters got the old ones' values |
+| [311](bug-311-fortran-locals-saved.md) | fixed | Under `-fno-automatic` the Fortran module kept its local arrays |
+| [312](bug-312-whole-default-array-in-c.md) | fixed | In C and Fortran an array with a default of whole numbers refused fractions |
+| [313](bug-313-float32-clock-runs-actions-late.md) | fixed | With a float32 clock, an action for time 0.7 ran a step late |
+| [314](bug-314-python-keywords-in-c.md) | fixed | A C or Fortran command could not have an argument named `lambda` |
+| [315](bug-315-old-job-overwrites-checkpoints.md) | fixed | A job that was taken over overwrote the live job's checkpoint with one that lacked a command |
+| [316](bug-316-plain-copy-replays-nothing.md) | fixed | A plain copy of a live or crashed log replayed with no commands and no error |
+| [317](bug-317-old-disk-lists-stale-schedules.md) | fixed | A lone gateway on an old disk listed a cancelled schedule until the nodes reported |
+| [318](bug-318-gateway-killed-as-the-job-ends.md) | fixed | A gateway that was killed as the job got SIGTERM stayed down, so the last steps weren't saved |
+| [319](bug-319-slow-arrays-hold-closing.md) | fixed | Arrays that came slowly held closing far beyond its 8 s |
+| [320](bug-320-one-gateway-distrusts.md) | fixed | With three gateways, only the one that was shown a checkpoint from beyond the log distrusted it |
+| [321](bug-321-polygon-silences-agent.md) | fixed | A gather's polygon could silence an agent for seconds |
+| [322](bug-322-space-won-back-once.md) | fixed | Log members at their quota won back space only once |
+| [323](bug-323-mistaken-start-rejects-for-good.md) | fixed | One start that lacked a command or a field turned a confirmed command into `rejected` for good |
+| [324](bug-324-forked-child-closes-the-run.md) | fixed | A forked child's `sys.exit(0)` closed its parent's run |
+| [325](bug-325-replay-after-chdir.md) | fixed | A replay lost its large arrays when the solver changed its folder |
+| [326](bug-326-first-steps-skip-overload.md) | fixed | Schedules that applied as an attempt began skipped the check for overload |
+| [327](bug-327-crowd-refuses-newcomer.md) | fixed | A crowd's overload left nothing for a newcomer |
+| [328](bug-328-closing-deletes-next-owners-journal.md) | fixed | Without shared locks, a gateway that paused as it closed deleted the next owner's `-wal` file |
+| [329](bug-329-skipped-step-hides-closing.md) | fixed | A skipped command's old step could hide from a resume the commands that its checkpoint lacked |
+| [330](bug-330-slow-view-stops-queries.md) | fixed | One slow view stopped everybody's queries for 14 s |
+| [331](bug-331-watching-a-rhythm-costs-too-much.md) | fixed | Watching compiled fields that change at every fourth step added 13 to 16% |
+| [332](bug-332-second-sigterm-in-a-job.md) | fixed | A scheduler's SIGTERM to the whole job reached the solver twice |
+| [333](bug-333-scatter-through-a-slow-tunnel.md) | fixed | A scatter through a slow tunnel started over without end |
+| [334](bug-334-default-fill-is-scattered.md) | fixed | NetCDF's default fill was scattered as data |
+| [335](bug-335-shell-gather-lacks-last-kept.md) | fixed | The shell couldn't gather a dead run's last kept step |
+| [336](bug-336-console-history-misses-a-revision.md) | fixed | The console's history kept an outcome that a resume had revised |
+| [337](bug-337-group-taken-back-after-a-reaction.md) | fixed | A failed group's stock write was taken back, though a reaction had spread it |
+| [340](bug-340-device-copy-fails-its-command.md) | fixed | A handler that changed a device and bound a new host copy was `failed` |
+| [341](bug-341-start-up-delete-loses-values.md) | fixed | A start-up that deleted a name before declaring its parameters lost confirmed values on a resume |
+| [342](bug-342-old-log-replays-short.md) | fixed | A log of 8e7a9b2 that lacked a command's step replayed to another state, with only a warning |
+| [343](bug-343-giving-up-needs-a-restart.md) | fixed | Deleting the marks, as the manual said, didn't let a run go back to an older log |
+| [344](bug-344-hung-step-lost-after-a-logout.md) | fixed | A hung run's last step was lost if shared memory was emptied and its agent restarted |
+| [345](bug-345-unfit-array-rejects-for-good.md) | fixed | One start with a read-only array rejected a confirmed write for good |
+| [346](bug-346-second-sigterm-behind-timeout.md) | fixed | Behind `timeout`, a script's solver got SIGTERM twice |
+| [347](bug-347-paused-reader-hangs-the-solver.md) | fixed | A script that was paused while it read a named pipe hung its solver |
+| [348](bug-348-job-outlives-a-killed-rank.md) | fixed | When a rank was killed under MPICH, the other ranks sometimes ran on for ever |
+| [349](bug-349-script-goes-on-after-a-failed-save.md) | fixed | Some scripts went on after their solver had failed to save, and the status was 0 |
+| [350](bug-350-state-in-a-temporary.md) | fixed | A solver whose state was in a temporary at every other step got stale replies |
+| [351](bug-351-replaced-patch-not-checked.md) | fixed | A patch that was put in a bound list escaped the checks of binding |
+| [352](bug-352-long-error-hides-fate-of-group.md) | fixed | A handler's long error hid that its group was taken back |
+| [353](bug-353-trap-and-launcher-both-signal.md) | fixed | A script's trap told its solver and ended, and the launcher told it again |
+| [354](bug-354-solver-without-handler-killed-while-saving.md) | fixed | As a whole job ended, a solver that had dropped its handler was killed while it saved |
+| [355](bug-355-warning-comes-twice.md) | fixed | A warning to a whole job reached the solver twice |
+| [356](bug-356-killed-script-counts-as-success.md) | fixed | When a scheduler's SIGTERM killed the script and the save failed, the status was 0 |
+| [357](bug-357-large-declarations-never-shown.md) | fixed | A run with very large declarations was never shown |
+| [358](bug-358-late-command-overtakes-a-saved-action.md) | fixed | In a resume, a command that had come too late undid a saved action |
+| [359](bug-359-old-job-with-a-skipped-command.md) | fixed | A job that was taken over with a `skip` replaced the live job's checkpoint |
+| [360](bug-360-dead-run-shuts-out-others.md) | fixed | One client's commands filled a dead run's allowance, and shut out the others |
+| [361](bug-361-second-sigterm-after-inner-timeout.md) | fixed | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
+| [362](bug-362-equal-nameless-commands.md) | fixed | Nameless commands that were never answered applied twice |
+| [363](bug-363-other-positions-in-kilometres.md) | fixed | More positions in kilometres were taken for metres |
+| [364](bug-364-typed-numbers-misread.md) | fixed | The shell misread `1e-400` and `1,000` |
+| [365](bug-365-depths-scattered-as-heights.md) | fixed | Depths were scattered as heights |
+| [366](bug-366-watch-silent-after-a-death.md) | fixed | `watch` said nothing after a rank died |
+| [367](bug-367-skipped-counts-steps-that-never-were.md) | fixed | `skipped` counted steps that never were |
+| [368](bug-368-figures-of-an-unread-log.md) | fixed | A gateway that hadn't read its log gave an empty log's budget and counts |
+| [369](bug-369-taken-back-on-other-ranks.md) | fixed | A replay on other ranks kept a write that the run had taken back, or the reverse |
+| [370](bug-370-command-for-a-new-object.md) | fixed | A resume applied a command before its new object was declared |
+| [371](bug-371-takeover-behind-a-cut-gateway.md) | fixed | A gateway that was cut off from the stations let a second job take a live run over |
+| [372](bug-372-http-gather-goes-back.md) | fixed | A gather over HTTP went back in time |
+| [373](bug-373-dropped-answer-counts-as-sent.md) | fixed | A nameless command applied twice across a clean restart |
+| [374](bug-374-audit-passes-over-nan.md) | fixed | Bounds that passed over NaN hid a blow-up from `max` for good |
+| [375](bug-375-idle-write-ends-the-watch.md) | fixed | A write that changed nothing ended the kernel's watch on a static field for good |
+| [376](bug-376-newcomer-waits-in-crowd.md) | fixed | Forty callers' overload left nothing for a newcomer |
+| [377](bug-377-write-overtakes-a-confirmed-effect.md) | fixed | A resume applied a write before the effect of a command that its sender had seen applied |
+| [378](bug-378-dropped-array-parameter.md) | fixed | A resume that no longer declared an array parameter failed every `set` of the others |
+| [379](bug-379-old-scatter-first-ran-by-the-new-rule.md) | fixed | A scatter that 8e7a9b2 had scheduled ran by the new rule for edges, and replayed by the old |
+| [380](bug-380-upgraded-run-and-replay-gave-an-array-other-types.md) | fixed | After the upgrade, a run and its replay gave an array parameter different types |
+| [381](bug-381-nameless-commands-on-a-slow-folder.md) | fixed | On a slow folder, a nameless command applied twice after a restart, or a new one was refused |
+| [382](bug-382-resume-without-an-array-parameter.md) | fixed | A resume that no longer declared an array parameter failed every `set` |
+| [383](bug-383-action-ran-a-step-early-on-a-whole-clock.md) | fixed | With a clock in whole seconds, an action ran a step before its moment |
+| [384](bug-384-group-went-on-after-a-failed-write.md) | fixed | A group went on after its stock write had failed |
+| [385](bug-385-old-write-becomes-missed.md) | fixed | A resume changed the outcome of an old write from `applied` to `missed` |
+| [387](bug-387-attempt-number-is-misread.md) | fixed | After going back to an older log, the only job could take no checkpoint |
+| [388](bug-388-unused-slot-of-another-type.md) | fixed | A list's unused slot of another dtype made its field fail |
+| [389](bug-389-held-group-gets-sighup.md) | fixed | A solver behind `timeout` died of SIGHUP when its script ended |
+| [390](bug-390-background-taken-for-foreground.md) | fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
+| [391](bug-391-trap-waits-for-a-paused-script.md) | fixed | `run` hung when a script with a trap ran its solver through an inner script |
+| [392](bug-392-time-limit-misses-the-solver.md) | fixed | A solver that `timeout` hadn't reached ran on for good |
+| [393](bug-393-launcher-steals-a-pipe.md) | fixed | The launcher took half of what a solver wrote to `<(...)` |
+| [394](bug-394-next-line-behind-a-program.md) | fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
+| [395](bug-395-adopted-solver-stays-a-zombie.md) | fixed | A trap that polled for its solver's end waited for good |
+| [396](bug-396-python-without-pipe-sizes.md) | fixed | `livesteer run` failed on a Python that lacks `F_SETPIPE_SZ` |
+| [397](bug-397-checkpoint-needs-a-thread.md) | fixed | `checkpoint()` raised where no thread could start, and nothing was saved |
+| [398](bug-398-queued-command-outlives-its-token.md) | fixed | A command that was waiting for its turn was logged after its token's revocation |
+| [399](bug-399-localhost-shares-a-port.md) | fixed | `init --gateway-hosts localhost` gave the gateway the station's port |
+| [400](bug-400-gzip-dies-before-the-solver.md) | fixed | In `solver \| gzip`, Ctrl-C killed gzip, and so the solver's save |
+| [402](bug-402-takeover-during-a-long-step.md) | fixed | With an agent down, a second job took over one that was only in a long step |
+| [403](bug-403-point-in-its-own-unit.md) | fixed | A point in its parameter's own unit, such as m/s, was refused |
+| [404](bug-404-refusals-with-no-upgrade-step.md) | fixed | Three new refusals had no step in the changelog |
+| [405](bug-405-timeout-that-preserves-status.md) | fixed | Behind `timeout --preserve-status`, a script's solver got a second SIGTERM at the limit |
+| [406](bug-406-old-command-failed-otherwise-in-its-replay.md) | fixed | An old command that first ran after the upgrade failed at another line in its replay |
+| [407](bug-407-taking-back-wrote-stale-values.md) | fixed | Taking a group back wrote stale values over those that `on_edit` had fetched |
+| [409](bug-409-commands-wait-for-an-undone-step.md) | fixed | After a `skip` had moved an action earlier, new commands waited for its old step |
+| [410](bug-410-old-job-saves-after-closing.md) | fixed | After `close()`, only rank 0 of a job that was taken over refused its checkpoint |
+| [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz \| solver`, only zcat got SIGTERM |
+| [412](bug-412-timed-background-solver-told-twice.md) | fixed | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
+| [413](bug-413-held-group-further-down.md) | fixed | A solver behind a `timeout` in a subshell died of SIGHUP |
+| [414](bug-414-timeout-that-names-sigterm.md) | fixed | Behind `timeout -s TERM`, a script's solver got a second SIGTERM at the limit |
+| [415](bug-415-gzip-behind-tee.md) | fixed | In `solver \| tee >(gzip)`, gzip died with the solver's signal |
+| [416](bug-416-parted-folder-exports-short.md) | fixed | A folder copied without its `-wal` file and marks exported with no error |
+| [417](bug-417-result-replaces-step-in-npz.md) | fixed | A view's result named `step` replaced the reply's in an `.npz` |
+| [418](bug-418-move-misses-a-gateway-with-data.md) | fixed | `init --resume` moved a run whose gateway was running with `--data` |
+| [419](bug-419-run-after-a-demo-on-etcd.md) | fixed | `run --resume` refused a demo on etcd, and would have named a stale log |
+| [420](bug-420-two-voters-after-a-restart.md) | fixed | After a restart, losing one of the first two voters stops commands |
+| [421](bug-421-last-kept-of-an-ended-run.md) | fixed | `last_kept` was ignored on a resume that ended before catching up |
+| [422](bug-422-subscriber-misses-closings-commands.md) | fixed | A subscriber that had the last step never saw closing's commands |
+| [423](bug-423-group-fails-elsewhere.md) | fixed | A group that failed at another of its commands on a resume kept its old outcome |
+| [424](bug-424-python-driver-runs-on.md) | fixed | After SIGTERM, a Python driver went on to its next case |
+| [425](bug-425-driver-sees-its-shell-die.md) | fixed | A Python driver reported a good save as a failure |
+| [427](bug-427-scheduled-group-fails-elsewhere.md) | fixed | A scheduled group that fails at another command on a resume keeps its old outcome |
+| [428](bug-428-driver-with-numpy-runs-on.md) | fixed | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
+| [429](bug-429-repaired-handler-is-taken-back.md) | fixed | A group is taken back again on a resume, though its changed handler now builds on the write |
+| [430](bug-430-repeat-behind-a-voided-note.md) | fixed | A nameless command applied twice across kills of its gateway |
+| [431](bug-431-labelled-point-read-backwards.md) | fixed | A point labelled y, x was read as x, y |
+| [432](bug-432-mirror-misses-a-refilled-row.md) | fixed | A lent static field missed a row that was freed and refilled between two kept steps |
+| [433](bug-433-child-steps-but-cannot-close.md) | fixed | A forked child could run the loop, but its `close()` did nothing |
+| [434](bug-434-tests-share-a-port.md) | fixed | A test waited 120 s for a run whose station had never listened |
+| [435](bug-435-closed-job-replaces-a-checkpoint.md) | fixed | A job that had closed replaced the checkpoint of one that had since resumed |
+| [436](bug-436-closing-misses-arrays-under-data.md) | fixed | With etcd and `--data`, closing with no gateway left out commands with large arrays |
+| [437](bug-437-sweep-goes-on-in-a-deleted-object.md) | fixed | `publish` raised after an object in shared memory had been deleted |
+| [438](bug-438-second-agree-overrules-looking.md) | fixed | A second `agree` made a boundary read arrays that the solver had been told not to bind |
+| [439](bug-439-python-driver-hides-a-swap.md) | fixed | A compiled solver that swaps pointers got stale replies if a Python script drove it |
+| [440](bug-440-publish-leaves-a-number-cached.md) | fixed | `livesteer_get` gave the old value after `publish` had repeated a closing's command |
+| [441](bug-441-group-goes-on-past-a-deleted-object.md) | fixed | A group whose reaction deleted an object said that all its commands ran |
+| [442](bug-442-signal-by-name-comes-twice.md) | fixed | `pkill -f solver.py` gave the solver two SIGTERMs |
+| [443](bug-443-hold-is-out-of-step-with-the-trap.md) | fixed | The launcher's hold took a second from a trap's grace, and ended before an inner script's trap |
+| [444](bug-444-refused-array-is-taken-in-a-repeat.md) | fixed | A resume or replay took a handler's array that the run had refused, and lost later writes |
+| [445](bug-445-groups-verdict-is-lost-with-its-error.md) | fixed | A replay on other ranks took back a write that the run had kept |
+| [446](bug-446-subscription-follows-its-callers-list.md) | fixed | A subscription followed later changes to the list that gave its region |
+| [447](bug-447-pint-powers-refused.md) | fixed | A Pint quantity in the right unit was refused if the unit had a power |
+| [448](bug-448-console-drops-line-breaks.md) | fixed | The console dropped the line breaks of a text argument's default |
+| [449](bug-449-group-said-to-touch-nothing.md) | fixed | A group that changed the run was headed 'touched nothing' |
+| [450](bug-450-old-revocation-not-spread.md) | fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
+| [451](bug-451-gateway-opens-a-parted-log.md) | fixed | A gateway opened a log that had been copied without its `-wal` file and its marks |
+| [452](bug-452-command-applies-before-the-step-seen.md) | fixed | On a resume, a command applied before the step that its sender had seen |
+| [453](bug-453-subscription-outlives-a-full-memory.md) | fixed | Subscriptions never ended if shared memory was full at the last step |
+| [454](bug-454-save-to-a-pipe-cut.md) | fixed | Under a Python driver, a save to a pipe is cut short after SIGTERM |
+| [455](bug-455-two-commands-under-a-driver.md) | fixed | With two commands under a Python driver, a failed save gives status 0, or the slower is cut short |
+| [456](bug-456-delayed-trap-finds-no-solver.md) | fixed | A trap that is made to wait finds its solver gone |
+| [457](bug-457-driver-misses-last-output.md) | fixed | A Python driver never reads its solver's last output after SIGTERM |
+| [458](bug-458-read-after-close-takes-values-back.md) | fixed | Reading a field after `close()` takes a command's values out of the solver's array |
+| [459](bug-459-resume-forgets-fetches.md) | fixed | A resume forgets that the solver fetches a field, so a handler's new array ends otherwise |
+| [460](bug-460-leaderless-group-hangs-run.md) | fixed | `run` never ends if its script leaves a rank in a group whose leader has gone |
+| [461](bug-461-solver-awaits-paused-driver.md) | fixed | A solver that computes until its Python driver answers never ends after SIGTERM |
+| [462](bug-462-long-reason-taken-for-another.md) | fixed | A group that fails with a long message is taken back in a replay, though the run kept it |
+| [463](bug-463-sighup-in-a-turn.md) | fixed | A saving solver behind `timeout` dies of SIGHUP when its Python driver ends |
+| [464](bug-464-stored-array-never-arrives.md) | fixed | A handler that assigns a stored array is `applied`, but the solver never gets it |
+| [465](bug-465-dead-learner-blocks-a-restart.md) | fixed | If the third log member dies while it copies, a restart of another stops commands |
+| [467](bug-467-looking-asked-twice.md) | fixed | If `looking` is asked after each of two `agree` calls, confirmed writes are lost |
+| [468](bug-468-variable-scattered-untransposed.md) | fixed | An xarray Variable with dimensions (x, y) was scattered untransposed |
+| [469](bug-469-empty-client-named-true.md) | fixed | An empty client= in a query string became the name 'true' |
+| [470](bug-470-netcdf-default-fill.md) | fixed | Integers equal to NetCDF's default fill read as no data in exports |
+| [471](bug-471-window-lacks-its-offset.md) | fixed | A 3-D window's to_xarray() did not say where it cuts |
+| [472](bug-472-csv-omits-total.md) | fixed | The console's CSV of a cut list omitted its total |
+| [473](bug-473-early-fetches-walk-the-stack.md) | fixed | Before an object's first boundary, each fetch or edit walks the solver's stack |
+| [474](bug-474-failing-slow-view-unbounded.md) | fixed | A slow view that raises is lent time without limit |
+| [475](bug-475-old-pair-cannot-reopen.md) | fixed | Two log members that wrote about 128 MB without the third can't reopen the log |
+| [476](bug-476-nested-slow-view-unbounded.md) | fixed | On a nested mesh, a slow view is lent time without limit |
+| [477](bug-477-abandoned-slow-view-unbounded.md) | fixed | A slow call of a cheap view is lent time without limit if its client disconnects |
+| [478](bug-478-second-voter-of-a-closed-log.md) | fixed | If the founder stops before the log opens, the second voter can't restart it |
+| [479](bug-479-refused-gather-outlasts-its-timeout.md) | fixed | A gather that the queue refused was asked again for up to 900 s, whatever its timeout |
+| [480](bug-480-netcdf-variable-scattered-plain.md) | fixed | A netCDF4 Variable was scattered as a plain array, so transposed or upside down |
+| [481](bug-481-websocket-subscription-never-ends.md) | fixed | A WebSocket subscription never ended if the run's last step could not be shown |
+| [482](bug-482-late-revocation-takes-new-token.md) | fixed | A gateway that was paused during a revocation revoked the user's next token |
+| [483](bug-483-named-box-and-listed-layers.md) | fixed | A box given as a named tuple, or a list of (x, y) layers, was applied to other cells |
+| [484](bug-484-map-csv-omits-total.md) | fixed | The CSV of the console's map held 10,000 of 12,000 points, and didn't say so |
+| [485](bug-485-taking-back-touches-deleted-memory.md) | fixed | Taking a group back touched the memory of an object that had been deleted |
+| [486](bug-486-fortran-without-realloc-lhs.md) | fixed | The Fortran module failed under `-fno-realloc-lhs` |
+| [487](bug-487-binding-after-apply-loses-commands.md) | fixed | A solver that binds a new array only after `apply` loses commands, with no error |
+| [488](bug-488-no-objects-after-emptying.md) | fixed | If shared memory was emptied just before an attempt's first step, clients were told that the run had no objects |
+| [489](bug-489-functions-that-fetch-hang-a-command.md) | fixed | A command hung the solver if two fields' functions read a third from the object |
+| [490](bug-490-doubtful-command-before-the-step-seen.md) | fixed | A command in doubt was logged after the resume, and applied before the step that its sender had seen |
+| [491](bug-491-second-cancel-applies.md) | fixed | After a resume from the very step of a cancel, a second cancel was `applied` |
+| [492](bug-492-tiles-leave-a-seam.md) | fixed | A DataArray that was scattered in adjacent parts left a column unwritten |
+| [493](bug-493-fortran-text-relocation.md) | fixed | The Fortran module for MPI needed a text relocation |
+| [494](bug-494-float32-corners-shift-columns.md) | fixed | A scatter with 32-bit coordinates skipped a column and shifted the others |
+| [495](bug-495-cycle-loses-a-command-on-a-resume.md) | fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
+| [496](bug-496-actions-receipts-overwritten.md) | fixed | After a gateway's outage, actions that had run stayed `scheduled` in the history |
+| [497](bug-497-index-differs-after-a-skip.md) | fixed | After a skip, a replay gives an action another `steering.index` |
+| [498](bug-498-netcdf-masking-turned-off.md) | fixed | With masking or scaling turned off, a netCDF4 Variable's gaps and packed numbers were scattered as data |
+| [499](bug-499-cycle-still-loses-an-acked-write.md) | fixed | A cyclic solver's resume still drops an acked write, with no refusal |
+| [500](bug-500-labels-down-a-table.md) | fixed | Points were read by position if their labels ran down a table, or were in a coordinate that is no index |
+| [501](bug-501-geotiff-lacks-its-offset.md) | fixed | A 3-D window's GeoTIFF didn't say where it cuts |
+| [502](bug-502-timeout-kills-before-its-limit.md) | fixed | After SIGTERM, `timeout -k` under a trap killed a saving solver before its limit |
+| [503](bug-503-exact-coordinates-moved.md) | fixed | A DataArray with exact 32-bit coordinates was moved by half a metre |
+| [504](bug-504-packed-coordinates.md) | fixed | Coordinates that were still packed were taken as positions |
+| [505](bug-505-upright-box-refused.md) | fixed | On a 2-D mesh, a box named (xmin, zmin, xmax, zmax) was refused |
+| [506](bug-506-one-slow-call-holds-all-views.md) | fixed | One call of a slow view has everybody's own views refused |
+| [507](bug-507-slow-etcd-never-rejoins.md) | fixed | A log member whose etcd takes over 3 s to start never rejoined |
+| [508](bug-508-schedules-refused-in-a-long-step.md) | fixed | In a long step, a schedule was refused once 458 commands of any kind were waiting |
+| [509](bug-509-timed-wrappers-helper-hangs-run.md) | fixed | `run` never ends if a wrapper under `timeout` leaves a helper behind |
+| [510](bug-510-held-view-blocks-stock-queries.md) | fixed | A view that is held back blocks its connection's stock queries |
+| [511](bug-511-waiting-view-counts-as-slow.md) | fixed | Polling a cheap view during one slow call has all own views refused |
+| [512](bug-512-upright-box-read-as-flat.md) | fixed | On a 3-D mesh, a box named (xmin, zmin, xmax, zmax) was applied as x and y |
+| [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
+| [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed | A background `timeout` that kept its script's input lost its solver's save |
+| [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
+| [516](bug-516-steady-new-array-is-refused.md) | fixed | A field was refused for good after a handler had given the solver a steady new array |
+| [517](bug-517-timed-out-view-counts-as-slow.md) | fixed | A cheap view that times out behind one slow call has all own views refused |
+| [518](bug-518-action-deleted-on-a-prediction.md) | fixed | After a resume, a waiting action ends as `deleted` though its object is still there |
+| [519](bug-519-index-after-a-skip-in-an-upgraded-run.md) | fixed | In an upgraded run, `steering.index` differs from the replay's after a skip and a second resume |
+| [520](bug-520-write-reaches-the-earlier-object.md) | fixed | A write for a later object reaches the earlier one, if a resume skips the replacing command |
+| [521](bug-521-later-commands-read-both-arrays.md) | fixed | After a handler has replaced a steady field's array, each later command reads both arrays |
+| [522](bug-522-new-patch-overwrites-stored-one.md) | fixed | A handler's list with some new patches overwrites the stored ones |
+| [523](bug-523-fortran-error-is-empty.md) | fixed | Under `-fno-automatic`, the Fortran module's error messages are empty |
+| [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |
+| [526](bug-526-backlog-behind-a-reaction.md) | fixed | Acked commands pile up behind a reaction that runs once a step |
+| [527](bug-527-coarse-scatter-changes-its-integral.md) | fixed | A scatter no finer than the mesh could change its integral and be `applied` |
+| [528](bug-528-query-leaves-out-unknown-ids.md) | fixed | A query by ids leaves out those that name no point |
+| [529](bug-529-last-on-some-ranks-hangs.md) | fixed | Passing `last` on only some ranks hung the job |
+| [530](bug-530-false-seen-holds-up-commands.md) | fixed | In a resumed run, a `seen` that is far ahead holds up everybody's later commands |
+| [531](bug-531-skip-outlasts-a-stopped-resume.md) | fixed | A resume with `skip` that then stops has saved the skip for good |
+| [580](bug-580-update-lacks-confirmed-command.md) | fixed | A pushed update could lack its client's confirmed command |
+| [581](bug-581-clean-end-gives-status-9.md) | fixed | A run that was asked to end could be killed as it exited |
+| [620](bug-620-marks-that-lack-an-ack.md) | fixed | Two members reopened the log without an acked command that no mark had |

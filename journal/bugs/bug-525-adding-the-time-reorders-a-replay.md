@@ -1,0 +1,13 @@
+# Bug 525: giving `apply` the time reorders a timed action in the replay of an earlier log
+
+State: partly fixed
+
+Suspected by a model, testing upgrades, and shown by another on a log of release 8e7a9b2, which replays it in the same way. A parameter was 12, 13 and 14 at those steps in the run, and the command's -1 in the replay.
+
+**Cause,** from reading. Without the time, an action runs in `publish`, after the step's commands. With it, the action runs before them. The log doesn't record which, so a fix needs a new record, and can't mend logs that exist.
+
+The changelog advised that very change, and now says when not to make it.
+
+**Test.** `tests/log/test_released.py` has one on a stored run of format 3, which is expected to fail.
+
+**Since format 4,** [the log states each fact](../history-states-facts.md). Actions run only in `apply`, so new logs can't have the fault. Earlier logs are a stated limit.
