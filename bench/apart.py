@@ -21,12 +21,15 @@ from bench.setting import ROOT, warm_up
 
 NETWORK, FIRST_HOST = "192.0.2", 10  # a range that is reserved for examples, and here leads nowhere else
 OTHER_CORES_MIN = 2
+LARGE_PACKET_BYTES, QUEUE_BYTES = 60_000, 400_000  # of a capped link, as in a tunnel between virtual machines
 
 
 @click.command(context_settings={"ignore_unknown_options": True})
 @click.option("--nodes", type=COUNT, default=2)
 @click.option("--node-cores", type=COUNT, default=3, help="An agent with a core to itself takes one of them.")
 @click.option("--gateways", type=COUNT, default=3)
+@click.option("--stations", type=COUNT, default=1)
+@click.option("--link-mbit", type=COUNT, help="Cap what each machine receives, and drop what a short queue can't hold.")
 @click.option("--budget", type=float, default=0.05, help="Raise it to time all of a load.")
 @click.option("--out", type=FOLDER, help="Keep each machine's logs, and the results, in this folder.")
 @click.option("--inside", is_flag=True, hidden=True)
@@ -35,6 +38,8 @@ def apart(
     nodes: int,
     node_cores: int,
     gateways: int,
+    stations: int,
+    link_mbit: int | None,
     budget: float,
     out: Path | None,
     inside: bool,
@@ -54,22 +59,22 @@ def apart(
         again = ["unshare", "--map-root-user", "--net", sys.executable, "-m", "bench", *sys.argv[1:], "--inside"]
         sys.exit(subprocess.call(again))
     others = cores[nodes * node_cores :]
-    places = [cores[node * node_cores :][:node_cores] for node in range(nodes)] + [others] * (gateways + 2)
+    places = [cores[node * node_cores :][:node_cores] for node in range(nodes)] + [others] * (gateways + stations + 1)
     hosts = [f"{NETWORK}.{FIRST_HOST + number}" for number in range(len(places))]
     os.sched_setaffinity(0, others)
     with ExitStack() as stack:
         top = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="apart-")))
         shm = stack.enter_context(tempfile.TemporaryDirectory(prefix="apart-", dir="/dev/shm"))
-        roles = ["--nodes", ",".join(hosts[:nodes]), "--gateway-hosts", ",".join(hosts[nodes:-2])]
-        init = ["init", "--dir", top / "run", "--shm-dir", shm, *roles, "--station-hosts", hosts[-2]]
-        init += ["--budget", str(budget)]
+        roles = ["--nodes", ",".join(hosts[:nodes]), "--gateway-hosts", ",".join(hosts[nodes:][:gateways])]
+        init = ["init", "--dir", top / "run", "--shm-dir", shm, *roles, "--budget", str(budget)]
+        init += ["--station-hosts", ",".join(hosts[nodes + gateways : -1])]
         subprocess.run([sys.executable, "-m", "livesteer", *init], check=True, stdout=subprocess.DEVNULL)
         stage = [sys.executable, "-m", "bench", "stage", "--dir", top / "run", "--hosts", ",".join(hosts)]
         stage += [f"--ranks-per-node={4 * node_cores}", *stage_options]
         _ip([], "link set lo up", "link add hub type bridge", "link set hub up")
         machines = []
         for index, (host, own) in enumerate(zip(hosts, places, strict=True)):
-            words = [*_add_host(stack, index, host), "taskset", "-c", ",".join(map(str, own)), *stage]
+            words = [*_add_host(stack, index, host, link_mbit), "taskset", "-c", ",".join(map(str, own)), *stage]
             words += [f"--index={index}", "--data", top / f"data{index}", "--out", (out or top).absolute() / host]
             machines.append(stack.enter_context(subprocess.Popen(words, cwd=ROOT)))
             stack.callback(machines[-1].terminate)
@@ -78,13 +83,18 @@ def apart(
     sys.exit(any(statuses))
 
 
-def _add_host(stack: ExitStack, index: int, address: str) -> list[str]:
+def _add_host(stack: ExitStack, index: int, address: str, link_mbit: int | None) -> list[str]:
     """Returns the words that start a command on it."""
     holder = stack.enter_context(subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE))
     while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
         time.sleep(0.01)
     enter = ["nsenter", "--net", "--target", str(holder.pid)]
-    _ip([], f"link add h{index} type veth peer name eth0 netns {holder.pid}", f"link set h{index} master hub up")
+    mtu = f"mtu {LARGE_PACKET_BYTES}" if link_mbit else ""
+    _ip([], f"link add h{index} {mtu} type veth peer name eth0 {mtu} netns {holder.pid}")
+    _ip([], f"link set h{index} master hub up")
+    if link_mbit:
+        cap = f"qdisc add dev h{index} root tbf rate {link_mbit}mbit burst {2 * LARGE_PACKET_BYTES} limit {QUEUE_BYTES}"
+        subprocess.run(["tc", *cap.split()], check=True)
     _ip(enter, "link set lo up", f"addr add {address}/24 dev eth0", "link set eth0 up")
     return enter
 
