@@ -219,7 +219,14 @@ class Object(Declared):
         return Ticket(self._worker, self._worker.call(self._inner.follow, parameter, times, values, timeout))
 
     def gather(self, field: str | list[str], **options: Any) -> Any:
-        """Fetch a whole field, or a list of them, all from one step."""
+        """Fetch a whole field, or a list of them, all from one step. `region` selects a part.
+
+        `out` is a file to write, which `overwrite` lets it replace, and `by_nodes` has the nodes write a Zarr store.
+        `timeout` is how long to wait while nothing makes progress. `allow_partial` goes without the nodes that can't
+        be reached at the start and lists them in `missing`, but not with `out`. `last_kept` accepts the last kept step
+        of a hung or dead run. `progress` is True, False or a function of the bytes done and the bytes in all.
+        `streams` fixes the number of connections, and `chunk_bytes` the size of a chunk, from 4 KiB to 4 MiB.
+        """
         return self._worker.call(self._inner.gather, field, **options)
 
     def stream(self, field: str | list[str], **options: Any) -> Items:

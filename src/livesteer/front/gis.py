@@ -55,6 +55,7 @@ class GisRoutes:
         app.router.add_get("/tiles/{key}/{z:[0-9]{1,2}}/{x:[0-9]{1,10}}/{y:[0-9]{1,10}}.png", self._tile)
 
     async def _contours(self, request: web.Request) -> web.StreamResponse:
+        """Gives contours as GeoJSON. It takes `levels`, `lines` and a window's arguments."""
         options, args = await http.read_call(request, http.ReadOptions, Window.params)
         levels, lines = args.pop("levels", None), args.pop("lines", False)
         if lines not in (True, False):
@@ -73,6 +74,7 @@ class GisRoutes:
             return web.Response(body=body, content_type="application/geo+json")
 
     async def _address(self, request: web.Request) -> web.StreamResponse:
+        """Gives the `url` of an XYZ layer. It takes `field`, `limits` and `hours`."""
         options, args = await http.read_call(request, http.Options, {"field": Param(type="field")})
         check_names(dict.fromkeys(("field", "limits", "hours"), Param()), args)
         asked = compound.tiles(request.match_info["object"], args)
@@ -82,6 +84,7 @@ class GisRoutes:
         return web.json_response({"url": f"{scheme}://{request.host}{answer.path}"})
 
     async def _tile(self, request: web.Request) -> web.StreamResponse:
+        """Draws one tile of an XYZ layer. It needs no token."""
         connection = http.connection_of(request)
         layer = layers.layer_of(self._gateway, request.match_info["key"])
         connection.all.admit_watcher(connection, layer.token_digest.hex())

@@ -273,20 +273,24 @@ async def _add_headers(request: web.Request, response: web.StreamResponse) -> No
 
 
 async def _session(request: web.Request) -> web.StreamResponse:
+    """Says whose token this is, and gives the log's `position`."""
     return await _json(request, connection_of(request).all.welcome(0, caller_of(request)))
 
 
 async def _status(request: web.Request) -> web.StreamResponse:
+    """Gives the run's health."""
     options = _options(dict(request.query), StatusOptions)
     return await _json(request, await ask(request, api.Inspect(0, options.nodes, options.timeout), options))
 
 
 async def _objects(request: web.Request) -> web.StreamResponse:
+    """Lists the objects, with their fields, views and commands."""
     options = _options(dict(request.query), Options)
     return await _json(request, await ask(request, api.Describe(0, options.timeout), options))
 
 
 async def _history(request: web.Request) -> web.StreamResponse:
+    """Lists logged commands. A list that is too long is marked `cut`, so read it in pages with `after`."""
     options = _options(dict(request.query), HistoryOptions)
     return await _json(
         request, await ask(request, api.History(0, options.after, options.limit, False, options.timeout), options)
@@ -294,6 +298,7 @@ async def _history(request: web.Request) -> web.StreamResponse:
 
 
 async def _outcome(request: web.Request) -> web.StreamResponse:
+    """Waits for a command's `outcome`."""
     options = _options(dict(request.query), Options)
     return await _json(
         request, await ask(request, api.Await(0, int(request.match_info["index"]), options.timeout), options)
@@ -301,6 +306,7 @@ async def _outcome(request: web.Request) -> web.StreamResponse:
 
 
 async def _budget(request: web.Request) -> web.StreamResponse:
+    """Sets the budget, from a body such as `{"budget": 0.05}`."""
     options = _options(dict(request.query), Options)
     budget = (await _body(request, Budget) or _missing('{"budget": 0.05}')).budget
     answer = await ask(request, api.SetBudget(0, budget, options.timeout), options)
@@ -308,13 +314,15 @@ async def _budget(request: web.Request) -> web.StreamResponse:
 
 
 async def _view(request: web.Request) -> web.StreamResponse:
+    """Answers a query."""
     options, args = await read_call(request, ViewOptions, _params(request, "views"))
     query = api.Query(0, request.match_info["object"], request.match_info["name"], args, *_freshness(options))
     return await _replies(request, await ask(request, query, options), options)
 
 
 async def _updates(request: web.Request) -> web.StreamResponse:
-    """A plain query comes first, so that a mistake gets its usual status."""
+    """Subscribes to a view. Each update is a line of JSON."""
+    # A plain query comes first, so that a mistake gets its usual status.
     options, args = await read_call(request, UpdateOptions, _params(request, "views"))
     asked = request.match_info["object"], request.match_info["name"], args
     answer = await ask(request, api.Query(0, *asked, options.timeout, options.newest_seen), options)
@@ -328,6 +336,7 @@ async def _updates(request: web.Request) -> web.StreamResponse:
 
 
 async def _query_all(request: web.Request) -> web.StreamResponse:
+    """Answers a list of `{object, view, args}` from one step, in `replies`."""
     options = _options(dict(request.query), ViewOptions)
     questions = await _body(request, Questions, "a JSON list of objects with object, view and args")
     query = api.QueryAll(0, questions or _missing('[{"object": "water", "view": "layout"}]'), *_freshness(options))
@@ -365,6 +374,7 @@ async def _with_arrays(request: web.Request, body: dict[str, Any]) -> web.Stream
 
 
 async def _command(request: web.Request) -> web.StreamResponse:
+    """Logs a command."""
     options, args = await read_call(request, CommandOptions, _params(request, "commands"))
     in_url = args.keys() & request.query.keys() - set(CommandOptions.__struct_fields__)
     untyped = {name: _untyped(request.query[name]) for name in in_url}
@@ -382,6 +392,7 @@ def _untyped(value: str) -> Any:
 
 
 async def _command_all(request: web.Request) -> web.StreamResponse:
+    """Logs a list of `{object, command, args}` as one group."""
     options = _options(dict(request.query), CommandOptions)
     calls = await _body(request, list[Any], "a JSON list of objects with object, command and args")
     example = '[{"object": "breach", "command": "set", "args": {"inflow": 900}}]'
@@ -389,6 +400,7 @@ async def _command_all(request: web.Request) -> web.StreamResponse:
 
 
 async def _define(request: web.Request) -> web.StreamResponse:
+    """Names an expression. It takes `name`, `expression` and `unit`."""
     options, args = await read_call(
         request, CommandOptions, dict.fromkeys(api.Define.__struct_fields__, Param(type="str"))
     )
@@ -396,6 +408,7 @@ async def _define(request: web.Request) -> web.StreamResponse:
 
 
 async def _schedule(request: web.Request) -> web.StreamResponse:
+    """Schedules `{object, command, args}`, or a list of `commands`, for `at_step` or `at_time`."""
     options, args = await read_call(request, CommandOptions, {})
     action = {name: args.pop(name) for name in api.Call.__struct_fields__ if name in args}
     if "commands" in args and not action:
@@ -404,6 +417,7 @@ async def _schedule(request: web.Request) -> web.StreamResponse:
 
 
 async def _schedules(request: web.Request) -> web.StreamResponse:
+    """Lists the schedules that are still to run. Read a long list in pages, from `after=0`."""
     options = _options({"limit": str(SCHEDULES_MAX)} | dict(request.query), HistoryOptions)
     return await _json(
         request, await ask(request, api.History(0, options.after, options.limit, True, options.timeout), options)
@@ -411,22 +425,26 @@ async def _schedules(request: web.Request) -> web.StreamResponse:
 
 
 async def _cancel(request: web.Request) -> web.StreamResponse:
+    """Cancels a schedule, or a series that a parameter follows."""
     options = _options(dict(request.query), CommandOptions)
     return await _submit(request, options, "", CANCEL, {"index": int(request.match_info["index"])})
 
 
 async def _kept_view(request: web.Request) -> web.StreamResponse:
+    """Starts a record or an alarm. It takes the arguments of `Run.record` or `Run.alarm`."""
     options, args = await read_call(request, CommandOptions, {})
     return await _submit(request, options, "", request.match_info["kind"], args)
 
 
 async def _recorded(request: web.Request) -> web.StreamResponse:
+    """Gives one reply of a record."""
     it = _options(dict(request.query), RecordedOptions)
     answer = await ask(request, api.ReadRecorded(0, request.match_info["name"], it.at_step, it.at_time, it.timeout), it)
     return _failure(answer) if isinstance(answer, api.Failure) else await _replies(request, answer.reply, ViewOptions())
 
 
 async def _series(request: web.Request) -> web.StreamResponse:
+    """Gives a record's values over time. If the answer has `more_from`, ask again from that step."""
     it, name = _options(dict(request.query), SeriesOptions), request.match_info["name"]
     answer = await ask(request, api.ReadSeries(0, name, it.since_step, it.until_step, it.values, it.timeout), it)
     if isinstance(answer, api.Failure):
@@ -435,34 +453,40 @@ async def _series(request: web.Request) -> web.StreamResponse:
 
 
 async def _alarms(request: web.Request) -> web.StreamResponse:
+    """Lists the alarms."""
     options = _options(dict(request.query), Options)
     return await _json(request, await ask(request, api.ListAlarms(0, options.timeout), options))
 
 
 async def _track(request: web.Request) -> web.StreamResponse:
+    """Starts a track. It takes the arguments of `Object.track`."""
     options, args = await read_call(request, CommandOptions, {"field": FIELD, "region": REGION})
     return await _submit(request, options, "", TRACK, args | dict(request.match_info))
 
 
 async def _tracked(request: web.Request) -> web.StreamResponse:
+    """Gives the `rows` of a track that fit. For more, ask this gateway within 10 s with `at_step`, `first_row`."""
     options, args = await read_call(request, ViewOptions, {})
     query = api.Query(0, "", api.TRACKED, args | dict(request.match_info), *_freshness(options))
     return await _replies(request, await ask(request, query, options), options)
 
 
 async def _orders(request: web.Request) -> web.StreamResponse:
+    """Lists the definitions, tracks, records and alarms that are in force."""
     options = _options(dict(request.query), SeenOptions)
     seen = conversation_of(request).added_to(options.newest_seen)
     return await _json(request, await ask(request, api.ListOrders(0, options.timeout, seen), options))
 
 
 async def _forget(request: web.Request) -> web.StreamResponse:
+    """Ends a definition, track, record or alarm."""
     options = _options(dict(request.query), CommandOptions)
     return await _submit(request, options, "", FORGET, dict(request.match_info))
 
 
 async def _follow(request: web.Request) -> web.StreamResponse:
-    """A series that is too long for an entry is stored as the Python client would upload it."""
+    """Has a parameter follow a series. It takes `object`, `parameter`, `times` and `values`."""
+    # A series that is too long for an entry is stored as the Python client would upload it.
     options, args = await read_call(request, CommandOptions, {})
     lengths = [len(it) for name in series.COLUMNS if isinstance(it := args.get(name), list)]
     uploads = []
@@ -473,6 +497,7 @@ async def _follow(request: web.Request) -> web.StreamResponse:
 
 
 async def _pausing(request: web.Request) -> web.StreamResponse:
+    """Pauses the run for `at_most_s`, advances it by `steps`, or lets it go on."""
     options, args = await read_call(request, CommandOptions, {})
     return await _submit(request, options, "", request.match_info["kind"], args)
 
@@ -533,16 +558,19 @@ def _name_of(request: web.Request, options: CommandOptions) -> tuple[str, int] |
 
 
 async def _websocket(request: web.Request) -> web.StreamResponse:
+    """Opens a WebSocket."""
     return await websocket.serve(connection_of(request), request)
 
 
 async def _metrics(request: web.Request) -> web.StreamResponse:
+    """Gives the metrics for Prometheus."""
     from livesteer.front import metrics  # Most gateways are never scraped, and all should restart quickly.
 
     return web.Response(body=metrics.render(connection_of(request).all), headers={"Content-Type": metrics.CONTENT_TYPE})
 
 
 async def _static(request: web.Request) -> web.StreamResponse:
+    """Serves the console."""
     files = {path.relative_to(STATIC).as_posix(): path for path in STATIC.rglob("*") if path.is_file()}
     path = files.get(request.match_info["path"] or "index.html")
     if path is None:

@@ -62,6 +62,7 @@ class TarRoute:
         self._gateway, self._gathers = gateway, 0
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
+        """Gives a gather as a tar of NumPy files. Repeat `field` for several fields."""
         try:
             options = msgspec.convert(
                 dict(request.query) | {"field": request.query.getall("field", [])}, GatherOptions, strict=False
