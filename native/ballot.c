@@ -1,6 +1,6 @@
-/* The base of rank/voter.py's Voter: the words that are cast and counted at every step. Python hears only of news.
+/* The base of rank/boundary/voter.py's Voter: the words that are cast and counted at every step. Python hears only of news.
  *
- * Votes are combined by minimum, so a greatest value is voted as its negative. rank/lane.py explains the gateways'.
+ * Votes are combined by minimum, so a greatest value is voted as its negative. rank/boundary/lane.py explains the gateways'.
  */
 #include "sums.h"
 
@@ -19,7 +19,7 @@ typedef struct {
 
 typedef struct {
     double value; /* the solver's own */
-    Range ending; /* rank/parting.py's */
+    Range ending; /* rank/boundary/parting.py's */
     Range place;  /* the step, with the habits that the ranks must share */
     Range shown;  /* a digest of the steps that were published */
     double news;  /* some rank has filled in the words that follow the gateways' */

@@ -1,4 +1,4 @@
-/* Packs entries into a ballot's words, and unpacks them. rank/carry.py describes the layout. */
+/* Packs entries into a ballot's words, and unpacks them. rank/boundary/carry.py describes the layout. */
 #include "kernels.h"
 
 #define BYTES 7

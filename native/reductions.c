@@ -581,7 +581,7 @@ int answer_reduction(Mesh *mesh, Question *question, Output *out, uint64_t *area
     return output_add(out, &scan->tally, sizeof scan->tally);
 }
 
-/* ---- Audits: see rank/audit.py ---- */
+/* ---- Audits: see rank/objects/audit.py ---- */
 
 typedef struct {
     Scan *scan;

@@ -25,7 +25,7 @@ import numpy as np
 
 from livesteer._native import guard_forks
 from livesteer.frames.arena import Arena, address_of, attach_file, private_memory
-from livesteer.rank import tripwire
+from livesteer.rank.publishing import tripwire
 
 BYTES = 1125 * 4096  # one of Saltmarsh's fields, at 488 patches a rank
 

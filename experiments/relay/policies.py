@@ -17,7 +17,7 @@ from unittest.mock import patch
 
 from livesteer.agent import Agent
 from livesteer.model.entries import Entry
-from livesteer.rank.ballot import RELAY_BYTES_MAX, Ballot
+from livesteer.rank.boundary.ballot import RELAY_BYTES_MAX, Ballot
 from livesteer.wire import codec
 
 POLICIES = ("staged", "always", "eager")
@@ -41,7 +41,7 @@ def policy(name: str) -> Iterator[None]:
     want = Agent._want
     with contextlib.ExitStack() as stack:
         if name != "staged":
-            stack.enter_context(patch("livesteer.rank.voter.Ballot", RelayAtOnce))
+            stack.enter_context(patch("livesteer.rank.boundary.voter.Ballot", RelayAtOnce))
         if name == "always":
             stack.enter_context(patch.object(Agent, "_want", lambda it: it.node == it.cluster.nodes[0] and want(it)))
         yield

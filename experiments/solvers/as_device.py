@@ -2,7 +2,7 @@
 
 import os
 
-from livesteer.rank.device import arrays, libraries
+from livesteer.rank.bindings.device import arrays, libraries
 
 if os.environ.get("AS_DEVICE"):
     libraries.Jax.is_on_host = libraries.Torch.is_on_host = lambda self, array: False

@@ -29,11 +29,11 @@ from livesteer.launch import system
 from livesteer.model.catalogue import query_key
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.view import load_view
-from livesteer.rank import objects as rank_objects
-from livesteer.rank.catalogue import Objects
-from livesteer.rank.lane import Lane
-from livesteer.rank.objects import Mesh
-from livesteer.rank.publisher import Publisher
+from livesteer.rank.boundary.lane import Lane
+from livesteer.rank.objects import objects as rank_objects
+from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.objects.objects import Mesh
+from livesteer.rank.publishing.publisher import Publisher
 from livesteer.views import batch
 from livesteer.wire import codec
 from saltmarsh import Options, quadtree

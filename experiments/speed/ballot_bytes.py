@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.rank.comm import Mpi
+from livesteer.rank.collectives.comm import Mpi
 from saltmarsh.comm.sockets import SocketCommunicator
 
 WORDS = (1, 32, 128, 192, 384)

@@ -18,8 +18,8 @@ from livesteer.frames import mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.opening import AttemptStart, LogSource
 
 SIDE, CELLS, STEP_S = 8, 32, 0.0101
 MOVING, STATIC = ("level", "u", "v"), ("bed", "inflow")

@@ -89,8 +89,8 @@ def be_rank(case, work, shm_dir):
     import saltmarsh
     from livesteer.model.cluster import Cluster, GatewayPlace
     from livesteer.model.entries import Script
-    from livesteer.rank.comm import Alone
-    from livesteer.rank.opening import AttemptStart, LogSource
+    from livesteer.rank.collectives.comm import Alone
+    from livesteer.rank.log.opening import AttemptStart, LogSource
     from saltmarsh import steered
 
     cluster, mesh = Cluster("run", "", [GatewayPlace("", "")], [], [], shm_dir=shm_dir), livesteer.Steering.mesh

@@ -22,9 +22,9 @@ import livesteer
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank import carry
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.boundary import carry
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 SIDE, CELLS, ROUNDS = 22, 32, 61

@@ -15,7 +15,7 @@ import click
 import numpy as np
 
 from livesteer.agent.answers import Answerer
-from livesteer.rank.applier import Applier
+from livesteer.rank.commands.applier import Applier
 from livesteer.rank.steering import Steering
 from saltmarsh.steered import REFINES_PER_STEP
 from tests.simulator.seams import watch

@@ -13,8 +13,8 @@ import click
 import numpy as np
 
 from livesteer.grant.grant import Grant
-from livesteer.rank.applier import Applier
-from livesteer.rank.voter import Voter
+from livesteer.rank.boundary.voter import Voter
+from livesteer.rank.commands.applier import Applier
 from saltmarsh.steered import REFINES_PER_STEP
 from tests.simulator.seams import watch
 from tests.simulator.toy import Knobbed

@@ -23,12 +23,14 @@ from bench.workload import Load
 
 RANK = Setting(nodes=1, ranks_per_node=1, patches=488, work=5.0, budget=0.5)
 TIMED = [
-    "steering:Steering.agree,apply,publish,empty,release,writing fielded:Fielded.edit"
-    " objects:Mesh.set_layout,set_bounds objects:Points.set_rows",
-    "publisher:Publisher.publish,withdraw",
-    "showing:Showing.update,verify_stretches sweep:Sweep.advance ..frames.writer:FrameWriter.begin,publish,prove"
-    " node:Node.finish showing:Showing.stop_watching ..frames.pool:Pool.save_rows",
-    "fielded:Fielded.arrays showing:Showing.verify,_store_table,_name,_copy,_bytes audit:Audit.find_fault"
+    "steering:Steering.agree,apply,publish,empty,release,writing objects.fielded:Fielded.edit"
+    " objects.objects:Mesh.set_layout,set_bounds objects.objects:Points.set_rows",
+    "publishing.publisher:Publisher.publish,withdraw",
+    "publishing.showing:Showing.update,verify_stretches objects.sweep:Sweep.advance"
+    " ..frames.writer:FrameWriter.begin,publish,prove"
+    " node:Node.finish publishing.showing:Showing.stop_watching ..frames.pool:Pool.save_rows",
+    "objects.fielded:Fielded.arrays publishing.showing:Showing.verify,_store_table,_name,_copy,_bytes"
+    " objects.audit:Audit.find_fault"
     " ..frames.pool:edits.write ..frames.pool:Pool._make_room",
 ]
 

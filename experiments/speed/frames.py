@@ -23,8 +23,8 @@ from livesteer.frames import control
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.params import typed
 from livesteer.model.spec import ObjectSpec
-from livesteer.rank.objects import Mesh, Parameters, Points
-from livesteer.rank.publisher import Publisher
+from livesteer.rank.objects.objects import Mesh, Parameters, Points
+from livesteer.rank.publishing.publisher import Publisher
 
 PATCHES, SIDE, STEPS = 488, 128, 160
 MOVING, STATIC, GAUGES = ("level", "u", "v"), ("bed", "inflow"), "abcde"

@@ -27,8 +27,8 @@ TUNED = "--ranks 1 --pin 1 --seed 0 --regrid-every 4 --upheaval-every 0 --gauges
 TUNED += " --frames lent --patches 488 --patch-size 32 --work 4"
 CALLS = {
     "rank.steering.Steering": ["agree", "apply", "publish", "empty", "release", "writing"],
-    "rank.objects.Mesh": ["set_bounds", "set_layout", "edit"],
-    "rank.objects.Points": ["set_rows"],
+    "rank.objects.objects.Mesh": ["set_bounds", "set_layout", "edit"],
+    "rank.objects.objects.Points": ["set_rows"],
 }
 
 
@@ -59,7 +59,7 @@ def simulate() -> None:
         owner = resolve_name(f"livesteer.{path}")
         for name in names:
             setattr(owner, name, timed(name, getattr(owner, name)))
-    for part in filter(None, ["rank.publisher.Publisher.publish", *os.environ.get("PARTS", "").split(",")]):
+    for part in filter(None, ["rank.publishing.publisher.Publisher.publish", *os.environ.get("PARTS", "").split(",")]):
         path, name = part.rsplit(".", 1)
         owner = resolve_name(f"livesteer.{path}")
         setattr(owner, name, timed(f"({path.split('.')[-1]}.{name})", getattr(owner, name)))

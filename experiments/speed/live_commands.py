@@ -18,7 +18,7 @@ import numpy as np
 
 import livesteer
 from livesteer.launch import LocalCluster
-from livesteer.rank.objects import Mesh
+from livesteer.rank.objects.objects import Mesh
 
 RANKS, COMMANDS = 4, 150
 

@@ -20,8 +20,8 @@ from livesteer.frames import mailbox
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Script
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from saltmarsh import regrid, steered, stencil
 from saltmarsh.options import Options
 

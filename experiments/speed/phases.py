@@ -33,8 +33,8 @@ FOLDER, FIELD = "PHASES_FOLDER", "PHASES_FIELD"
 
 def run_traced() -> None:
     """Be Saltmarsh, and write a row of COLUMNS for each rank's step. No phase includes another."""
-    from livesteer.rank.editor import Editor
-    from livesteer.rank.publisher import Publisher
+    from livesteer.rank.publishing.editor import Editor
+    from livesteer.rank.publishing.publisher import Publisher
     from livesteer.rank.steering import Steering
     from saltmarsh import cli, gauges, patches, regrid, simulation, steered, stencil
     from saltmarsh.comm.sockets import SocketCommunicator

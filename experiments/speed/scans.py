@@ -13,7 +13,7 @@ from livesteer import Field, views
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import make_pieces
 from livesteer.model.view import load_view
-from livesteer.rank.declare import spatial_spec
+from livesteer.rank.objects.declare import spatial_spec
 from livesteer.views import batch
 
 FIELDS = {"u": "m/s", "v": "m/s", "speed": Field("m/s", derive="sqrt(u * u + v * v)")}

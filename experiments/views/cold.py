@@ -30,8 +30,8 @@ from livesteer.launch import system
 from livesteer.model import bits
 from livesteer.model.spec import Field, ObjectSpec, Param
 from livesteer.model.view import load_view
-from livesteer.rank.objects import Mesh, Parameters, Points
-from livesteer.rank.publisher import Publisher
+from livesteer.rank.objects.objects import Mesh, Parameters, Points
+from livesteer.rank.publishing.publisher import Publisher
 from livesteer.wire import codec, link, tree
 
 DOMAIN = (0.0, 0.0, node.WIDTH, node.HEIGHT)

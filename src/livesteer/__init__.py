@@ -23,8 +23,8 @@ if TYPE_CHECKING:
     from livesteer.model.region import Point, Region
     from livesteer.model.spec import Field, Param
     from livesteer.model.view import View
-    from livesteer.rank.objects import Mesh, Points
-    from livesteer.rank.parameters import Parameters
+    from livesteer.rank.objects.objects import Mesh, Points
+    from livesteer.rank.objects.parameters import Parameters
     from livesteer.rank.steering import Steering, attach
 
 _HOMES = {
@@ -34,10 +34,10 @@ _HOMES = {
     "Field": "model.spec",
     "Param": "model.spec",
     "View": "model.view",
-    "Mesh": "rank.objects",
-    "Parameters": "rank.parameters",
-    "Points": "rank.objects",
-    "Unstructured": "rank.unstructured",
+    "Mesh": "rank.objects.objects",
+    "Parameters": "rank.objects.parameters",
+    "Points": "rank.objects.objects",
+    "Unstructured": "rank.objects.unstructured",
     "Steering": "rank.steering",
     "attach": "rank.steering",
 }

@@ -156,7 +156,7 @@ def sweep(
     """Reads (0), sets (1) or adds to (2) the floats that `cut` has found. A read gives their range, or NaNs."""
 
 def load_entries(words: np.ndarray, entries: Sequence[Any], first: int, barred: bytes, /) -> None:
-    """See rank/carry.py. It stops at a body that has the `barred` bytes."""
+    """See rank/boundary/carry.py. It stops at a body that has the `barred` bytes."""
 
 def unload_entries(words: np.ndarray, wanted: bool, /) -> list[tuple[bytes, float]]:
     """Each body with its short hash, if they are wanted. It leaves the words infinite."""

@@ -24,9 +24,9 @@ from livesteer.frames.reader import FrameLost, RankReader
 from livesteer.frames.writer import FrameWriter
 from livesteer.gateway.gathers import Gathers
 from livesteer.model.view import load_view
-from livesteer.rank.declare import spatial_spec
-from livesteer.rank.objects import Mesh, Points
-from livesteer.rank.publisher import Publisher
+from livesteer.rank.objects.declare import spatial_spec
+from livesteer.rank.objects.objects import Mesh, Points
+from livesteer.rank.publishing.publisher import Publisher
 from livesteer.wire import api, bulk
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, readers
 from tests.system.support import wait_for_step

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from livesteer.model.blueprint import topology_of
-from livesteer.rank.copies import audit
+from livesteer.rank.objects.copies import audit
 from tests.cells.meshes import make_mesh
 from tests.cells.test_views import drawn
 from tests.examples.test_misuse import Threads

@@ -14,7 +14,7 @@ from mpi4py import MPI
 
 import livesteer
 from livesteer import Param
-from livesteer.rank import orders
+from livesteer.rank.orders import orders
 
 options, comm, signals = json.loads(sys.argv[1]), MPI.COMM_WORLD, []
 signal.signal(signal.SIGTERM, lambda *_: signals.append(1))

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from livesteer import BadRequest
 from livesteer.model.entries import Command, Plan
-from livesteer.rank.plans import value_at
+from livesteer.rank.commands.plans import value_at
 from tests.control.support import basin, cluster_of, http, replayed, shell
 from tests.support import wait_until
 

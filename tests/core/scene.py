@@ -5,9 +5,9 @@ import numpy as np
 from livesteer import Field
 from livesteer.agent.frames import NodeFrames
 from livesteer.frames.writer import FrameWriter
-from livesteer.rank.declare import spatial_spec
-from livesteer.rank.objects import Mesh, Points
-from livesteer.rank.publisher import Publisher
+from livesteer.rank.objects.declare import spatial_spec
+from livesteer.rank.objects.objects import Mesh, Points
+from livesteer.rank.publishing.publisher import Publisher
 
 KEY = "water#0"
 DOMAIN = (0, 0, 6, 1)

@@ -9,7 +9,8 @@ import livesteer
 from livesteer import Field
 from livesteer.frames import control
 from livesteer.model.entries import Command
-from livesteer.rank import audit, objects, publisher
+from livesteer.rank.objects import audit, objects
+from livesteer.rank.publishing import publisher
 from livesteer.views.points import matching
 from tests.core.scene import KEY, Scene, field
 from tests.core.test_last_step import Run

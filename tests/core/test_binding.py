@@ -11,7 +11,7 @@ import pytest
 import livesteer
 from livesteer import Field, Region, UsageError
 from livesteer.model.entries import Command
-from livesteer.rank.binding import Binding
+from livesteer.rank.bindings.binding import Binding
 from tests.core.scene import DOMAIN, Scene, field
 from tests.core.solver_styles import STYLES
 from tests.core.test_last_step import Run

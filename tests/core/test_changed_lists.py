@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from livesteer import UsageError
-from livesteer.rank.live import LiveMesh
+from livesteer.rank.objects.live import LiveMesh
 from tests.core.scene import Scene, field
 
 UNFIT = {

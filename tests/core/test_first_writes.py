@@ -5,7 +5,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from livesteer.rank.binding import Function, Unusable
+from livesteer.rank.bindings.binding import Function, Unusable
 
 ROWS = np.array([4, 1, -1])
 

@@ -8,9 +8,9 @@ from livesteer.agent.frames import NodeFrames
 from livesteer.frames import control
 from livesteer.model.cluster import Cluster, GatewayPlace
 from livesteer.model.entries import SCHEDULE, Command, Script
-from livesteer.rank.comm import Alone
-from livesteer.rank.ending import Sealer
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.ending import Sealer
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from tests.core.test_ledger import chained
 
 ADD = Command("water#0", "add", {"field": "level", "value": 5.0, "region": [0.0, 0.0, 1.0, 1.0]}, stock=True)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from livesteer.frames.mailbox import END, Mailbox
 from livesteer.model.entries import ENTRY_BYTES_MAX, Blob, Command, Entry, chain, genesis, short_hash
-from livesteer.rank.ledger import Ledger
+from livesteer.rank.log.ledger import Ledger
 from livesteer.wire import codec
 
 COUNT = 9

@@ -8,8 +8,8 @@ import pytest
 from livesteer import BadRequest, Field, Param
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import load_view
-from livesteer.rank.live import LiveMesh
-from livesteer.rank.parameters import Parameters
+from livesteer.rank.objects.live import LiveMesh
+from livesteer.rank.objects.parameters import Parameters
 from livesteer.views import batch
 from tests.core.scene import KEY, Scene
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from livesteer.model.entries import SCHEDULE, Command
-from livesteer.rank.schedules import Moment
+from livesteer.rank.commands.schedules import Moment
 
 
 def reaches(time: float, step: float, moment: float) -> bool:

@@ -12,8 +12,8 @@ from livesteer.frames.board import Board
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster, GatewayPlace
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 SHAPE = (1, 4, 4)

@@ -2,8 +2,8 @@
 
 from livesteer.frames import receipts
 from livesteer.model.entries import BACKLOG_MAX
-from livesteer.rank.comm import Alone
-from livesteer.rank.fates import Fates
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.fates import Fates
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
 

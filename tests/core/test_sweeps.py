@@ -8,7 +8,8 @@ import pytest
 
 from livesteer import Field
 from livesteer._native import digest, same_cells
-from livesteer.rank import publisher, showing, sweep, tripwire
+from livesteer.rank.objects import sweep
+from livesteer.rank.publishing import publisher, showing, tripwire
 from tests.core.scene import Scene, field
 
 CELLS, FRAME_S = 160, 0.05

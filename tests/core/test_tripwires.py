@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from livesteer import Field
-from livesteer.rank import publisher, tripwire
+from livesteer.rank.publishing import publisher, tripwire
 from tests.core.scene import Scene, field
 
 pytestmark = pytest.mark.skipif(not tripwire._files(os.getpid()), reason="this system doesn't track writes to pages")

@@ -11,8 +11,8 @@ import pytest
 import livesteer
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Script
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from tests.core.test_ledger import chained
 
 

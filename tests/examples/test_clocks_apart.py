@@ -11,11 +11,11 @@ import itertools, pathlib, sys, time
 
 from mpi4py import MPI
 
-import livesteer.rank.comm
+import livesteer.rank.collectives.comm
 
 folder, rank, size = pathlib.Path(sys.argv[1]), MPI.COMM_WORLD.rank, MPI.COMM_WORLD.size
 if sys.argv[2] == "reductions":  # which is all that a solver's own communicator offers
-    del livesteer.rank.comm.Mpi.minimum_or_leave
+    del livesteer.rank.collectives.comm.Mpi.minimum_or_leave
 steering = livesteer.attach(MPI.COMM_WORLD)
 clock = steering.parameters("clock", gate=livesteer.Param(0.0), leap=livesteer.Param(0))
 leapt = float("inf")

@@ -290,5 +290,5 @@ def test_closing_with_no_room_for_an_array_applies_it_if_the_node_holds_it(clust
         with connect(cluster, steering) as run:
             run["forcing"].set(rain=np.ones(100_000))
         wait_until(lambda: list(cluster.cluster.node_dir("node0").glob("blob-" + "?" * 64)))
-        monkeypatch.setattr("livesteer.rank.opening.tempfile.TemporaryFile", full)
+        monkeypatch.setattr("livesteer.rank.log.opening.tempfile.TemporaryFile", full)
     assert forcing["rain"].size == 100_000

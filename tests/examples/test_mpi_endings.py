@@ -40,7 +40,7 @@ UNFINISHED = """
 import os
 import numpy as np
 from mpi4py import MPI
-from livesteer.rank.comm import Mpi
+from livesteer.rank.collectives.comm import Mpi
 
 class Votes(np.ndarray):
     def __del__(self, write=os.write):
@@ -59,9 +59,9 @@ LEFT_IN_A_COLLECTIVE = """
 from mpi4py import MPI
 import livesteer
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank import failures
-from livesteer.rank.comm import Mpi
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives import failures
+from livesteer.rank.collectives.comm import Mpi
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 def regrid():

@@ -6,8 +6,8 @@ import pytest
 import livesteer
 from livesteer import BadRequest, Param
 from livesteer.model.entries import Command, Entry, Progress, Script, chain, genesis
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 from tests.examples.test_values import steered  # noqa: F401
 
@@ -42,7 +42,7 @@ def test_a_handler_may_add_a_reaction_to_its_own_effect():
 
 
 def test_an_error_may_name_a_file_that_is_not_utf8(steered, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("livesteer.rank.applier.logger.disabled", True)  # xdist can't carry such text
+    monkeypatch.setattr("livesteer.rank.commands.applier.logger.disabled", True)  # xdist can't carry such text
     steering, step_during = steered
 
     @steering.parameters("knobs").command

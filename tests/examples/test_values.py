@@ -15,8 +15,8 @@ import livesteer
 from livesteer import BadRequest, Param, UsageError
 from livesteer.launch import LocalCluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 from tests.examples.support import ROOT, finish, simulation
 from tests.examples.test_misuse import MESH, keep_stepping, on_three_ranks

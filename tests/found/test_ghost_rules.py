@@ -9,8 +9,8 @@ import pytest
 
 import livesteer
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank.comm import Alone
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 from tests.examples.test_values import steered  # noqa: F401
 from tests.found.deployment_support import deployment, earlier_release, until

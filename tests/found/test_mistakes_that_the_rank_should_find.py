@@ -7,7 +7,7 @@ import time
 import numpy as np
 import pytest
 
-from livesteer.rank.tripwire import Tripwire
+from livesteer.rank.publishing.tripwire import Tripwire
 from tests.found.still_solver_support import start_solver
 
 BOUNDS = """

@@ -21,7 +21,7 @@ def world(request, monkeypatch):
     if library:
         treat_as_devices(monkeypatch.setattr)
     if library and "jax" not in library:  # JAX would compile each reduction.
-        monkeypatch.setattr("livesteer.rank.device.arrays._FETCHED_CELLS_MAX", 0)
+        monkeypatch.setattr("livesteer.rank.bindings.device.arrays._FETCHED_CELLS_MAX", 0)
     return World(seed, library and LIBRARIES[library]())
 
 

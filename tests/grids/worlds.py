@@ -9,11 +9,11 @@ import numpy as np
 from livesteer import Field, commands
 from livesteer.model import params
 from livesteer.model.region import Region
-from livesteer.rank import geometry
-from livesteer.rank.declare import spatial_spec
-from livesteer.rank.live import LiveMesh
-from livesteer.rank.objects import Mesh
-from livesteer.rank.publisher import Publisher
+from livesteer.rank.objects import geometry
+from livesteer.rank.objects.declare import spatial_spec
+from livesteer.rank.objects.live import LiveMesh
+from livesteer.rank.objects.objects import Mesh
+from livesteer.rank.publishing.publisher import Publisher
 from tests.views.meshes import ask, carried
 
 FIELDS = {

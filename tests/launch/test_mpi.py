@@ -11,8 +11,8 @@ import pytest
 from livesteer.launch import LaunchError
 from livesteer.launch.mpi import under_mpi
 from livesteer.model.errors import UsageError
-from livesteer.rank.comm import adapt
-from livesteer.rank.launched import check_launch
+from livesteer.rank.collectives.comm import adapt
+from livesteer.rank.log.launched import check_launch
 
 pytestmark = pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
 

@@ -12,7 +12,7 @@ from livesteer.gateway import Caller
 from livesteer.gateway.run_state import RunState
 from livesteer.log import CommandLog
 from livesteer.model.errors import Unavailable
-from livesteer.rank.log_client import CLOSE_S
+from livesteer.rank.log.log_client import CLOSE_S
 from livesteer.wire import api
 from tests.races.support import acked, answered, outcome, restart_ranks
 from tests.simulator.checks import history

@@ -17,7 +17,7 @@ from livesteer.frames import outbox
 from livesteer.frames.board import Board
 from livesteer.frames.outbox import Outbox
 from livesteer.model import outlines
-from livesteer.rank import lane as rank_lane
+from livesteer.rank.boundary import lane as rank_lane
 from livesteer.views import batch as batches
 from tests.races.support import answered, outcome
 from tests.simulator.seams import watch, watch_questions

@@ -10,10 +10,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from livesteer.model.entries import Entry, chain, genesis
-from livesteer.rank import carry
-from livesteer.rank.ballot import Ballot
-from livesteer.rank.comm import Alone
-from livesteer.rank.ledger import Ledger, may_have_blobs
+from livesteer.rank.boundary import carry
+from livesteer.rank.boundary.ballot import Ballot
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.ledger import Ledger, may_have_blobs
 from livesteer.wire import codec
 from tests.races.support import acked, outcome
 from tests.simulator.toy import Toy

@@ -8,7 +8,7 @@ from unittest.mock import patch
 import pytest
 
 from livesteer.log import CommandLog
-from livesteer.rank.log_client import CLOSE_S
+from livesteer.rank.log.log_client import CLOSE_S
 from tests.races.support import acked, outcome
 from tests.races.test_resumes import Lingering, close_with
 from tests.simulator.checks import history

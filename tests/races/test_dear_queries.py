@@ -15,7 +15,7 @@ from livesteer.front import tokens
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
 from livesteer.model.errors import Overloaded, SteeringError
-from livesteer.rank import lane
+from livesteer.rank.boundary import lane
 from livesteer.views import batch
 from tests.races.support import answered
 from tests.simulator.toy import Toy

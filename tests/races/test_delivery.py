@@ -10,9 +10,9 @@ import pytest
 
 from livesteer.model import bits
 from livesteer.model.entries import Command, Entry, chain, genesis
-from livesteer.rank.ballot import Ballot
-from livesteer.rank.comm import Alone
-from livesteer.rank.ledger import Ledger
+from livesteer.rank.boundary.ballot import Ballot
+from livesteer.rank.collectives.comm import Alone
+from livesteer.rank.log.ledger import Ledger
 from livesteer.station.feed import BATCH_MAX, Feed
 from livesteer.tree import outcomes
 from livesteer.wire import codec, tree

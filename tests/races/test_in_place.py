@@ -21,5 +21,5 @@ def test_readers_that_race_writes_commands_and_regrids_keep_every_promise():
 def test_those_trials_notice_if_nothing_guards_the_array(monkeypatch):
     monkeypatch.setattr(Pool, "withdraw", lambda *_: None)
     monkeypatch.setattr(RankReader, "holds", lambda *_: True)
-    monkeypatch.setattr("livesteer.rank.showing.Showing.verify", lambda *_: None)
+    monkeypatch.setattr("livesteer.rank.publishing.showing.Showing.verify", lambda *_: None)
     assert any(run_trial(seed, InPlace).kind == "wrong answer" for seed in SEEDS)

@@ -187,7 +187,7 @@ class Periodic(Toy):
 
 @pytest.mark.parametrize("portion", [1, 4096])
 def test_a_ghost_is_written_exactly_when_its_owner_on_another_rank_is(boot, monkeypatch, portion):
-    monkeypatch.setattr("livesteer.rank.ghosts._PORTION_IDS", portion)
+    monkeypatch.setattr("livesteer.rank.objects.ghosts._PORTION_IDS", portion)
     world = boot(toy=Periodic)
     user = world.user("ann").ready()
     writes = [(1, (0, 0, 0.3, 1)), (10, (0.3, 0, 0.4, 1)), (100, (0.9, 0, 2, 1))]

@@ -10,7 +10,7 @@ import pytest
 
 import livesteer
 from livesteer.model.errors import UsageError
-from livesteer.rank.voter import Voter
+from livesteer.rank.boundary.voter import Voter
 from livesteer.wire import api
 from tests.races.support import answered
 from tests.races.test_objects import Gauged, at_next_step

@@ -3,8 +3,8 @@
 from statistics import median
 from typing import Any
 
-from livesteer.rank.applier import Applier
-from livesteer.rank.ballot import Ballot
+from livesteer.rank.boundary.ballot import Ballot
+from livesteer.rank.commands.applier import Applier
 from tests.simulator.seams import watch
 from tests.simulator.toy import Knobbed
 from tests.simulator.world import Shape, World

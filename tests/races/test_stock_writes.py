@@ -7,7 +7,7 @@ import pytest
 
 from livesteer import Field
 from livesteer.model.entries import Cause
-from livesteer.rank.applier import Applier
+from livesteer.rank.commands.applier import Applier
 from tests.races.support import steer
 from tests.simulator.seams import watch
 from tests.simulator.toy import Toy

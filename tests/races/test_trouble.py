@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import livesteer
-from livesteer.rank.boundary import Frame
+from livesteer.rank.boundary.boundary import Frame
 from tests.races.support import answered, outcome, restart_ranks, steer
 from tests.races.test_objects import Gauged
 from tests.simulator.toy import PATCHES, InPlace, Lazy, Toy

@@ -9,8 +9,8 @@ import pytest
 
 from livesteer import Param, Region
 from livesteer.model.entries import Progress
-from livesteer.rank.commands import Commands
-from livesteer.rank.fates import OPEN_MAX
+from livesteer.rank.commands.commands import Commands
+from livesteer.rank.log.fates import OPEN_MAX
 from livesteer.wire import codec
 from tests.races.support import restart_ranks, steer
 from tests.races.test_stock_writes import Flats, add

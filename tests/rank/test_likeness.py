@@ -10,8 +10,8 @@ import pytest
 
 from livesteer.model import params
 from livesteer.model.spec import ObjectSpec, Param
-from livesteer.rank.likeness import Likeness
-from livesteer.rank.parameters import Parameters
+from livesteer.rank.objects.likeness import Likeness
+from livesteer.rank.objects.parameters import Parameters
 
 DECLARED = {"power": params.typed(Param(5.0)), "weights": params.typed(Param(np.ones(3)))}
 

@@ -18,8 +18,8 @@ from livesteer.agent import Agent
 from livesteer.agent.answers import Answerer
 from livesteer.agent.cores import Cores
 from livesteer.agent.slow_views import Worker
-from livesteer.rank import lane
-from livesteer.rank.voter import Voter
+from livesteer.rank.boundary import lane
+from livesteer.rank.boundary.voter import Voter
 from livesteer.views import batch
 from tests.simulator.loop import Process, Scheduler
 from tests.simulator.seams import watch

@@ -36,8 +36,8 @@ from livesteer.gateway.run_state import RunState
 from livesteer.log.rules import Draft
 from livesteer.model.cluster import split_address
 from livesteer.past.store import Store
-from livesteer.rank import lane
-from livesteer.rank.ballot import Ballot
+from livesteer.rank.boundary import lane
+from livesteer.rank.boundary.ballot import Ballot
 from livesteer.tree.uplink import Uplink
 from livesteer.views import batch
 from tests.simulator import ranks
@@ -103,7 +103,7 @@ class _NoListener:
 @cache
 def _clock_users() -> list[tuple[Any, str, str]]:
     """(module, its attribute, the clock's name), wherever a simulated module has imported a clock or `time`."""
-    for name in (*_SIMULATED, "rank.steering", "rank.log_client", "wire.blobs", "aio"):
+    for name in (*_SIMULATED, "rank.steering", "rank.log.log_client", "wire.blobs", "aio"):
         importlib.import_module(f"livesteer.{name}")
     real = {id(getattr(time, name)): name for name in _CLOCKS} | {id(time): ""}
     prefixes = tuple(f"livesteer.{name}" for name in _SIMULATED)
@@ -156,10 +156,10 @@ def installed(world: World) -> Iterator[None]:
         *(patch.object(it, key, getattr(clocks, name) if name else clocks) for it, key, name in _clock_users()),
         patch("livesteer.wire.link.exchange", exchange),
         # A paused rank may sleep. It does so for longer here, which keeps a trial quick.
-        patch.multiple("livesteer.rank.pauses", sleep=lambda _: world.scheduler.running.sleep(0.04), _POLLS=0),
+        patch.multiple("livesteer.rank.commands.pauses", sleep=lambda _: world.scheduler.running.sleep(0.04), _POLLS=0),
         patch.multiple("livesteer._native", watch_sigterm=lambda: None, take_sigterm=bool),
         # This watchdog runs in real time, and a killed rank would leave it to end the whole test process.
-        patch("livesteer.rank.failures.Failures.watch", lambda *_: None),
+        patch("livesteer.rank.collectives.failures.Failures.watch", lambda *_: None),
         patch.multiple("livesteer.wire.secure", listen=_listen, connect=_connect),
         patch("secrets.token_hex", lambda size: world.random.randbytes(size).hex()),
         patch("os.sched_getaffinity", lambda pid: set(range(8))),
@@ -177,7 +177,7 @@ def installed(world: World) -> Iterator[None]:
         _answer_costs(world),
         patch.object(Worker, "run", lambda _, job: asyncio.get_running_loop().call_soon(job)),
         patch.dict(os.environ, LIVESTEER_LANE=world.shape.lane),
-        patch("livesteer.rank.accounts._LANE_TURN_S", _LANE_TURN_S),
+        patch("livesteer.rank.boundary.accounts._LANE_TURN_S", _LANE_TURN_S),
         *_descriptors(world),
         *_processes(world),
         *_marks(world),
@@ -264,7 +264,7 @@ def _processes(world: World) -> list[Any]:
     return [
         watch(FrameWriter, "__init__", after=opened),
         patch("livesteer.agent.processes._halted", halted),
-        patch("livesteer.rank.opening._abandoned_attempt", lambda *_: 0),
+        patch("livesteer.rank.log.opening._abandoned_attempt", lambda *_: 0),
     ]
 
 

@@ -9,8 +9,8 @@ import pytest
 from livesteer import BadRequest, Overloaded
 from livesteer.gateway.bodies import BodyEncoder
 from livesteer.model.entries import Cause, Command
-from livesteer.rank import orders as rank_orders
-from livesteer.rank.duties import Duty
+from livesteer.rank.orders import orders as rank_orders
+from livesteer.rank.orders.duties import Duty
 from livesteer.wire import api
 from tests.simulator.toy import Lazy
 from tests.simulator.world import Shape, World
@@ -61,7 +61,7 @@ def _kind(monkeypatch):
     from livesteer.gateway import bodies
     from livesteer.gateway import commands as gateway_commands
     from livesteer.model import entries, orders
-    from livesteer.rank import commands
+    from livesteer.rank.commands import commands
 
     make = BodyEncoder._command
 

@@ -9,11 +9,11 @@ from typing import Any
 
 import pytest
 
-from livesteer.rank import pauses, plans, schedules, undo
-from livesteer.rank.commands import Commands
-from livesteer.rank.ending import Sealer
-from livesteer.rank.repeats import Repeats
-from livesteer.rank.undo import Undo
+from livesteer.rank.commands import pauses, plans, schedules, undo
+from livesteer.rank.commands.commands import Commands
+from livesteer.rank.commands.undo import Undo
+from livesteer.rank.log.ending import Sealer
+from livesteer.rank.log.repeats import Repeats
 from tests.simulator.program_trial import run_program_trial
 from tests.simulator.trial import Result
 

@@ -23,9 +23,10 @@ from livesteer.frames.reader import RankReader
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.flights import Flights
 from livesteer.log.rules import Draft
-from livesteer.rank import log_client, voter
-from livesteer.rank.ballot import Ballot
-from livesteer.rank.boundary import Boundary
+from livesteer.rank.boundary import voter
+from livesteer.rank.boundary.ballot import Ballot
+from livesteer.rank.boundary.boundary import Boundary
+from livesteer.rank.log import log_client
 from tests.simulator.trial import (
     DAMAGED_SEEDS,
     DIRECT_SEEDS,

@@ -20,7 +20,7 @@ from livesteer.budget.orders import OrdersPace
 from livesteer.gateway import track_copies
 from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
-from livesteer.rank import tracks as rank_tracks
+from livesteer.rank.orders import tracks as rank_tracks
 from livesteer.tracks import sheet, windows
 from tests.simulator.seams import watch
 from tests.simulator.toy import Toy

@@ -1,7 +1,7 @@
 """A client that is waiting when the run begins."""
 
 import livesteer
-from livesteer.rank.publisher import Publisher
+from livesteer.rank.publishing.publisher import Publisher
 from tests.support import wait_until
 
 

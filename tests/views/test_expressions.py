@@ -16,7 +16,7 @@ from livesteer.model.expressions import program_of, resolve
 from livesteer.model.programs import Program
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.stacks import read_field
-from livesteer.rank.declare import spatial_spec
+from livesteer.rank.objects.declare import spatial_spec
 from tests.views.meshes import Cloud, Mesh, ask, on_nodes
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")

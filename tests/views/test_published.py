@@ -9,8 +9,8 @@ from livesteer.frames.writer import FrameWriter
 from livesteer.model.parts import Packed
 from livesteer.model.stacks import interior
 from livesteer.model.view import load_view
-from livesteer.rank import objects
-from livesteer.rank.publisher import Publisher
+from livesteer.rank.objects import objects
+from livesteer.rank.publishing.publisher import Publisher
 from livesteer.views import batch, stock_views
 from livesteer.wire import tree
 from tests.views.meshes import FIELDS, Mesh, ask, on_nodes

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.rank.objects import Fielded
+from livesteer.rank.objects.objects import Fielded
 from livesteer.rank.steering import Steering
 
 _STRUCTURED = ("uniform_rectilinear", "rectilinear", "structured_quadrilateral")

@@ -54,7 +54,7 @@ def branch(
     It repeats the commands after the checkpoint at their steps, but for those that it skips. So it is also the undo.
     """
     from livesteer.launch.branching import make_branch
-    from livesteer.rank.opening import read_indices
+    from livesteer.rank.log.opening import read_indices
 
     skipped = sorted(set(read_indices("--skip", " ".join(skip))))
     cluster, copy, step = make_branch(folder, new_dir, checkpoint, skipped, data, port)
@@ -70,7 +70,7 @@ def branch(
 def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> Cluster:
     """The run of this backup, laid out like `new`. Its secret is new, which shuts out the processes of `old`."""
     from livesteer.log import restoring
-    from livesteer.rank.takeover import note_attempt, started_file
+    from livesteer.rank.log.takeover import note_attempt, started_file
 
     attempt = 0
     with suppress(OSError, ValueError):

@@ -19,9 +19,9 @@ import numpy as np
 from livesteer.embed.device import Callbacks, Transfer
 from livesteer.embed.memory import Allocations, array_at, dtype_of
 from livesteer.model.errors import UsageError
-from livesteer.rank.binding import Asked, Binding, Finish, Unusable
-from livesteer.rank.objects import Mesh, Points
-from livesteer.rank.unstructured import Unstructured
+from livesteer.rank.bindings.binding import Asked, Binding, Finish, Unusable
+from livesteer.rank.objects.objects import Mesh, Points
+from livesteer.rank.objects.unstructured import Unstructured
 
 AXES_MAX = 4
 ROW = np.dtype(  # as `struct row` in shim.c

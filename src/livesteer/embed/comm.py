@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.errors import SteeringError, UsageError
-from livesteer.rank.comm import minimum_by_messages
+from livesteer.rank.collectives.comm import minimum_by_messages
 
 Reduce = Callable[[int, int, np.ndarray], int]  # the shim's: calls the function at an address, with data and values
 _Post = CFUNCTYPE(c_int, c_void_p, c_void_p, c_int, c_int, c_int)

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.model.remote import SUMMARY, UNSUMMARISED, Reduction, Remote
-from livesteer.rank.binding import Binding
+from livesteer.rank.bindings.binding import Binding
 
 # It is given a count, the places or boxes, and the values. It raises UsageError if the callback fails.
 Transfer = Callable[[int, np.ndarray | None, np.ndarray], None]

@@ -36,7 +36,7 @@ from livesteer.log.script import WholeLog
 from livesteer.model.cluster import Branch, Cluster, LogPlace, load_cluster, split_address
 from livesteer.model.errors import UsageError
 from livesteer.past.backups import add_past
-from livesteer.rank.takeover import note_attempt
+from livesteer.rank.log.takeover import note_attempt
 
 
 class Branched(NamedTuple):

@@ -19,17 +19,17 @@ from livesteer.model import params
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, Param, name_in
 from livesteer.model.units import changed_unit, units_of_values
-from livesteer.rank import geometry
-from livesteer.rank.boundary import Boundary
-from livesteer.rank.catalogue import Objects
-from livesteer.rank.comm import Communicator, Timed, adapt, release
-from livesteer.rank.commands import NOTHING, Commands
-from livesteer.rank.declare import declaring, model_time, spatial_spec
-from livesteer.rank.objects import Mesh, Points, Steerable
-from livesteer.rank.opening import AttemptStart, LogSource, Wishes, open_run
-from livesteer.rank.parameters import Parameters
-from livesteer.rank.publisher import Publisher
-from livesteer.rank.unstructured import Unstructured
+from livesteer.rank.boundary.boundary import Boundary
+from livesteer.rank.collectives.comm import Communicator, Timed, adapt, release
+from livesteer.rank.commands.commands import NOTHING, Commands
+from livesteer.rank.log.opening import AttemptStart, LogSource, Wishes, open_run
+from livesteer.rank.objects import geometry
+from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.objects.declare import declaring, model_time, spatial_spec
+from livesteer.rank.objects.objects import Mesh, Points, Steerable
+from livesteer.rank.objects.parameters import Parameters
+from livesteer.rank.objects.unstructured import Unstructured
+from livesteer.rank.publishing.publisher import Publisher
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)

@@ -6,7 +6,7 @@ import time
 import numpy as np
 from mpi4py import MPI
 
-from livesteer.rank.comm import adapt
+from livesteer.rank.collectives.comm import adapt
 
 world = MPI.COMM_WORLD
 comm = adapt(world)

@@ -4,9 +4,9 @@ from mpi4py import MPI
 
 import livesteer
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank import failures
-from livesteer.rank.comm import adapt
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives import failures
+from livesteer.rank.collectives.comm import adapt
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 failures._PATIENCE_S = 0.5

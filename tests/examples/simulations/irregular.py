@@ -11,8 +11,8 @@ import livesteer
 from livesteer.frames.mailbox import Mailbox
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank.comm import Mpi
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import Mpi
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 COMMANDS, STEPS_MAX = 60, 20_000

@@ -8,8 +8,8 @@ from mpi4py import MPI
 
 import livesteer
 from livesteer.model.entries import Command, Entry, Script, chain, genesis
-from livesteer.rank.comm import adapt
-from livesteer.rank.opening import AttemptStart, LogSource
+from livesteer.rank.collectives.comm import adapt
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 
 world, path, waiting = MPI.COMM_WORLD, Path(sys.argv[1]), sys.argv[2]

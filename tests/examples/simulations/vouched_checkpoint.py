@@ -6,7 +6,7 @@ import time
 from mpi4py import MPI
 
 import livesteer
-from livesteer.rank import parting
+from livesteer.rank.boundary import parting
 
 parting._PATIENCE_S = 0.3
 world = MPI.COMM_WORLD

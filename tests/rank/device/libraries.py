@@ -90,7 +90,7 @@ LIBRARIES = {
 
 def treat_as_devices(set_attribute=setattr):
     """Arrays on the CPU are read in place. With this, JAX's and PyTorch's go the way of those on a GPU."""
-    from livesteer.rank.device import libraries
+    from livesteer.rank.bindings.device import libraries
 
     for library in (libraries.Jax, libraries.Torch):
         set_attribute(library, "is_on_host", lambda *_: False)

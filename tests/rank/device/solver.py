@@ -9,7 +9,7 @@ import numpy as np
 
 import livesteer
 from livesteer import Field, Param
-from livesteer.rank.device.arrays import DeviceArrays
+from livesteer.rank.bindings.device.arrays import DeviceArrays
 from tests.rank.device.libraries import LIBRARIES, treat_as_devices
 
 library, ranks = LIBRARIES[sys.argv[1]](), int(sys.argv[2])

@@ -11,15 +11,15 @@ from livesteer import BadRequest, Field, UsageError, commands
 from livesteer.model import params
 from livesteer.model.pieces import make_pieces
 from livesteer.model.view import Again, load_view
-from livesteer.rank.declare import spatial_spec
-from livesteer.rank.device import reducing
-from livesteer.rank.device.arrays import DeviceArrays
-from livesteer.rank.device.asking import foresee
-from livesteer.rank.device.recipes import IN_C
-from livesteer.rank.live import LiveMesh
-from livesteer.rank.objects import Mesh
-from livesteer.rank.publisher import Publisher
-from livesteer.rank.storage import is_writable
+from livesteer.rank.bindings.device import reducing
+from livesteer.rank.bindings.device.arrays import DeviceArrays
+from livesteer.rank.bindings.device.asking import foresee
+from livesteer.rank.bindings.device.recipes import IN_C
+from livesteer.rank.bindings.storage import is_writable
+from livesteer.rank.objects.declare import spatial_spec
+from livesteer.rank.objects.live import LiveMesh
+from livesteer.rank.objects.objects import Mesh
+from livesteer.rank.publishing.publisher import Publisher
 from livesteer.views import batch
 from tests.rank.device.libraries import LIBRARIES, OnlyDLPack, treat_as_devices
 from tests.views.meshes import carried
@@ -180,7 +180,7 @@ def questions(dim):
 
 @pytest.mark.parametrize("form", FORMS)
 def test_answers_equal_those_for_numpy(library, form, monkeypatch, caplog):
-    caplog.set_level("DEBUG", "livesteer.rank.device")
+    caplog.set_level("DEBUG", "livesteer.rank.bindings.device")
     monkeypatch.setattr(reducing, "_CELLS_MAX", 1 << 15)
     plain, other = twins(form, library)
     for view, args in questions(plain.mesh.spec.dim):

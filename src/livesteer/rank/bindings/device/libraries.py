@@ -1,0 +1,222 @@
+"""What differs between libraries of arrays. Places count cells in C order, whatever an array's strides."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
+from functools import cache
+from importlib import import_module
+from typing import Any
+
+import numpy as np
+
+from livesteer.rank.bindings.binding import Unusable
+
+_DLPACK_CPU = 1
+Address = tuple[int, tuple[int, ...]]  # of the first cell, and the strides
+
+
+class Library:
+    """The base is NumPy, for a field that has a setter."""
+
+    module = "numpy"
+    is_mutable = False  # If so, `put` writes in place.
+
+    def __init__(self) -> None:
+        self.xp: Any = import_module(self.module)
+
+    def dtype(self, array: Any) -> str:
+        return array.dtype.name
+
+    def is_on_host(self, array: Any) -> bool:
+        """Whether `download` costs nothing, so that kernels may as well read it in place."""
+        return True
+
+    def address(self, array: Any) -> Address:
+        raise NotImplementedError
+
+    def wait(self, array: Any) -> None:
+        """Until all work on the array is done. No array knows which streams use it, so that is its device's work."""
+
+    def using(self, array: Any) -> AbstractContextManager[Any]:
+        """Around the calls below."""
+        return nullcontext()
+
+    def upload(self, values: np.ndarray, beside: Any) -> Any:
+        return values
+
+    def number(self, value: float, beside: Any) -> Any:
+        """As an operand."""
+        return value
+
+    def download(self, array: Any) -> np.ndarray:
+        return np.asarray(array)
+
+    def widen(self, array: Any) -> Any:
+        return array.astype(self.xp.float64, copy=False)
+
+    def gather(self, array: Any, places: Any) -> Any:
+        """Both are on the device, and so is the result."""
+        return array.take(places)
+
+    def take(self, array: Any, places: np.ndarray) -> np.ndarray:
+        return self.download(self.gather(array, self.upload(places, array)))
+
+    def put(self, array: Any, places: np.ndarray, values: np.ndarray) -> Any:
+        """Returns the array that has the values."""
+        array = array if self.is_mutable else array.copy()
+        array.put(self.upload(places, array), self.upload(values, array))
+        return array
+
+    def run(self, program: Any, operands: list[Any]) -> Any:
+        return program.evaluate(operands, self.xp)
+
+    def compiled(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        """Its first two arguments are constants."""
+        return function
+
+    def padded(self, rows: np.ndarray, least: int) -> np.ndarray:
+        """The same rows, perhaps followed by repeats."""
+        return rows
+
+
+class CuPy(Library):
+    module = "cupy"
+    is_mutable = True
+
+    def is_on_host(self, array: Any) -> bool:
+        return False
+
+    def address(self, array: Any) -> Address:
+        return array.data.ptr, array.strides
+
+    def wait(self, array: Any) -> None:
+        array.device.synchronize()
+
+    def using(self, array: Any) -> AbstractContextManager[Any]:
+        return self.xp.cuda.Device(array.device.id)
+
+    def upload(self, values: np.ndarray, beside: Any) -> Any:
+        there = self.xp.empty(values.shape, values.dtype)
+        there.set(values)
+        return there
+
+    def download(self, array: Any) -> np.ndarray:
+        return array.get()
+
+
+class Torch(Library):
+    module = "torch"
+    is_mutable = True
+
+    def dtype(self, array: Any) -> str:
+        return str(array.dtype).removeprefix("torch.")
+
+    def is_on_host(self, array: Any) -> bool:
+        return array.is_cpu
+
+    def address(self, array: Any) -> Address:
+        return array.data_ptr(), array.stride()
+
+    def wait(self, array: Any) -> None:
+        if not array.is_cpu:
+            self.xp.accelerator.synchronize(array.device)
+
+    def using(self, array: Any) -> AbstractContextManager[Any]:
+        return self.xp.inference_mode()
+
+    def upload(self, values: np.ndarray, beside: Any) -> Any:
+        return self.xp.from_numpy(np.require(values, requirements=["C", "W"])).to(beside.device)
+
+    def number(self, value: float, beside: Any) -> Any:
+        return beside.new_full((), value, dtype=self.xp.bool if isinstance(value, bool) else self.xp.float64)
+
+    def download(self, array: Any) -> np.ndarray:
+        return array.numpy(force=True)
+
+    def widen(self, array: Any) -> Any:
+        return array.double()
+
+    def put(self, array: Any, places: np.ndarray, values: np.ndarray) -> Any:
+        return array.put_(self.upload(places, array), self.upload(values, array))
+
+
+class Jax(Library):
+    """It compiles a function for each size of its arguments, so sizes are rounded up to a few."""
+
+    module = "jax.numpy"
+    _PLACES_MIN = 1 << 10
+
+    def __init__(self) -> None:
+        super().__init__()
+        jax = self._jax = import_module("jax")
+        self._take = jax.jit(self.gather)
+        self._put = jax.jit(lambda array, places, values: array.ravel().at[places].set(values).reshape(array.shape))
+        self._compile = cache(lambda function: jax.jit(function, static_argnums=(0, 1)))
+
+    def is_on_host(self, array: Any) -> bool:
+        return [it.platform for it in array.devices()] == ["cpu"]
+
+    def wait(self, array: Any) -> None:
+        array.block_until_ready()
+
+    def using(self, array: Any) -> AbstractContextManager[Any]:
+        return self._jax.enable_x64(True)
+
+    def gather(self, array: Any, places: Any) -> Any:
+        return array.ravel()[places]
+
+    def take(self, array: Any, places: np.ndarray) -> np.ndarray:
+        return np.asarray(self._take(array, self.padded(places, self._PLACES_MIN)))[: len(places)]
+
+    def put(self, array: Any, places: np.ndarray, values: np.ndarray) -> Any:
+        return self._put(array, self.padded(places, self._PLACES_MIN), self.padded(values, self._PLACES_MIN))
+
+    def compiled(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        return self._compile(function)
+
+    def padded(self, rows: np.ndarray, least: int) -> np.ndarray:
+        while least < len(rows):
+            least *= 4
+        return np.concatenate([rows, rows[-1:].repeat(least - len(rows), 0)])
+
+
+@cache
+def _loaded(kind: Callable[[], Library]) -> Library:
+    return kind()
+
+
+def is_foreign(array: Any) -> bool:
+    """Whether it is an array, but not NumPy's. Its class is asked, since some raise if asked themselves."""
+    offers = hasattr(type(array), "__dlpack__") or hasattr(array, "__cuda_array_interface__")
+    return offers and not isinstance(array, np.ndarray)
+
+
+def adopt(array: Any) -> tuple[Library, Any]:
+    """The library that can work on an array, and the array as that knows it. Nothing is copied."""
+    for kind, module, name in ((CuPy, "cupy", "ndarray"), (Torch, "torch", "Tensor"), (Jax, "jax", "Array")):
+        if isinstance(array, getattr(sys.modules.get(module), name, ())):
+            return _loaded(kind), array
+    if type(array) is np.ndarray:
+        return _loaded(Library), array
+    if not is_foreign(array):
+        raise Unusable(f"must be a plain array or a list of them, not {type(array).__name__}")
+    has_cuda_interface = hasattr(array, "__cuda_array_interface__")
+    if not has_cuda_interface and array.__dlpack_device__()[0] == _DLPACK_CPU:
+        array = np.from_dlpack(array)
+        return _loaded(_Borrowed if array.flags.writeable else Library), array
+    try:
+        cupy = _loaded(CuPy)
+    except ImportError:
+        raise Unusable(f"is a {type(array).__name__} on a device, which is read through CuPy; install that") from None
+    return cupy, cupy.xp.asarray(array) if has_cuda_interface else cupy.xp.from_dlpack(array)
+
+
+class _Borrowed(Library):
+    """Another library's memory on the host."""
+
+    is_mutable = True
+
+    def address(self, array: Any) -> Address:
+        return array.ctypes.data, array.strides

@@ -1,0 +1,1 @@
+"""What the ranks decide and do between two steps."""

@@ -1,0 +1,112 @@
+"""The ballot: a few float64s, combined by minimum, through which the ranks decide what applies at a step.
+
+The frontier is the highest index that every rank is known to hold with the same hash. It moves when all ranks
+hold the same last entry. Ranks vote at different moments, though, so under a steady stream they rarely do. The
+ballot therefore also compares hashes at the lowest and the highest index of the ballot before, and at a few rungs
+above that. A few small entries also ride in the ballot itself (carry.py), so one rank that holds them is enough.
+If a rank still lacks entries that another held a ballot ago, its agent is probably silent, and the holder relays them
+over the simulation's communicator.
+
+The ballot also compares how far the ranks have applied, so that nothing else has to be right for them to stay alike.
+And it decides the fates that the last batch has left open (fates.py).
+
+Only combined values steer any branch that leads to a collective, so all ranks take the same one.
+"""
+
+from __future__ import annotations
+
+import math
+from bisect import bisect_right
+from collections.abc import Sequence
+
+import numpy as np
+
+from livesteer.model.entries import Entry
+from livesteer.model.errors import UsageError
+from livesteer.rank.boundary import carry
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.log.fates import OPEN_MAX
+from livesteer.rank.log.ledger import Ledger
+from livesteer.wire import codec
+
+RELAY_BYTES_MAX = 128 * 1024
+_RANKS_MAX = 1 << 20
+_PATIENCE_MAX = 256
+_RUNGS = (0, 1, 2, 3, 4, 5, 6, 8, 12, 32, 256)
+_FATES_AT = 8 + 2 * len(_RUNGS)
+_ABSTAIN = [math.inf] * (_FATES_AT + OPEN_MAX)
+_decode_entries = codec.decoder(list[Entry]).decode
+
+
+class Ballot:
+    WIDTH = len(_ABSTAIN)
+
+    def __init__(self, ledger: Ledger, comm: Communicator) -> None:
+        self._ledger, self._comm = ledger, comm
+        self._fates = ledger.fates
+        self.frontier = self.highest = self._lowest = ledger.have
+        self.forked = False
+        self.carried = np.zeros(0)  # further words of the reduction, which are infinite but between `cast` and `count`
+        self._holder = 0
+        self._behind = self._relays = 0
+
+    def cast(self) -> list[float]:
+        ledger = self._ledger
+        have, applied, votes = ledger.have, ledger.applied, _ABSTAIN.copy()
+        votes[:4] = have, -(have * _RANKS_MAX + self._comm.rank), applied, -applied
+        compared, at = [have], 4
+        if have > self.frontier:
+            compared += self._rungs_up_to(have)
+            carry.write(self.carried, ledger, self.frontier)
+        for index in compared:
+            votes[at] = there = ledger.short_hash_at(index)
+            votes[at + 1] = -there
+            at += 2
+        if fates := self._fates.cast():
+            votes[_FATES_AT : _FATES_AT + len(fates)] = fates
+        return votes
+
+    def count(self, votes: Sequence[float]) -> bool:
+        """Move the frontier. True if all ranks must now call `relay`."""
+        if votes[2] != -votes[3]:
+            raise UsageError(
+                f"some ranks have applied {votes[2]:.0f} commands and others {-votes[3]:.0f}; "
+                "call agree, apply and react alike on all of them"
+            )
+        self._fates.count(votes[_FATES_AT:])
+        lowest = int(votes[0])
+        highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
+        entries = carry.take(self.carried, self._ledger, self.frontier, lowest < highest)
+        if lowest > self.frontier:
+            agreed, at = lowest, 4
+            if lowest < highest:
+                rungs = self._rungs_up_to(lowest)
+                agreed, at = rungs[-1], 4 + 2 * len(rungs)
+            if votes[at] != -votes[at + 1]:
+                self.forked = True
+                self._ledger.forget_after(self.frontier)
+                self.highest = self._lowest = self.frontier
+                return False
+            self.frontier = agreed
+        if entries:
+            self._ledger.take(entries)
+            self.frontier, lowest = max(self.frontier, entries[-1].index), max(lowest, entries[-1].index)
+        if lowest > self._lowest:
+            self._relays = 0
+        self._behind = self._behind + 1 if lowest < self.highest else 0
+        self._lowest, self.highest = lowest, highest
+        # A relay that didn't help, because a rank lacks a blob or has no room, is tried ever more rarely.
+        return lowest < highest and self._behind >= min(1 << self._relays, _PATIENCE_MAX)
+
+    def _rungs_up_to(self, index: int) -> list[int]:
+        return [self._lowest, *[self.highest + rung for rung in _RUNGS[: bisect_right(_RUNGS, index - self.highest)]]]
+
+    def relay(self) -> None:
+        data = None
+        if self._comm.rank == self._holder:
+            data = codec.encode(self._ledger.after(self._lowest, RELAY_BYTES_MAX))
+        entries = _decode_entries(self._comm.broadcast(data, self._holder))
+        if not self._ledger.full:
+            self._ledger.take(entries)
+        self._behind = 0
+        self._relays = min(self._relays + 1, 8)

@@ -1,0 +1,688 @@
+"""What a rank does between two steps: the ballot, a batch of commands, and then a frame or answers.
+
+A ballot settles the next boundary's work, alike on all ranks: the last command to apply, the frame to keep and the
+questions to answer (`due.py`). `apply` takes that over, since a solver may call `agree` again before `publish`. Work
+that a boundary has not done, because the solver didn't publish there, stays due.
+
+A boundary is of one of four kinds.
+
+- A quiet one has nothing due. It only notes its step, which the rest of the rank is told of later, and it wakes nobody.
+- A showing one answers questions or keeps a frame, and is otherwise as lean as a quiet one.
+- A full one also applies commands, compares declarations or shows the accounts.
+- A skipped one has no ballot, since steps are too short to pay for one each. It is quiet unless work has stayed due.
+
+A full one may stand in `apply`, while the run is paused (`pauses.py`). It then votes, applies and shows many times.
+
+The sensor times every call. Those with nothing to do are timed by the wall clock alone, which is the cheapest.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from math import inf, nan
+from typing import Any
+
+import numpy as np
+
+from livesteer.budget import clock
+from livesteer.budget.rhythm import STARTING_PERIODS
+from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, ORDERS, UPKEEP, Sensor
+from livesteer.frames.board import PASSED
+from livesteer.frames.control import ANSWERING, APPLIED, BALLOTS, ENDED, PAUSED, PROVED, SAFE, UNTIMED
+from livesteer.frames.fence import fence
+from livesteer.frames.writer import FrameWriter
+from livesteer.rank import standing
+from livesteer.rank.boundary import parting
+from livesteer.rank.boundary.accounts import Accounts
+from livesteer.rank.boundary.due import Frame, Standing, are_answers_due, decide
+from livesteer.rank.boundary.lane import Lane
+from livesteer.rank.boundary.voter import Voter
+from livesteer.rank.collectives.comm import Timed
+from livesteer.rank.commands.commands import NOTHING, Commands
+from livesteer.rank.commands.effects import Effects
+from livesteer.rank.commands.schedules import Pace
+from livesteer.rank.log.opening import AttemptStart
+from livesteer.rank.node import Node
+from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.orders.orders import Duties
+from livesteer.rank.publishing.publisher import Publisher
+
+_NONE, _FRESH, _LASTING = Frame
+_FIRST_FRAMES = 3  # they fault their pages in, which says nothing of those to come
+_BATCH_S = 1.0  # a batch of handlers ends once it has taken the budget of so many seconds
+_AT_QUERIES, _AT_COMMANDS = 1, 2  # for the word ANSWERING
+
+
+class Boundary:
+    """`looking` says whether the next `apply` or `publish` may use the objects. It is the same on all ranks."""
+
+    __slots__ = (
+        *("_agreed", "_announced", "_answered_at", "_answering", "_asked", "_attempt", "_binding_clock", "_binding_s"),
+        *("_bindings", "_bound_s", "_comm", "_commanded_at", "_commanding", "_commands", "_effects", "_frame"),
+        *("_framed_at", "_gateways", "_gone_on", "_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects"),
+        *("_ordinal", "_passed", "_passed_before", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
+        *("_sensor", "_settled", "_shown", "_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter"),
+        *("_framing", "_stood_at", "_waiting", "_words", "_writer", "accounts", "excused", "lazy", "looking"),
+        *("_duties", "_waits"),
+    )
+
+    def __init__(
+        self,
+        comm: Timed,
+        opening: AttemptStart,
+        writer: FrameWriter | None,
+        publisher: Publisher,
+        commands: Commands,
+        objects: Objects,
+    ) -> None:
+        self._comm = comm
+        self._untimed = comm.untimed  # the solver would have waited in its own reduction as well
+        self._writer = writer
+        self._publisher = publisher
+        self._bindings = publisher.bindings
+        self._bindings.frames_unpaid = True
+        self._commands = commands
+        self._ledger = commands.ledger
+        self._objects = objects
+        self._attempt = opening.attempt
+        self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
+        self._node: Node | None = None
+        self._words: Any = writer.ints if writer else [0] * (UNTIMED + 1)  # for the agent to see
+        self._gone_on: Any = [0]  # the board's PASSED
+
+        self._sensor: Sensor = comm.sensor
+        self.accounts = Accounts(opening.budget, self._sensor)
+        self._rhythm = self.accounts.rhythm
+        self._effects = Effects(self._sensor)
+        self._binding_clock: Callable[[], float] | None = None
+        self._binding_s = 0.0
+        self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
+        self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties)
+        commands.resumed.duties.clear()
+        self._lane = Lane(objects, publisher.bindings, self._duties)
+
+        # What the solver has been told since the last `apply`.
+        self.looking = True
+        self.lazy = False  # it asks, so what it binds is for the sake of whatever is due
+        self.excused = False  # that nothing is looking
+        self._reopened = False  # one `agree` has found that nothing is looking, and a later one that something is
+        self._agreed = False
+        self._reduces = False  # the last boundary had an `agree`
+        self._voted = False  # a ballot has been counted
+
+        # What is due, as the last ballot settled.
+        self._last = self._ledger.applied
+        self._frame = _NONE
+        self._asked = False  # there are questions to answer
+        self._commanding = True  # `apply` has commands, schedules or declarations to see to
+        self._settled = False  # the accounts have been settled, and not yet shown
+        self._framing = False  # every step has a fresh frame, until a ballot brings news
+        self._waiting = True  # a frame or commands may fall due even if no ballot brings news
+        self._skips = 0  # boundaries until the next with a ballot
+
+        # This boundary's work, from `apply` to `publish`.
+        self._keeping = _NONE
+        self._answering = False
+        self._waits = False  # some rank was told that nothing is looking, so the objects may be stale
+        self._bound_s = 0.0  # that the solver has spent on binding for its sake
+
+        # The last two quiet boundaries, each as a step and a time, until the rest of the rank is told of them.
+        self._passed: tuple[int, float | None] | None = None
+        self._passed_before: tuple[int, float | None] | None = None
+
+        self._ordinal = 0  # how many steps have been published
+        self._kept = 0  # the serial of the last frame for which there was room
+        self._shown = 0  # the commands' changes, as the last frame had them
+        self._regular_from = 0  # the serial from which frames have been fresh
+        self._announced = 0
+        # How many boundaries there have been, and had been at the last frame, answers and batch.
+        self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
+        self._stood_at = 0  # and when standing questions last made the next one answer
+        self._unfinished = 0  # batches in a row that the clock has ended with entries left over
+        self._join_node()
+
+    def agree(self, value: float, step: int) -> float:
+        voter, sensor = self._voter, self._sensor
+        self._agreed = True
+        if voter.under_way:
+            voter.finish()
+            self._decide()
+        elif self._skips:
+            return self._agree_without_ballot(value)
+        voter.cast(value, step, self._commands.habits, self._objects.changed)
+        self._untimed.minimum(voter.votes)
+        value = voter.count(True)
+        self._voted = True
+        if voter.eventful or self._waiting or self._commanding:
+            self._decide()
+        elif self._framing or voter.asked:
+            self._frame = self._frame or (_FRESH if self._framing else _NONE)
+            self._asked |= voter.asked and are_answers_due(self._steps - self._answered_at, self._rhythm)
+        self._look()
+        sensor.add_quick(sensor.left_at)
+        return value
+
+    def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:
+        if not last and self._gone_on[0] <= step:
+            self._gone_on[0] = int(step) + 1
+        self._reduces = self._agreed
+        self._waits = waits = self._reopened and self._keeps_its_word()
+        alone = not (self._agreed or self._skips) and self._vote_alone(step)
+        began = clock.now_s()
+        if self._skips:
+            self._skips -= 1
+            self._words[BALLOTS] += 1
+        elif self._voted:
+            self._skips = self._rhythm.skipped_steps
+        self._sensor.steps += 1
+        self._steps += 1
+        self.looking = True
+        self.excused = self._agreed = self._voted = False
+        if self._asked or self._frame is not _NONE:
+            self._keeping = _NONE if waits else self._frame
+            self._answering = self._asked and not waits
+            self._voter.close_batches()
+        if self._commanding or self._settled:
+            effects = self._begin_work(step, time, waits, began)
+        else:
+            effects = NOTHING
+            if (passed := self._passed) and passed[1] is None and self._passed_before:
+                passed = passed[0], self._passed_before[1]  # the last time that was given
+            self._passed_before = passed
+            self._passed = step, time
+            self._sensor.add_quick(began)
+        if alone and not self._skips:
+            self._voter.start_next(step)
+        return effects
+
+    def apply_last(self, step: int, time: float | None) -> bool:
+        """As `apply`; then end the voting, and have the next `publish` keep a frame that lasts. Collective.
+
+        False if some rank has been told that nothing is looking. Its objects may be stale, so this is no last boundary.
+        """
+        excused, node, vote = self.excused, self._node, parting.LAST + int(step)
+        self.apply(step, time, last=True)
+        self.catch_up()
+        with parting.watched(vote, lambda: node is not None and node.ints[PASSED] > step):
+            if self._part(vote, -float(excused)):
+                return False
+        self._voter.parted = True
+        self._skips = 0
+        if self._attempt:
+            self._voter.align()
+            self._keeping = _LASTING
+        return True
+
+    def meet_to_save(self, step: int) -> None:
+        """Raises unless all ranks are taking a checkpoint. A ballot that is under way stays so. Collective."""
+        voter, node = self._voter, self._node
+        with parting.watched(parting.SAVING, lambda: node is not None and node.ints[PASSED] > max(step + 1, 0)):
+            short, alone = self._reduces and self._skips > 0, not (self._reduces or voter.under_way)
+            voter.part(parting.SAVING, 0.0, short, alone)
+
+    def saves_together(self) -> bool:
+        """Call it once for each checkpoint."""
+        commands = self._commands
+        self._duties.find_savers(commands.step)
+        return commands.saves_together or (self._duties.saves_together and commands.may_meet)
+
+    def save_duties(self) -> dict[str, bytes]:
+        return self._duties.save(self._commands.step)
+
+    def publish(self, step: int, time: float) -> None:
+        began = clock.now_s()
+        self._ordinal += self._voter.note_publish(step)
+        if not self._passed or self._publisher.redeclared or self._objects.unshown or self._settled:
+            self.catch_up()
+            self._finish_work(step, time)
+        else:
+            self._passed = step, time
+            self._sensor.add_quick(began)
+            if self._answering or self._keeping is not _NONE or self._duties.busy:
+                self._sensor.begin()
+                self._show(step, time, False)
+        if self._voter.standing_least < inf:
+            self._plan_standing()
+        if self._bindings.bounded:
+            self._bindings.end_bounds()
+
+    @contextmanager
+    def upkeep(self) -> Iterator[None]:
+        """Time a call between boundaries that no request has caused."""
+        if self._commands.applying:
+            yield
+        else:
+            with self._sensor.aside(UPKEEP):
+                yield
+
+    def follow_binding(self, spent_s: Callable[[], float]) -> None:
+        """`spent_s` gives the seconds that a binding to another language has used."""
+        self._binding_clock = spent_s
+        self._binding_s = spent_s()
+
+    def stop_clock(self) -> None:
+        self._sensor.stop()
+        self._words[BALLOTS] += 1
+
+    def start_clock(self) -> None:
+        self._sensor.start()
+
+    def catch_up(self) -> None:
+        """Tell the rest of the rank about the quiet boundaries."""
+        if self._passed_before:
+            self._commands.reach(*self._passed_before)
+        if self._passed:
+            self._commands.reach(*self._passed)
+        self._passed = self._passed_before = None
+
+    def close(self, step: int, time: float) -> None:
+        """Keeps no frame, since the solver may have changed its objects since the last `publish`. Collective."""
+        writer = self._writer
+        self.catch_up()
+        if not self._voter.parted:
+            self._part(parting.CLOSING)
+        self._commands.close()
+        self._duties.end(int(step))
+        self._objects.check()
+        # The run ends with the newest frame for which any rank had room. One that is read in place may yet be lost.
+        last = -np.array([self._kept, self._publisher.fleeting], float)
+        if self._attempt:
+            self._comm.minimum(last)
+        if writer:
+            self._show_state(step, time)
+            if self._objects.unshown and self._commands.orders.revision:
+                self._show_objects()
+            steered = writer.announce(self._ledger.applied)  # before the end, or commands would seem not applied
+            fence()
+            if not last[1]:
+                writer.ints[SAFE] = -int(last[0])
+            writer.ints[PROVED] = -int(last[0])
+            writer.ints[ENDED] = 1
+            if steered:
+                writer.folder.ring()
+        if self._node:
+            self._node.close()
+
+    def _part(self, vote: int, value: float = 0.0) -> float:
+        self._voter.finish()
+        return self._voter.part(vote, value, short=self._reduces and self._skips > 0, alone=not self._reduces)
+
+    def _agree_without_ballot(self, value: float) -> float:
+        began = clock.now_s()
+        votes = self._voter.cast_short(value, began)
+        self._sensor.add_quick(began)
+        self._untimed.minimum(votes)
+        began = clock.now_s()
+        value, overdue = self._voter.count_short()
+        if overdue:  # steps have grown longer, so the last frame is no longer fresh
+            self._skips = 0
+            self._frame = self._frame or (_FRESH if self._rhythm.regular else _NONE)
+        self._look()
+        self._sensor.add_quick(began)
+        return value
+
+    def _vote_alone(self, step: int) -> bool:
+        """True if a ballot has been counted."""
+        if self._voter.vote_alone(step):
+            self._decide()
+            return True
+        rhythm = self._rhythm
+        if self._voter.in_step and rhythm.regular and self._steps + 1 - self._framed_at >= rhythm.frame_steps:
+            self._frame = self._frame or _FRESH
+        return False
+
+    def _decide(self) -> None:
+        """After a ballot."""
+        voter, rhythm, applied = self._voter, self._rhythm, self._ledger.applied
+        self._voted = True
+        if voter.eventful:
+            self._settled |= voter.settled
+            self._commanding |= voter.compare_due
+        frontier = voter.ballot.frontier
+        self._framing = rhythm.regular and rhythm.frame_steps == 1
+        self._waiting = bool(rhythm.regular != self._framing or rhythm.copy_due or frontier > applied or self._frame)
+        if not (self._waiting or self._framing or voter.asked):
+            return
+        standing = Standing(
+            applied,
+            frontier,
+            self._unfinished,
+            self._steps - self._framed_at,
+            self._steps - self._answered_at,
+            self._steps - self._commanded_at,
+            self._unfinished > 1 and self._ledger.holds_cancellation(frontier),
+            voter.asked,
+            self._commands.changes != self._shown,
+        )
+        due = decide(standing, rhythm)
+        self._last = due.last
+        self._commanding |= self._last > applied
+        self._asked |= due.answers
+        if due.frame is not _LASTING or self._gateways:
+            self._frame = due.frame or self._frame
+
+    def _look(self) -> None:
+        due = self._asked or self._frame is not _NONE or self._duties.looking
+        if self._commanding and not due:
+            due = self._last > self._ledger.applied or self._commands.may_use_objects
+        if due and not self.looking:
+            self._reopened = True
+        self.looking = due
+
+    def _keeps_its_word(self) -> bool:
+        """Whether some rank was told that nothing is looking, so that the work must stay due. Collective."""
+        with self._sensor.aside(UPKEEP):
+            self._comm.minimum(votes := np.array([-float(self.excused)]))
+        self._reopened = False
+        self.looking = self.looking and not votes[0]
+        return bool(votes[0])
+
+    def _take_outside_time(self, cause: int) -> None:
+        """What the solver's calls to bind, borrow and edit arrays have taken since the last boundary."""
+        publisher = self._publisher
+        if publisher.binding_s or publisher.lending_s:
+            binding_s, lending_s = publisher.take_binding_s(), publisher.take_lending_s()
+            if not self._binding_clock:
+                self._sensor.add(cause if self.lazy else UPKEEP, binding_s)
+                self._bound_s += binding_s * self.lazy
+                self._sensor.add(UPKEEP, lending_s)
+            if editing_s := publisher.take_editing_s():
+                self._sensor.add(FRAMES, editing_s)
+        if self._binding_clock:
+            before, self._binding_s = self._binding_s, self._binding_clock()
+            self._sensor.add(UPKEEP, self._binding_s - before)
+
+    def _cause(self, otherwise: int) -> int:
+        """Why this boundary looks at the solver's objects."""
+        if self._duties.looking:
+            return ORDERS
+        return ANSWERS if self._answering else (otherwise, FRAMES, COPIES)[self._keeping]
+
+    def _forget_outside_time(self) -> None:
+        """Such calls from a handler or a binding's function are part of the time of whatever has called that."""
+        publisher = self._publisher
+        publisher.binding_s = publisher.lending_s = 0.0
+        publisher.take_editing_s()
+
+    def _begin_work(self, step: int, time: float | None, waits: bool, began: float) -> frozenset[str]:
+        """The part of a full boundary that is in `apply`. If it `waits`, the work stays due."""
+        self.catch_up()
+        self._commands.reach(step, time)
+        self._sensor.add_quick(began)
+        effects = self._apply_commands(self._ledger.applied if waits else self._last) if self._commanding else NOTHING
+        if self._commands.pauses.standing and not waits:
+            effects = self._stand(step, nan if time is None else time)
+        self._effects.begin(bool(effects), sampled=self._settled)
+        return effects
+
+    def _stand(self, step: int, time: float) -> frozenset[str]:
+        """Until the pause ends. Returns the effects of all of this step's commands. Collective."""
+        voter, pauses, effects, changed = self._voter, self._commands.pauses, NOTHING, True
+        if voter.under_way:
+            voter.finish()
+            self._decide()
+        with self._unaccounted():
+            try:
+                while pauses.standing:
+                    if changed or voter.asked:
+                        self._show_standing(step, time, changed)
+                    pauses.nap()
+                    pauses.standing = voter.vote_standing(pauses.vote(), step, pauses.reduce) > 0
+                    if changed := pauses.standing and voter.ballot.frontier > self._ledger.applied:
+                        effects = self._apply_commands(voter.ballot.frontier)
+            finally:
+                self._words[PAUSED] = self._unfinished = 0
+                self._voted = self._answering = False
+                self._waiting = True
+                self._keeping = self._frame = _FRESH if self._rhythm.regular else _NONE
+                if self._writer and self._writer.announce(self._writer.ints[APPLIED]):
+                    self._writer.folder.ring()
+        return effects | self._commands.take_effects()
+
+    def _show_standing(self, step: int, time: float, changed: bool) -> None:
+        """As `_show`, for a step that is yet to be published. Orders and standing questions wait for that."""
+        self._words[PAUSED] = int(step) + 1
+        self._words[ANSWERING] = 0
+        self._keeping = _LASTING if changed else _NONE
+        self._ordinal += 1
+        try:
+            with self._bindings:
+                if self._voter.asked:
+                    self._voter.close_batches()
+                    self._answer(step, time)
+                if changed:
+                    self._duties.rest()
+                    self._objects.check()
+                    self._show_objects()
+                    self._keep_frame(step, time)
+                    self._commands.tell_standing()
+                    self._show_state(step, time)
+        finally:
+            self._ordinal -= 1
+        self._announce(step, time, True, False)
+        self._forget_outside_time()
+
+    @contextmanager
+    def _unaccounted(self) -> Iterator[None]:
+        """Meanwhile the real sensor's clock stands, and one that nobody reads takes all that is timed."""
+        real = self._sensor
+        real.stop()
+        self._use_sensor(Sensor(self._comm.rank))
+        try:
+            yield
+        finally:
+            self._use_sensor(real)
+            if self._node:
+                real.table = self._node.board.cores
+            real.start()
+
+    def _use_sensor(self, sensor: Sensor) -> None:
+        self._sensor = self._comm.sensor = sensor
+        self._voter.use_sensor(sensor)
+
+    def _apply_commands(self, last: int) -> frozenset[str]:
+        commands, sensor, budget = self._commands, self._sensor, self.accounts.controller.allowance.budget
+        self._take_outside_time(self._cause(COMMANDS if last > self._ledger.applied else UPKEEP))
+        sensor.begin()
+        if self._voter.compare_due:
+            self._voter.compare_due = False
+            self._objects.compare(self._comm, self._attempt > 0)
+            sensor.end(UPKEEP)
+        changes, due = commands.changes, last > self._ledger.applied
+        commands.pace = Pace(budget * (self._attempt > 0), self._rhythm.step_s)
+        self._words[ANSWERING] = _AT_COMMANDS
+        try:
+            with self._bindings:
+                effects = commands.apply(last, _BATCH_S * budget)
+        finally:
+            self._voter.follow_ledger()
+        self._duties.follow()
+        self._words[ANSWERING] = _AT_COMMANDS * bool(effects)
+        if due:
+            self._commanded_at = self._steps
+            self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied and not commands.batch_full)
+        self._commanding = self._has_commands()
+        self._forget_outside_time()
+        commands.note_cost(sensor.end(COMMANDS if commands.changes != changes else UPKEEP))
+        return effects
+
+    def _has_commands(self) -> bool:
+        return self._commands.busy or self._last > self._ledger.applied or self._voter.compare_due
+
+    def _finish_work(self, step: int, time: float) -> None:
+        """The part of a full boundary that is in `publish`."""
+        self._words[ANSWERING] = 0
+        effects_s = self._effects.end()
+        self.accounts.commands_step = int(step)
+        self._take_outside_time(self._cause(UPKEEP))
+        self._sensor.begin()
+        if news := self._commands.publish(time, effects_s):
+            self._commanding = self._has_commands()
+            self._voter.follow_ledger()
+            self._forget_outside_time()
+            self._sensor.end(COMMANDS)
+        if self._publisher.redeclared:
+            self._publisher.redeclared = False
+            self._objects.check()
+        self._duties.follow()
+        self._show(step, time, news)
+
+    def _show(self, step: int, time: float, commanded: bool) -> None:
+        """Answer, keep a frame and tell the agent. The time since `Sensor.begin` goes to whatever has caused it."""
+        sensor, publisher, answering = self._sensor, self._publisher, self._answering
+        keeping = self._keeping is not _NONE
+        if publisher.binding_s or publisher.lending_s:
+            self._take_outside_time(self._cause(UPKEEP))
+        cause = COMMANDS if commanded else UPKEEP
+        with self._bindings:
+            served = bool(self._duties.busy) and self._serve(step, time)
+            if self._voter.parted:
+                self._duties.end(int(step))
+            if answering:
+                self._answer(step, time)
+                cause = ANSWERS
+            # This comes first, since an agent may report a frame as soon as it is finished.
+            listed = self._objects.unshown and self._show_objects()
+            if keeping:
+                if answering:
+                    sensor.end(ANSWERS)
+                cause = COPIES if self._keeping is _LASTING else FRAMES
+                aside_s = self._keep_frame(step, time)
+        self._announce(step, time, commanded or keeping or answering or served, listed)
+        if publisher.binding_s or publisher.lending_s:
+            self._forget_outside_time()
+        spent_s = sensor.end(cause)
+        if keeping:
+            self._note_frame(spent_s, aside_s)
+        elif answering:  # the wall clock, which times a fetch, runs on if the rank loses its core
+            sensor.note_fetch(min(publisher.fetching_s, spent_s) + self._bound_s)
+        self._settled = self._answering = False
+        self._keeping = _NONE
+        self._bound_s = 0.0
+
+    def _serve(self, step: int, time: float) -> bool:
+        """True if the orders have left something for the agent."""
+        mark = int(step), time, self._ledger.applied, self._ordinal
+        busy = self._duties.busy
+        afforded = self.accounts.controller.orders.affords(len(busy)) if self._duties.looking and not self._waits else 0
+        for duty in busy:
+            duty.step_s = self._rhythm.step_s
+        news = self._lane.serve(self._node, mark, afforded)
+        if afforded:  # Other steps count as upkeep, since leaving more out would save none of their time.
+            self._sensor.end_orders()
+        return news
+
+    def _answer(self, step: int, time: float) -> None:
+        batches = self._voter.take_batches()
+        self._asked = self._voter.asked  # a later ballot has come before this `publish`
+        self._answered_at = self._steps
+        self._publisher.fetching_s = 0.0
+        if node := self._node:
+            self._words[ANSWERING] = _AT_QUERIES
+            self._lane.answer(
+                node, batches, (int(step), time, self._ledger.applied, self._ordinal), not self._words[PAUSED]
+            )
+            self._words[ANSWERING] = 0
+
+    def _plan_standing(self) -> None:
+        """After a `publish`, while some node has standing questions."""
+        self._vote_on_standing()
+        is_affordable = self._steps - self._stood_at >= self._rhythm.answer_steps
+        if is_affordable and standing.is_due(self._voter.standing_least, self._ordinal + 1):
+            self._stood_at = self._steps
+            self._asked = self._waiting = True
+            if self._agreed:
+                self._look()
+
+    def _vote_on_standing(self) -> None:
+        node = self._node
+        self._voter.standing = node.standing.vote(self._ordinal) if node and node.standing else inf
+
+    def _announce(self, step: int, time: float, news: bool, listed: bool) -> None:
+        """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
+        writer, node, regular = self._writer, self._node, self._rhythm.regular
+        new_lane = regular != (self._regular_from > 0) and bool(self._regular_from or self._keeping)
+        if new_lane:
+            self._regular_from = self._voter.published * regular
+        if self._settled or new_lane or listed or self._objects.unshown:
+            self._show_state(step, time)
+            listed |= self._objects.unshown and self._show_objects()
+        if news := news or new_lane:
+            self._announced += 1
+        if writer and (news or listed) and writer.announce(self._ledger.applied):
+            if node and news:
+                node.finish(self._announced)
+            if listed or not node:
+                writer.folder.ring()
+
+    def _show_state(self, step: int, time: float) -> None:
+        if node := self._node:
+            self._follow_agent(node)
+            self._words[UNTIMED] = self._commands.untimed_call
+            node.follow_standing(clock.now_s())
+            self._vote_on_standing()
+            if node.speaks:
+                allowance = self.accounts.controller.allowance
+                node.board.write_state(int(step), time, self._rhythm.step_s, self._regular_from, allowance)
+
+    def _follow_agent(self, node: Node, moved: bool = False) -> None:
+        if moved or node.follow_agent():
+            self._voter.follow_node(node)
+            self._sensor.table = node.board.cores
+            self._gone_on = node.ints[PASSED:]
+
+    def _show_objects(self) -> bool:
+        """True if there is a board on which to show them."""
+        self.catch_up()
+        if self._node:
+            self._follow_agent(self._node)
+        self._objects.show(self._node, self._commands.step)
+        return self._node is not None
+
+    def _keep_frame(self, step: int, time: float) -> float:
+        """Returns the part of its time that does not recur with every frame."""
+        voter, pool, lasting = self._voter, self._writer.pool if self._writer else None, self._keeping is _LASTING
+        allocating_s = pool.allocating_s if pool else 0.0
+        voter.published += 1
+        self._publisher.bindings.unfinished = bool(self._words[PAUSED])
+        if self._bindings.frames_unpaid and (
+            voter.parted or self._words[PAUSED] or self.accounts.controller.allowance.period > STARTING_PERIODS
+        ):
+            self._bindings.frames_unpaid = False
+        kept = self._publisher.publish(
+            voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting, self._ordinal
+        )
+        voter.cramped = not kept
+        self._kept = voter.published if kept else self._kept
+        self._shown = self._commands.changes
+        self._frame = _NONE
+        self._framed_at = self._steps
+        if lasting:
+            self.accounts.note_copy()
+        if not self._node:
+            self._join_node()
+        return pool.allocating_s - allocating_s if pool else 0.0
+
+    def _note_frame(self, spent_s: float, aside_s: float) -> None:
+        """Learn what frames take. The first ones, and rare ones, find everything changed and cold, so are no guide."""
+        sensor, objects = self._sensor, self._objects.own.values()
+        early = self._voter.published <= _FIRST_FRAMES or self._bindings.withheld
+        if early or (self._keeping is _LASTING and not self._rhythm.regular):
+            sensor.note_frame(self._publisher.estimate_s(objects) + self._bound_s * (not early), afresh=early)
+        elif self._keeping is _FRESH:
+            sensor.note_frame(spent_s - aside_s + self._bound_s)
+        if self._keeping is _LASTING:
+            sensor.copy_s = self._publisher.estimate_s(objects, lasting=True) if early else spent_s + self._bound_s
+
+    def _join_node(self) -> None:
+        writer, comm = self._writer, self._comm
+        if writer and writer.shared:
+            try:
+                self._node = Node(writer, self._attempt, comm.rank, comm.size, self._gateways)
+            except OSError:
+                self._voter.follow_node(None)  # the mailbox may be new
+                return
+            self._follow_agent(self._node, moved=True)
+            self._duties.join(self._node)
+            self._objects.unshown = bool(self._objects.own or self._commands.orders.revision)

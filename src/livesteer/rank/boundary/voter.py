@@ -1,0 +1,359 @@
+"""One rank's part in each reduction: it takes in staged entries, and casts and counts the votes.
+
+Every reduction has the same words, but most steps have nothing to decide, and a rank's caches are cold by then. So only
+the first few words are written and read at every step, natively. One of them says whether any rank has news: of
+commands, of declarations, or that the accounts are due. With no news the other words are alike on all ranks, so a
+reduction leaves them fit to be cast again.
+
+A solver with no reduction of its own has ballots too. While ranks hardly wait for them, each is one blocking reduction.
+Otherwise the rhythm gives them a span: one is cast at a boundary and counted that many steps later, so it makes a rank
+wait only if another is further behind than that.
+"""
+
+from __future__ import annotations
+
+import struct
+from collections.abc import Callable
+from math import inf, nan
+from typing import Any
+
+import numpy as np
+
+from livesteer._native import BALLOT_WORDS, Votes
+from livesteer.budget import clock
+from livesteer.budget.rhythm import FRESH_S, PERIOD_S
+from livesteer.budget.sensor import COMMANDS, UPKEEP, Sensor
+from livesteer.frames.board import CALLS, LAST, PLACES, WARY
+from livesteer.frames.control import BALLOTS, FORKED, HAVE, HELD_ANYWHERE, STEP_S, VOTING, WORK_S
+from livesteer.frames.mailbox import STAGED
+from livesteer.frames.outbox import PLACE
+from livesteer.frames.writer import OFFERS, FrameWriter
+from livesteer.model.entries import ENTRY_BYTES_MAX
+from livesteer.model.errors import UsageError
+from livesteer.rank.boundary import carry, parting
+from livesteer.rank.boundary.accounts import Accounts
+from livesteer.rank.boundary.ballot import Ballot
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.commands.commands import Commands
+from livesteer.rank.node import Node
+from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.objects.likeness import Likeness
+from livesteer.rank.objects.parameters import Parameters
+
+# Some of the words that native/ballot.c lays out. Each pair is a least value, and the negative of the greatest.
+_VALUE = 0  # the solver's own
+_ENDING, _ENDING_MOST = 1, 2  # parting.py's votes
+_FIRST, _LAST = 3, 4  # the step, with the habits that the ranks must share
+_OFFERS = slice(8, 8 + OFFERS)
+_OVERDUE = 3  # is the last word of a reduction with no ballot
+
+_TOPICS = struct.Struct("2d")  # the news begins with whether it is of commands, and of declarations
+_ACCOUNTS = struct.Struct(f"{Accounts.WIDTH}d")
+_LIKENESS = struct.Struct(f"{Likeness.WIDTH}d")  # is voted with the accounts
+_BALLOT = struct.Struct(f"{Ballot.WIDTH}d")
+_ACCOUNTS_AT = _TOPICS.size
+_LIKENESS_AT = _ACCOUNTS_AT + _ACCOUNTS.size
+_BALLOT_AT = _LIKENESS_AT + _LIKENESS.size
+
+_DIGESTS = (1 << 40) - 87  # a prime
+_HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
+_TAKE_AGAIN_S = 0.04
+_IN_STEP_SPAN_MAX = 4
+
+
+def _disagreement(first: int, last: int) -> UsageError:
+    if first == last:
+        return UsageError("ranks have called react for different effects, or only some have called vouch_for_writes")
+    return UsageError(f"ranks gave apply steps from {first} to {last} at one boundary")
+
+
+class Voter(Votes):
+    """native/ballot.c casts and counts the words of every step, and calls the methods here when there is news."""
+
+    __slots__ = (
+        *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger", "_likeness"),
+        *("_longest", "_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
+        *("_shown_step", "_start", "_met_at", "_steps_left", "_take_at", "_words", "_writer"),
+        *("ballot", "compare_due", "parted", "settled", "under_way", "votes"),
+    )
+
+    published: int  # the serial of the newest frame
+    cramped: bool  # this rank could not keep it
+    stirred: bool  # this rank has news of commands
+    eventful: bool  # the last ballot had news
+    asked: bool  # the next boundary has questions to answer
+    _shown: int  # a digest of the steps that were published
+    _called: bool  # the next ballot is to settle the accounts
+
+    def __init__(
+        self,
+        commands: Commands,
+        comm: Communicator,
+        writer: FrameWriter | None,
+        accounts: Accounts,
+        objects: Objects,
+        gateways: int,
+        report: Callable[[str, str], None],
+    ) -> None:
+        self._commands = commands
+        self._ledger = commands.ledger
+        self._comm = comm
+        self._writer = writer
+        self._accounts = accounts
+        self._sensor = accounts.sensor
+        self._objects = objects
+        self._gateways = gateways
+        self.ballot = Ballot(commands.ledger, comm)
+        self._likeness = Likeness(comm, report)
+        self.standing = inf
+
+        # What the last ballot has found.
+        self.settled = False  # it has settled the accounts
+        self.compare_due = False  # some rank has declarations that the ranks have not compared
+        self._called = True
+        self.parted = False  # the ranks have compared how they end
+
+        # The votes, and a copy of this rank's last news with no topics.
+        news_at = BALLOT_WORDS + 2 * gateways
+        self._copy = bytearray(_BALLOT_AT + _BALLOT.size)
+        self._longest = np.append(np.zeros(news_at + len(self._copy) // 8), np.full(carry.WORDS_MAX, inf))
+        self.votes = self._longest[: -carry.WORDS_MAX]
+        self._words: Any = self.votes.data
+        self._news: Any = self._words[news_at:].cast("B")
+        self._short_votes = np.zeros(_OVERDUE + 1)
+        self._short: Any = self._short_votes.data
+        self._cast_have = self._batches = -1  # as in that copy
+        self._relayed_at = 0
+        self._take_at = 0.0
+        self._shown_step = -inf
+
+        # For a solver with no reduction.
+        self.under_way = False  # a ballot has been cast and not counted
+        self._start = getattr(comm, "start_minimum", None)
+        self._request: Any = None
+        self._met_at = 0.0
+        self._steps_left = 0  # until the next is counted
+        self.follow_ledger()
+        self.follow_node(None)
+
+    def follow_ledger(self) -> None:
+        """Call it whenever entries may have been taken in or applied."""
+        ledger = self._ledger
+        self._have = have = ledger.have
+        self.stirred = have > self.ballot.frontier or have != self._cast_have or ledger.batches != self._batches
+
+    def follow_node(self, node: Node | None) -> None:
+        """Call it whenever the rank may have moved to other files. Private words stand in for any that it lacks."""
+        self._node, writer, spare = node, self._writer, np.zeros(2 + OFFERS, np.int64).data
+        own: list[Any] = [spare[2:], spare, spare[1:], spare[2:]]
+        shared: list[Any] = [spare[2:]] * (5 + self._gateways)
+        if writer:
+            own = [memoryview(writer.offers), writer.ints[VOTING:], writer.ints[BALLOTS:], writer.mailbox.ints[STAGED:]]
+        if node:
+            shared = [node.ints[CALLS:], node.ints[WARY:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
+            shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
+        self.watch(self._sensor, (self._words, *own, *shared))
+
+    def note_publish(self, step: int) -> bool:
+        """True for a new step. Frames and answers are matched by counting, so all ranks must publish at the same."""
+        if step == self._shown_step:
+            return False
+        self._shown_step = step
+        self._shown = (self._shown * 1_000_003 + int(step) + 1) % _DIGESTS
+        return True
+
+    def align(self) -> None:
+        """At the last boundary: agree on the newest frame's serial. Collective."""
+        self._comm.minimum(votes := np.array([-self.published], float))
+        self.published = int(-votes[0])
+
+    def cast_short(self, value: float, now: float) -> np.ndarray:
+        """For a reduction with no ballot: the value, and whether a ballot is overdue since steps have grown longer."""
+        self._short[_VALUE] = value if value == value else -inf
+        self._short[_OVERDUE] = -(now > self._sensor.cast_at + FRESH_S)
+        return self._short_votes
+
+    def count_short(self) -> tuple[float, bool]:
+        value, least, most, overdue = self._short
+        if most:
+            self._refuse_parting(least, -most)
+        return value if value > -inf else nan, overdue < 0
+
+    @property
+    def in_step(self) -> bool:
+        """Whether ballots are so short that no rank gets far ahead, and frames need not wait for them."""
+        return self._accounts.rhythm.span_steps <= _IN_STEP_SPAN_MAX
+
+    def vote_alone(self, step: int) -> bool:
+        """At a boundary that has had no `agree`. True if a ballot has been counted. Collective."""
+        if self._steps_left > 1:
+            self._steps_left -= 1
+            if self._request:
+                self._request.Test()
+            if self._writer:
+                self._writer.ints[BALLOTS] += 1  # so that a long ballot doesn't look like a stall
+            return False
+        if self.under_way:
+            self.finish()
+        elif self._start and self._accounts.rhythm.span_steps:
+            self.start_next(step)
+            return False
+        else:
+            self._steps_left = self._accounts.rhythm.span_steps
+            self._cast_alone(step)
+            with self._sensor.aside(UPKEEP):
+                self._comm.minimum(self.votes)
+                self._met_at = clock.now_s()
+                self.count(False)
+                self._sensor.lead_s = 0.0
+        return True
+
+    def use_sensor(self, sensor: Sensor) -> None:
+        self._sensor = sensor
+        self.follow_node(self._node)
+
+    def vote_standing(self, value: float, step: int, reduce: Callable[[np.ndarray], None]) -> float:
+        """A ballot of a run that is paused, which never settles the accounts. Collective."""
+        called, self._called = self._called, False
+        self.cast(value, step, self._commands.habits, self._objects.changed)
+        reduce(self.votes)
+        value = self.count(True)
+        self._called = called
+        return value
+
+    def start_next(self, step: int) -> None:
+        """Cast a ballot that has a span, if they have one. Collective."""
+        self._steps_left = self._accounts.rhythm.span_steps
+        if self._start and self._steps_left:
+            self._cast_alone(step)
+            began = clock.now_s()
+            self._request = self._start(self.votes)
+            self.under_way = True
+            if self._writer:
+                self._writer.ints[VOTING] = 0  # it waits for nobody yet
+                self._writer.pool.kept.offer()
+            self._sensor.add_quick(began)
+
+    def finish(self) -> None:
+        """Count the ballot that is under way, if there is one. Collective."""
+        self._steps_left = 0
+        if self.under_way:
+            if self._writer:
+                self._writer.ints[VOTING] = 1
+            sensor, began = self._sensor, clock.now_s()
+            if not self._request.Test():
+                sensor.wait_for_ballot(self._request.Wait)
+            self._request = None
+            self.under_way = False
+            self.count(False)
+            sensor.add_quick(began)
+
+    def part(self, vote: int, value: float, short: bool, alone: bool) -> float:
+        """Say that this rank ends, and return the least `value`. Collective, and no ballot may be under way.
+
+        Had it gone on, its next reduction would have been `short`, or `alone` for want of an `agree`.
+        """
+        votes = np.full(len(self._short_votes if short else self.votes), inf)
+        votes[: _ENDING_MOST + 1] = value, vote, -vote
+        if alone and self._start and self._accounts.rhythm.span_steps:
+            self._start(votes).Wait()
+        else:
+            self._comm.minimum(votes)
+        if votes[_ENDING] != -votes[_ENDING_MOST]:
+            self._refuse_parting(votes[_ENDING], -votes[_ENDING_MOST])
+        return float(votes[_VALUE])
+
+    def _refuse_parting(self, least: float, most: float) -> None:
+        self.parted = True
+        raise parting.refusal(least, most)
+
+    def _refuse(self) -> None:
+        """The ranks differ in something that they must share."""
+        words = self._words
+        if words[_ENDING_MOST]:
+            self._refuse_parting(words[_ENDING], -words[_ENDING_MOST])
+        if words[_FIRST] != -words[_LAST]:
+            raise _disagreement(int(words[_FIRST] // _HABITS), int(-words[_LAST] // _HABITS))
+        raise UsageError(
+            f"ranks have called publish at different steps, up to step {words[_FIRST] // _HABITS:.0f}; "
+            "call it on all of them or on none, even on a rank that holds nothing"
+        )
+
+    def _prove(self) -> None:
+        if self._writer:
+            self._writer.prove(int(self._proved), self._words[_OFFERS])
+
+    def _cast_alone(self, step: int) -> None:
+        """Ranks that drift compare the times since they last left a ballot together."""
+        self._sensor.busy_from = self._met_at
+        self.cast(0.0, step, self._commands.habits, self._objects.changed)
+
+    def _cast_news(self) -> None:
+        ledger = self._ledger
+        if commanded := self.stirred:
+            self._cast_have = ledger.have
+            self._batches = ledger.batches
+            _BALLOT.pack_into(self._copy, _BALLOT_AT, *self.ballot.cast())
+            self._news[:] = self._copy
+            if self._writer:
+                self._writer.ints[HAVE] = ledger.have
+        if self._called:
+            _ACCOUNTS.pack_into(self._news, _ACCOUNTS_AT, *self._accounts.cast(self._node, self.cramped))
+            self._calls = self._accounts.calls
+            _LIKENESS.pack_into(self._news, _LIKENESS_AT, *self._likeness.cast(self._parameters()))
+        _TOPICS.pack_into(self._news, 0, -commanded, -self._objects.changed)
+
+    def _count_news(self, in_step: bool) -> None:
+        commanded, declared = _TOPICS.unpack_from(self._news)
+        self.settled, self._called = self._called, False
+        if declared:
+            self.compare_due = True
+        if self.settled:
+            self._accounts.count(_ACCOUNTS.unpack_from(self._news, _ACCOUNTS_AT), in_step)
+            if self._likeness.count(_LIKENESS.unpack_from(self._news, _LIKENESS_AT)):
+                with self._sensor.aside(UPKEEP):
+                    self._likeness.compare(self._parameters())
+        lacking = commanded and self.ballot.count(self._words[-Ballot.WIDTH :])
+        self._news[:] = self._copy
+        if lacking and self._may_relay():
+            self._relayed_at = self._reductions
+            with self._sensor.aside(COMMANDS):
+                self.ballot.relay()
+        if commanded and self._writer:
+            self._writer.ints[HELD_ANYWHERE] = self.ballot.highest
+            self._writer.ints[FORKED] = self.ballot.forked
+        if commanded:
+            self.follow_ledger()
+        if self.settled:
+            self._due_s = self._accounts.due_s
+            self._follow_step_time(self._accounts.rhythm.step_s)
+            if self._writer:
+                self._writer.floats[WORK_S] = self._sensor.work_s(in_step or not self._accounts.rhythm.span_steps)
+
+    def _may_relay(self) -> bool:
+        """A relay takes two collectives, so while commands are over their rate each waits for more entries."""
+        rhythm = self._accounts.rhythm
+        ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + 1)
+        return rhythm.command_steps == 1 or (self._reductions - self._relayed_at) * ballots_apart_s >= PERIOD_S
+
+    def _parameters(self) -> list[Parameters]:
+        return [it for it in self._objects.own.values() if isinstance(it, Parameters)]
+
+    def _follow_step_time(self, step_s: float) -> None:
+        if self._writer:
+            self._writer.floats[STEP_S] = step_s
+            self._writer.sharers = self._accounts.sharers
+        if (room := carry.room(step_s)) != len(self.ballot.carried):
+            self.votes = self._longest[: len(self._words) + room]
+            self.ballot.carried = self.votes[len(self._words) :]
+
+    def _take_staged(self) -> None:
+        if not self._writer or self._ledger.full or (now := clock.now_s()) < self._take_at:
+            return
+        box = self._writer.mailbox
+        self._sensor.begin()
+        if not self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):  # as while a large array is on its way
+            box.rewind()
+            self._take_at = now + _TAKE_AGAIN_S
+        self.follow_ledger()
+        self._sensor.end_in_quick(COMMANDS)

@@ -1,0 +1,1 @@
+"""How ranks talk to each other, over the simulation's own communicator."""

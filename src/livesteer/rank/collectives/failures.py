@@ -1,0 +1,68 @@
+"""An error within a batch waits for its end, so that the ranks stay together and each command has a receipt."""
+
+from __future__ import annotations
+
+import logging
+import os
+from threading import Timer
+
+from livesteer.model.errors import UsageError
+from livesteer.rank.collectives.comm import Communicator, from_first
+
+_ERROR_CHARS_MAX = 1000
+_PATIENCE_S = 60.0
+logger = logging.getLogger(__name__)
+
+
+class BrokenWord(Exception):
+    """Something that the solver has vouched for has failed on this rank, and no other rank is waiting to hear of it."""
+
+
+class Failures:
+    def __init__(self, comm: Communicator) -> None:
+        self.held: BaseException | None = None
+        self.spoiled = ""  # Why this rank's state may lack a write that the log has.
+        self._comm = comm
+        self._watchdog: Timer | None = None
+
+    def hold(self, failure: BaseException, spoils: bool = False) -> None:
+        self.held = failure if self.held is None else self.held
+        if spoils:
+            self.spoiled = f"a write broke off on rank {self._comm.rank}, so resume from a checkpoint ({failure!r})"
+
+    def watch(self, error: str) -> None:
+        """The others may be in a solver's collective that this rank has left, and then never come to meet it."""
+        if self._comm.size > 1 and not self._watchdog:
+            self._watchdog = Timer(_PATIENCE_S, self._give_up, [error])
+            self._watchdog.daemon = True
+            self._watchdog.start()
+
+    def share(self) -> None:
+        """Collective, after a command has failed. If any rank holds an error, all will raise."""
+        told = from_first(self._comm, None if self.held is None else describe(self.held).encode(errors="replace"))
+        if told and self.held is None:
+            self.held = UsageError(f"a command's reaction or handler raised on rank {told[0]}: {told[1].decode()}")
+
+    def relax(self) -> None:
+        if self._watchdog:
+            self._watchdog.cancel()
+            self._watchdog = None
+
+    def raise_held(self) -> None:
+        if (failure := self.held) is not None:
+            self.held = None
+            raise failure
+
+    def _give_up(self, error: str) -> None:
+        logger.critical(
+            "rank %d ends the job. Command code raised here (%s), and %.0f s later the other ranks have not left it, "
+            "so they must be waiting in a collective. Resume from a checkpoint, with skip for that command",
+            self._comm.rank,
+            error,
+            _PATIENCE_S,
+        )
+        os._exit(1)
+
+
+def describe(failure: BaseException) -> str:
+    return f"{type(failure).__name__}: {failure}"[:_ERROR_CHARS_MAX]

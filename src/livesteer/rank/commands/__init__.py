@@ -1,0 +1,1 @@
+"""How a rank applies commands, and the schedules, plans and pauses that they leave in force."""

@@ -1,0 +1,630 @@
+"""Runs one command, or one group of them, on this rank.
+
+Whatever the library knows can go wrong is decided on all ranks before the first write. Only the solver's own functions
+can still fail after that. A rank may lack a command's object, so no collective depends on what kind of object it is.
+
+A stock write is staged before that vote, so the same reduction decides its fate. A rank that holds nothing of its box
+just votes. The vote also *clears* the field, if it has no `on_edit`: until the solver has control again, more writes to
+it need none. If the solver has vouched for its writes, a field is *trusted* for good once it has taken one. A write
+with no vote leaves its fate open (fates.py). A parameter's set ends alike on all ranks, so each knows its fate.
+
+A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
+"""
+
+from __future__ import annotations
+
+import logging
+import struct
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from itertools import islice
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.commands import reach, stage
+from livesteer.commands.cells import cuts
+from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
+from livesteer.frames.receipts import end_with
+from livesteer.model import params
+from livesteer.model.entries import FORMAT, Cause, Command, Fate, Outcome
+from livesteer.model.errors import UsageError
+from livesteer.model.shortfall import Shortfall
+from livesteer.model.spec import ObjectSpec, name_in
+from livesteer.model.staggering import stagger_of
+from livesteer.model.units import changed_unit, units_of
+from livesteer.rank.bindings.binding import Bindings
+from livesteer.rank.bindings.storage import is_writable
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.failures import BrokenWord, Failures, describe
+from livesteer.rank.commands.undo import Undo
+from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
+from livesteer.rank.log.fates import read_vote, vote_for
+from livesteer.rank.objects.ghosts import follow_owners
+from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
+from livesteer.rank.objects.parameters import TYPED, Parameters
+from livesteer.wire import codec
+
+VETTED_FORMAT = 3  # the first whose stock commands were checked on all ranks before any wrote
+_STAGED_FORMAT = 4  # the first whose writes were staged before the vote, and could end as partial
+_BINDING, _ON_EDIT = 1, 2  # the solver's code that a write runs
+_PLAIN: dict[Any, tuple[type, ...]] = {
+    "float": (float, int),
+    "int": (float, int),
+    "bool": (bool,),
+    "str": (str,),
+}  # what a running parameter always takes
+_FORMS_MAX = 1 << 16
+_ONE_PART = struct.Struct("5d")  # its votes
+_FIT, _ABSENT, _MISSED = Result("applied"), Result("deleted"), Result("missed")
+_SET = Result("applied", True, 1)
+logger = logging.getLogger(__name__)
+Arrays = Sequence[np.ndarray]  # one for each of a command's `uploads`
+
+
+class Applier:
+    """`on_effects` is called on all ranks after each command that has run.
+
+    It returns None if no reaction has run, and otherwise why one has failed here, or "".
+    """
+
+    def __init__(
+        self,
+        comm: Communicator,
+        bindings: Bindings,
+        on_effects: Callable[[Sequence[str]], str | None],
+        incarnations: Mapping[str, int],
+        failures: Failures,
+        is_first_attempt: bool,
+    ) -> None:
+        self.targets: dict[str, Steerable] = {}  # by key
+        self.values_elsewhere: dict[str, dict[str, Any]] = {}  # that commands gave parameters which this rank lacks
+        self.verdicts = Verdicts(comm, failures)
+        self.rules = FORMAT  # The format of the command that is running.
+        self.vouched: set[str] = set()  # The own commands whose handlers never raise, as "object.command".
+        self._comm = comm
+        self._bindings = bindings
+        self._on_effects = on_effects
+        self._incarnations = incarnations
+        self._failures = failures
+        self._is_first_attempt = is_first_attempt
+        self._found: set[Hashable] = set()  # The forms of command that some rank has declared.
+        self._holders: dict[str, int] = {}  # The first rank with each parameters object that some rank lacks.
+        self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a stock write.
+        # The fields whose stock writes run the solver's code on some rank, with what they run.
+        self._watched: dict[Hashable, float] = {}
+        # Each of these has an object's key and a field, and gives the object's name and incarnation.
+        self._cleared: dict[Hashable, tuple[str, int]] = {}
+        self._trusted: dict[Hashable, tuple[str, int]] = {}
+        self._trusting = False  # True if this batch may rely on the solver's word.
+        self._in_group = False
+        self._reacted = False  # True if a reaction has run in this group.
+        self._memory = bytearray(_ONE_PART.size)
+        self._votes = np.frombuffer(self._memory)
+        self._several = False  # True if this batch may have more than one command.
+        self._by_stock: set[str] = set()  # What this group's stock commands have edited.
+
+    def run(self, command: Command, arrays: Arrays, rules: int = FORMAT, firm: Outcome | None = None) -> Result:
+        """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
+        self.rules = rules
+        self._in_group = bool(command.parts)
+        self._bindings.edited.clear()
+        self._by_stock.clear()
+        if rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
+            return result
+        owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < VETTED_FORMAT else []
+        try:
+            for owner in owners:
+                owner.old_rules = True
+            result = self._run_group(command.parts, arrays, firm) if command.parts else self._run_one(command, arrays)
+        finally:
+            for owner in owners:
+                owner.old_rules = False
+        return self._with_changes(command, result)
+
+    def begin_batch(self, several: bool, trusting: bool) -> None:
+        """Both are the same on all ranks."""
+        self._several = several
+        self._trusting = trusting
+        self.doubt_bindings()
+
+    def doubt_bindings(self) -> None:
+        """Call it on all ranks when the solver has had control."""
+        self._writable.clear()
+        self._cleared.clear()
+
+    def vet_action(self, parts: Sequence[Command], objection: str) -> Result | None:
+        """Why a schedule can't be kept. `objection` is the same on all ranks. Collective."""
+        if not objection and all([self._is_everywhere(it) for it in parts]):
+            return None
+        own = refusal(Cause.SCHEDULE, objection) if objection else _FIT
+        findings = [
+            (_undeclared(it.spec, part) or own) if (it := self.targets.get(part.key)) is not None else _ABSENT
+            for part in parts
+        ]
+        return self._vote(parts, findings)[0]
+
+    def is_vouched_for(self, command: Command) -> bool:
+        return self._trusting and not command.stock and f"{name_in(command.key)}.{command.name}" in self.vouched
+
+    def _run_unvoted(self, command: Command, arrays: Arrays) -> Result | None:
+        """A command that needs no word from the other ranks. None, on all of them, if this one does."""
+        if command.surveyed or self._form_of(command) not in self._found:
+            return None
+        field = command.args.get("field")
+        place = command.key, field if type(field) is str else None
+        trusted = self._trusted.get(place) if self._trusting else None
+        known = trusted or self._cleared.get(place)
+        if not command.stock:
+            if command.checked or not (self.is_vouched_for(command) and self._is_everywhere(command)):
+                return None
+            result = self._handle_alone(command, arrays)
+        elif known and self._incarnations.get(known[0], 0) == known[1]:
+            result = self._write_alone(command, arrays, bool(trusted))
+        elif self._sets_plain_values(command):
+            self._handle(command, arrays, None, {}, is_promised=True)
+            result = _SET
+        else:
+            return None
+        if self._bindings.bounded:
+            self._bindings.end_bounds()
+        if (error := self._on_effects(command.effects)) is None:
+            return result
+        return self._with_changes(command, self.conclude_reactions(error, result))
+
+    def _handle_alone(self, command: Command, arrays: Arrays) -> Result:
+        self.doubt_bindings()
+        if (target := self.targets.get(command.key)) is None:
+            return _ABSENT
+        try:
+            return self._call_handler(target, command, self._arguments(target, command, arrays))
+        except BaseException as failure:
+            raise BrokenWord(describe(failure)) from failure
+
+    def _write_alone(self, command: Command, arrays: Arrays, trusted: bool) -> Result:
+        target = self.targets.get(command.key)
+        if _passes_by(target, command):
+            return _MISSED
+        found = self._find_ghosts(target, command)
+        if not (trusted and isinstance(target, Fielded)):
+            return self._handle(command, arrays, None, found, is_promised=False)
+        try:
+            staged = self._stage(target, command, arguments := self._arguments(target, command, arrays) | found)
+            if staged.writes:
+                _check_write(target, arguments, announced=True)
+                target.write(staged.commit)
+        except BaseException as failure:
+            raise BrokenWord(describe(failure)) from failure
+        return self._result_of(staged)
+
+    def _sets_plain_values(self, command: Command) -> bool:
+        if not isinstance(target := self.targets.get(command.key), Parameters) or command.blob:
+            return False
+        if not (self._is_everywhere(command) and (declared := target.spec.commands[command.name]).stock):
+            return False
+        return all([type(it) in _PLAIN.get(declared.params[name].type, ()) for name, it in command.args.items()])
+
+    def _is_everywhere(self, command: Command) -> bool:
+        """Whether a vote has found it declared, on all ranks if it is of parameters, and its object still exists."""
+        name = name_in(command.key)
+        exists = command.key == f"{name}#{self._incarnations.get(name, 0)}"
+        return exists and self._form_of(command) in self._found and command.key not in self._holders
+
+    def _with_changes(self, command: Command, result: Result) -> Result:
+        """Add what a failure has left edited. Collective."""
+        if result.fate != "failed" or not result.decided:
+            return result
+        changed = self.verdicts.gather(self._bindings.edited | self._by_stock)
+        return replace(result, changed=changed, error=end_with(result.error, _sequel(command, result, changed)))
+
+    def _run_one(self, command: Command, arrays: Arrays) -> Result:
+        self._writable.clear()  # An earlier group's vote has not called `on_edit`.
+        if not (command.stock and self.rules >= _STAGED_FORMAT and self._is_in_doubt(command)):
+            return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
+        target = self.targets.get(command.key)
+        staged: Staged | None
+        if not self._several and self._form_of(command) in self._found and _passes_by(target, command):
+            found: dict[str, Any] = {}
+            finding, staged = _MISSED, UNTOUCHED
+        else:
+            found = self._find_ghosts(target, command)
+            finding, staged = self._examine(command, arrays, False, found)
+        refused, agreed = self._vote([command], [finding], [arrays], staged)
+        if refused:
+            return refused
+        name, (key, field, _) = name_in(command.key), _field_of(command)
+        known = name, self._incarnations.get(name, 0)
+        is_write = field is not None and not isinstance(target, Parameters) and key not in self._holders
+        if is_write and self._several and self._watched.get(_field_of(command)) != _ON_EDIT:
+            self._cleared[key, field] = known
+        result = self._perform(command, arrays, staged, agreed, found)
+        if is_write and result.decided and result.fate in ("applied", "partial"):
+            self._trusted[key, field] = known
+        return result
+
+    def _admit(self, command: Command, arrays: Arrays, checking: bool) -> Result | None:
+        """Vet one command, unless the ranks know already that it can run."""
+        vetted = self.rules >= VETTED_FORMAT
+        if checking or (vetted and self._is_in_doubt(command)):
+            return self._vet([command], [arrays], checking)
+        name = name_in(command.key)
+        if vetted and command.key != f"{name}#{self._incarnations.get(name, 0)}":
+            return Result("deleted", error=f"no rank has {name!r} any more")
+        return None
+
+    def _form_of(self, command: Command) -> Hashable:
+        """What the declarations must allow. In the first attempt, the gateway has checked against those very ones."""
+        if self._is_first_attempt:
+            return command.key
+        return command.key, command.name, command.stock, *command.args, *command.units.items()
+
+    def _is_in_doubt(self, command: Command) -> bool:
+        if self._form_of(command) not in self._found or command.key in self._holders:
+            return True
+        if not command.stock:
+            return False
+        if command.surveyed or command.blob or (not self._writable and isinstance(command.args.get("field"), str)):
+            return True
+        if any([isinstance(it, np.ndarray) for name, it in command.args.items() if name != "ids"]):
+            return True
+        if isinstance(command.args.get("field"), str):
+            return _field_of(command) not in self._writable
+        return "ids" in command.args
+
+    def _vet(self, parts: Sequence[Command], arrays: Sequence[Arrays], checking: bool) -> Result | None:
+        findings = [self._examine(part, own, checking)[0] for part, own in zip(parts, arrays, strict=True)]
+        # A handler may make the points or patches that a later part writes to, so that part is surveyed in its turn.
+        refused, _ = self._vote(parts, findings, arrays[: _first_own(parts)])
+        if any([part.checked for part in parts]):
+            self.doubt_bindings()
+        elif not refused and self.rules >= VETTED_FORMAT:
+            self._writable.update([_field_of(part) for part in parts if part.stock])
+        return refused
+
+    def _examine(
+        self, command: Command, arrays: Arrays, checking: bool, found: dict[str, Any] | None = None
+    ) -> tuple[Result, Staged | None]:
+        """What this rank has against a command. With `found`, a write to a field is staged too."""
+        if (target := self.targets.get(command.key)) is None:
+            return _ABSENT, None
+        if not self._is_first_attempt and (lack := _undeclared(target.spec, command)):
+            return lack, None
+        cause = Cause.INPUT
+        try:
+            arguments = self._arguments(target, command, arrays)
+            if check := target.handlers[command.name].check:
+                cause = Cause.CHECK
+                if checking:
+                    check(target, **arguments)
+            elif command.stock and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT:
+                # Staging calls `on_edit`, which shouldn't hear of a write that a survey may yet reject.
+                if found is None or (command.surveyed and target.on_edit):
+                    _check_write(target, arguments)
+                    return _FIT, None
+                if isinstance(target, Points):
+                    _check_write(target, arguments)
+                cause = Cause.HANDLER if target.on_edit else cause
+                staged = self._stage(target, command, arguments | found)
+                _check_write(target, arguments, announced=staged.writes)
+                return self._result_of(staged), staged
+        except Exception as failure:
+            of_binding = cause is not Cause.CHECK and isinstance(failure, UsageError)
+            return refusal(Cause.BINDING if of_binding else cause, describe(failure)), None
+        return _FIT, None
+
+    def _vote(
+        self,
+        parts: Sequence[Command],
+        findings: Sequence[Result],
+        arrays: Sequence[Arrays] = (),
+        staged: Staged | None = None,
+    ) -> tuple[Result | None, Fate | None]:
+        """One reduction. Gives the reason why no part may run, or else the fate of a staged write that can't fail.
+
+        The parts for which `arrays` are given are surveyed, if they ask for that.
+        """
+        rank, cast = self._comm.rank, []
+        for part, finding in zip(parts, findings, strict=True):
+            target = self.targets.get(part.key)
+            unproved, watched = False, 0
+            if part.stock and isinstance(target, Fielded):
+                binding = target.bound.get(part.args.get("field", ""))
+                unproved = binding is not None and binding.writes_may_fail
+                watched = _ON_EDIT if target.on_edit is not None else _BINDING * unproved
+            may_fail = unproved and staged.writes if staged else watched
+            cast += [
+                vote_for(finding.fate, rank),
+                -(target is None),
+                -isinstance(target, Parameters),
+                -watched,
+                -may_fail,
+            ]
+        start, agreed, surveys = len(cast), None, {}
+        for place, own in enumerate(arrays):
+            if (part := parts[place]).surveyed:
+                surveys[place] = reach.survey(None if findings[place].error else self.targets.get(part.key), part, own)
+        if len(parts) == 1 and not surveys:  # With cold caches, to make an array costs as much as the rest of the vote.
+            _ONE_PART.pack_into(self._memory, 0, *cast)
+            self._comm.minimum(votes := self._votes)
+            counted = _ONE_PART.unpack(self._memory)
+        else:
+            self._comm.minimum(votes := np.concatenate([cast, *surveys.values()], dtype=np.float64))
+            counted = tuple(votes[:start].tolist())
+        for place, part in enumerate(parts):
+            vote, lacked, of_parameters, watched, may_fail = counted[5 * place : 5 * place + 5]
+            fate, first = read_vote(vote)
+            refused = None
+            if fate == "deleted":
+                refused = Result(fate, True, error=f"no rank has {name_in(part.key)!r} any more")
+            elif fate == "rejected":
+                refused = self.verdicts.explain(findings[place], fate, first)
+            elif place in surveys:
+                start += len(surveys[place])
+                if reason := reach.objection(part, arrays[place], votes[start - len(surveys[place]) : start]):
+                    refused = refusal(Cause.INPUT, reason)
+            if refused:
+                return _at(parts, place, refused), None
+            self._note_vetted(part, first if lacked and of_parameters else None, -watched)
+            agreed = None if of_parameters or may_fail else fate
+        return None, agreed
+
+    def _note_vetted(self, command: Command, holder: int | None, watched: float) -> None:
+        if len(self._found) > _FORMS_MAX:
+            self._found.clear()
+        self._found.add(self._form_of(command))
+        self._watched[_field_of(command)] = watched
+        if holder is None:
+            self._holders.pop(command.key, None)
+        else:
+            self._holders[command.key] = holder
+
+    def _run_group(self, parts: Sequence[Command], uploaded: Arrays, firm: Outcome | None) -> Result:
+        """Every check comes before any handler, and a handler that raises on any rank ends the group on all."""
+        rest, stops = iter(uploaded), self.rules >= VETTED_FORMAT
+        arrays = [list(islice(rest, len(part.uploads))) for part in parts]
+        if refused := self._vet(parts, arrays, checking=True):
+            return replace(refused, part=refused.part or 1)
+        results: list[Result] = []
+        first_own = _first_own(parts)
+        may_undo = stops and any([self._may_fail(it) for it in parts[1 : first_own + 1]])
+        undo = Undo(self.targets) if may_undo else None
+        self._reacted = False
+        for place, part in enumerate(parts):
+            # An earlier part's handler may have bound a field again, or deleted an object.
+            refused = self._admit(part, arrays[place], checking=False) if place else None
+            if refused and (stops or refused.fate == "rejected"):
+                cause = refused.cause or Cause.DECLARATION
+                results.append(replace(refused, fate="failed", decided=True, cause=cause))
+                break
+            results.append(refused or self._perform(part, arrays[place], undo=undo if place <= first_own else None))
+            if part.stock and place < first_own:
+                self._by_stock.update(self._bindings.edited)
+                self._bindings.edited.clear()
+            if stops and results[-1].decided and results[-1].fate == "failed":
+                break
+        result = self._sum_up(parts, results)
+        if result.fate == "failed" and undo and 1 < len(results) <= first_own + 1:
+            by_solver = set(self._bindings.edited)
+            if self._take_back(undo, firm if firm and firm.part == result.part else None):
+                self._bindings.edited &= by_solver
+                self._by_stock.clear()
+                return replace(result, undone=True)
+        return result
+
+    def _may_fail(self, command: Command) -> bool:
+        """Whether it runs any of the solver's code, once it has been vetted. The same on all ranks."""
+        return not command.stock or bool(self._watched.get(_field_of(command)))
+
+    def _take_back(self, undo: Undo, firm: Outcome | None) -> bool:
+        """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on.
+
+        What a handler disturbs can depend on the ranks' layout, so a group that fails where it did before ends as the
+        log says, unless the handler has edited a field.
+        """
+        if self._reacted or (firm and not firm.undone):
+            return False
+        if not self.verdicts.on_all(self._failures.held is None and undo.is_possible(bool(firm) and not undo.edited)):
+            return False
+        try:
+            ready = undo.prepare()
+        except Exception:
+            logger.exception("a failed group's stock commands can't be taken back")
+            ready = False
+        if not self.verdicts.on_all(ready):
+            return False
+        undo.run()
+        for part in undo.parts:
+            if part.key in self._holders:
+                self._share_values(part)
+        return True
+
+    def _sum_up(self, parts: Sequence[Command], results: list[Result]) -> Result:
+        pieces = sum([it.pieces for it in results])
+        decided = [(it.fate, 0) for it in results]
+        if not all([it.decided for it in results]):
+            decided = self.verdicts.compare(results)
+        for place, ((fate, rank), own) in enumerate(zip(decided, results, strict=True)):
+            if fate == "failed":
+                failure = own if own.decided else self.verdicts.explain(own, fate, rank)
+                return replace(_at(parts, place, failure), pieces=pieces, part=place + 1)
+        if short := [place for place, (fate, _) in enumerate(decided, 1) if fate == "partial"]:
+            shortfall = sum([it.shortfall for it in results if it.shortfall], Shortfall())
+            return Result("partial", True, pieces, part=short[0], shortfall=shortfall)
+        if missed := [place for place, (fate, _) in enumerate(decided, 1) if fate != "applied"]:
+            error = f"all {len(parts)} commands ran, but these touched no cell or point: {', '.join(map(str, missed))}"
+            return Result("missed", True, pieces, error=error, part=missed[0])
+        return Result("applied", True, pieces)
+
+    def _perform(
+        self,
+        command: Command,
+        arrays: Arrays,
+        staged: Staged | None = None,
+        agreed: Fate | None = None,
+        found: dict[str, Any] | None = None,
+        undo: Undo | None = None,
+    ) -> Result:
+        if staged is UNTOUCHED:
+            result = _MISSED
+        elif undo:
+            with undo.recording(command):
+                result = self._handle(command, arrays, staged, found, is_promised=False)
+        else:
+            result = self._handle(command, arrays, staged, found, is_promised=agreed is not None)
+        self._bindings.end_bounds()
+        if agreed:
+            result = replace(result, fate=agreed, decided=True)
+        elif self._may_fail(command):
+            result = self.verdicts.conclude(result)
+        if not command.stock:
+            self.doubt_bindings()
+        if command.key in self._holders and self.rules >= VETTED_FORMAT:
+            self._share_values(command)
+        if (error := self._on_effects(command.effects)) is None:
+            return result
+        return self.conclude_reactions(error, result)
+
+    def conclude_reactions(self, error: str, result: Result = _FIT) -> Result:
+        """Collective, once a command's reactions have run. A failure of the command itself stays its outcome."""
+        self._reacted = True
+        self.doubt_bindings()
+        if self._trusting and not self._in_group:
+            if error:
+                raise BrokenWord(error) from self._failures.held
+            return result
+        has_failed = result.fate == "failed" and result.decided
+        own = self._failure(Cause.REACTION, error) if error else _FIT if has_failed else result
+        verdict = self.verdicts.conclude(own)
+        return result if has_failed else verdict
+
+    def _handle(
+        self, command: Command, arrays: Arrays, staged: Staged | None, found: dict[str, Any] | None, is_promised: bool
+    ) -> Result:
+        """`is_promised` says that the other ranks already take it for done, so only the job's end can deny that."""
+        target = self.targets.get(command.key)
+        found = self._find_ghosts(target, command) if found is None else found
+        if target is None:
+            return _ABSENT
+        try:
+            if not staged:
+                arguments = self._arguments(target, command, arrays) | found
+                if not (command.stock and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT):
+                    return self._call_handler(target, command, arguments)
+                staged = self._stage(target, command, arguments)
+            target.write(staged.commit)
+            return self._result_of(staged)
+        except BaseException as failure:
+            if isinstance(failure, Exception) and not is_promised:
+                logger.exception("the handler of %s.%s raised", target.spec.name, command.name)
+            else:
+                self._failures.hold(failure, spoils=is_promised)
+            return self._failure(Cause.HANDLER, describe(failure))
+
+    def _call_handler(self, target: Steerable, command: Command, arguments: dict[str, Any]) -> Result:
+        pieces = target.handlers[command.name].apply(target, **arguments)
+        declared = target.spec.commands[command.name].params.values()
+        if pieces == 0 and self.rules > 1 and (command.stock or any([it.type == "region" for it in declared])):
+            return Result("missed")
+        return Result("applied", False, pieces or 0)
+
+    def _stage(self, target: Fielded, command: Command, arguments: dict[str, Any]) -> Staged:
+        with np.errstate(all="ignore"):
+            staged = stage(target, command.name, **arguments)
+        return staged if self.rules >= _STAGED_FORMAT or not staged.shortfall else staged._replace(shortfall=None)
+
+    def _result_of(self, staged: Staged) -> Result:
+        fate: Fate = "partial" if staged.shortfall else "applied" if staged.pieces else "missed"
+        return Result(fate, False, staged.pieces, shortfall=staged.shortfall)
+
+    def _failure(self, cause: Cause, error: str) -> Result:
+        return Result("failed", False, 0, (self._comm.rank,), error, cause)
+
+    def _share_values(self, command: Command) -> None:
+        """Collective. A rank that declares these parameters later must start from what commands have made of them."""
+        target, root, data = self.targets.get(command.key), self._holders[command.key], None
+        if isinstance(target, Parameters) and root == self._comm.rank:
+            names = [*command.args, *[it.param for it in command.uploads]] if command.stock else target.values
+            data = codec.encode({name: it for name, it in target.saved().items() if name in names or name == TYPED})
+        if (data := self._comm.broadcast(data, root)) and target is None:
+            self.values_elsewhere.setdefault(command.key, {}).update(codec.decode(data))
+
+    def _find_ghosts(self, target: Steerable | None, command: Command) -> dict[str, Any]:
+        """Collective for whatever looks like a stock write to the points in a region. Format 1 went by position."""
+        by_id = "ids" in command.args or (self.rules >= VETTED_FORMAT and command.blob and command.blob.param == "ids")
+        if not (command.stock and by_id and isinstance(command.args.get("region"), list | dict) and self.rules > 1):
+            return {}
+        points = target if isinstance(target, Points) else None
+        ghosts = follow_owners(self._comm, points, command.args["region"], as_format_2=self.rules == 2)
+        return {"ghosts": ghosts} if points else {}
+
+    def _arguments(self, target: Steerable, command: Command, arrays: Arrays) -> dict[str, Any]:
+        arguments = params.bind(target.spec, target.spec.commands[command.name].params, command.args)
+        if arrays:
+            arguments.update(zip([blob.param for blob in command.uploads], arrays, strict=True))
+        if command.stock and isinstance(target, Parameters) and self.rules >= VETTED_FORMAT:
+            return target.conform(arguments)
+        return arguments
+
+
+def _passes_by(target: Steerable | None, command: Command) -> bool:
+    """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
+    if not isinstance(target, Mesh) or command.name == "scatter" or "ids" in command.args:
+        return False
+    spec, box, field = target.spec, command.args.get("region"), command.args.get("field")
+    return type(box) is list and field in spec.fields and not cuts(spec, target.layout, box, stagger_of(spec, field))
+
+
+def _undeclared(spec: ObjectSpec, command: Command) -> Result | None:
+    """A refusal, unless the object is declared as it was when the command was logged."""
+    declared = spec.commands.get(command.name)
+    is_write = command.stock and spec.traits.spatial
+    if declared is None or declared.stock != command.stock:
+        problem = f"has no {'stock' if command.stock else 'own'} command {command.name!r}"
+    elif is_write and command.args.get("field") not in spec.fields:
+        problem = f"has no field {command.args.get('field')!r}"
+    elif not is_write and (lacking := {*command.args, *[it.param for it in command.uploads]} - declared.params.keys()):
+        problem = f"has no parameter {min(lacking)!r} for {command.name}"
+    elif change := changed_unit(command.units, units_of(spec, command)):
+        problem = f"has changed: {change}"
+    else:
+        return None
+    return refusal(Cause.DECLARATION, f"{spec.name} {problem}")
+
+
+def _check_write(target: Fielded, arguments: dict[str, Any], announced: bool = False) -> None:
+    """Raise unless a stock write would reach the solver, at the right cells."""
+    if target.is_empty:
+        return
+    target.check_writable(field := arguments["field"])
+    array = target.array(field)
+    if not ((target.on_edit and not announced) or is_writable(array, target.owned_rows)):  # `on_edit` may bind a copy
+        raise target.misfit(field, "is bound to a read-only array; declare the field with writable=False")
+    if isinstance(target, Points) and arguments.get("ids") is not None:
+        target.check_ids()
+    if isinstance(target, Points) and "values" in arguments:
+        check_components(field, arguments["values"], array)
+
+
+def _field_of(command: Command) -> tuple[str, Any, bool]:
+    """Also whether it chooses points by id, which needs one more check."""
+    field = command.args.get("field")
+    return command.key, field if command.stock and isinstance(field, str) else None, command.args.get("ids") is not None
+
+
+def _first_own(parts: Sequence[Command]) -> int:
+    return next((place for place, it in enumerate(parts) if not it.stock), len(parts))
+
+
+def _at(parts: Sequence[Command], place: int, result: Result) -> Result:
+    """The result of one part, as that of the whole."""
+    if len(parts) == 1:
+        return result
+    return replace(result, error=f"command {place + 1} of {len(parts)}: {result.error}", part=place + 1)
+
+
+def _sequel(command: Command, result: Result, changed: tuple[str, ...]) -> str:
+    """What a failure has left behind, in words."""
+    words = f"; anything written to {changed[0]}{' and more' * (len(changed) > 1)} stays" if changed else ""
+    if 0 < result.part < len(command.parts):
+        words += f"; the commands after command {result.part} did not run"
+    return words + "; those before it were taken back" * result.undone

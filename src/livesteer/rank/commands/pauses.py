@@ -1,0 +1,80 @@
+"""Whether the run stands, and until when. It is the same on all ranks, and no checkpoint keeps it.
+
+While it stands, the ranks nap and cast a ballot in turn. A rank votes to go on once its own clock has run out or it has
+had SIGTERM, so no steering process is needed to end a pause.
+"""
+
+from __future__ import annotations
+
+import math
+from time import sleep
+
+import numpy as np
+
+from livesteer import _native
+from livesteer.budget import clock
+from livesteer.model.entries import ADVANCE, PAUSE, Command
+from livesteer.rank.collectives.comm import Communicator
+
+_NAP_S = 0.01  # between two ballots
+_POLL_S, _POLLS = 2e-4, 2000  # After so many looks, each later than the last, a rank has hung.
+
+
+class Pauses:
+    def __init__(self, comm: Communicator, allowed: bool, attempt: int) -> None:
+        self.standing = False
+        self.next_stop = math.inf  # the step that an `advance` is bound for
+        self._comm = comm
+        self._allowed = allowed
+        self._attempt = attempt
+        self._at_most_s = 0.0
+        self._until: float | None = None  # by this rank's clock, from its first vote at this stop
+
+    @property
+    def pending(self) -> bool:
+        """Whether the run may stand at the next boundary."""
+        return self.standing or self.next_stop < math.inf
+
+    def objection(self, command: Command, is_ending: bool) -> str:
+        if not self._allowed:
+            return "this attempt was started without --allow-pause"
+        if command.args.get("attempt", self._attempt) != self._attempt:
+            return "it was sent to an earlier attempt, and a resume doesn't wait; pause the run again"
+        if command.name == ADVANCE and not self.standing:
+            return "the run is not paused; pause it first"
+        return "the run ends at this step" if is_ending and command.name == PAUSE else ""
+
+    def obey(self, command: Command, step: int) -> None:
+        self.standing = command.name == PAUSE
+        self.next_stop = step + command.args.get("steps", math.inf)
+        self._at_most_s = command.args.get("at_most_s", self._at_most_s)
+        self._until = None
+
+    def reach(self, step: int, is_ending: bool) -> None:
+        """Call it before a boundary's commands. The first boundary always does, so no SIGTERM goes unseen."""
+        if self._allowed:
+            _native.watch_sigterm()
+        if is_ending or step >= self.next_stop:
+            self.standing = not is_ending
+            self.next_stop = math.inf
+
+    def vote(self) -> float:
+        """0 to go on."""
+        if self._until is None:
+            self._until = clock.now_s() + self._at_most_s
+        return float(not _native.take_sigterm() and clock.now_s() < self._until)
+
+    def nap(self) -> None:
+        sleep(_NAP_S)
+
+    def reduce(self, votes: np.ndarray) -> None:
+        """Collective. MPI's own wait would spin, for whole time slices where ranks share a core."""
+        if not getattr(self._comm, "independent", False):
+            self._comm.minimum(votes)
+            return
+        request = self._comm.start_minimum(votes)  # type: ignore[attr-defined]
+        for polls in range(_POLLS):
+            if request.Test() or request.Test():  # The first may only move it on.
+                break
+            sleep(min(_POLL_S * (1 + polls // 8), _NAP_S))
+        request.Wait()

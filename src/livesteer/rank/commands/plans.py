@@ -1,0 +1,111 @@
+"""The series that parameters follow. All ranks hold the same plans, and read them at the least of their model times.
+
+Ranks' clocks may round apart, and a parameter and its effects must not. So a boundary takes one more reduction for as
+long as some series has yet to end.
+"""
+
+from __future__ import annotations
+
+import math
+from bisect import bisect_right
+from collections.abc import Container, Mapping
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.model.entries import PLAN_POINTS_MAX, RAN, Cause, Command, Plan
+from livesteer.model.spec import name_in
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.commands.verdicts import Result
+from livesteer.rank.objects.parameters import Parameters
+from livesteer.rank.objects.steerable import Steerable
+
+POINTS_MAX = 4 * PLAN_POINTS_MAX  # in all, since every rank and checkpoint holds them
+RUNNING_MAX = 256
+
+
+def value_at(plan: Plan, time: float) -> float:
+    """As `numpy.interp`, but with the same bits on any machine, and never beyond the two nearest values."""
+    times, values = memoryview(plan.times).cast("d"), memoryview(plan.values).cast("d")
+    after = bisect_right(times, time)
+    if not 0 < after < len(times):
+        return values[-1 if after else 0]
+    start, end = values[after - 1], values[after]
+    value = (end - start) / (times[after] - times[after - 1]) * (time - times[after - 1]) + start
+    return min(value, end) if start < end else max(value, end)
+
+
+class Plans:
+    """A parameter has one at most. A plan whose series has ended keeps no points, and takes no time."""
+
+    def __init__(
+        self,
+        comm: Communicator,
+        targets: Mapping[str, Steerable],
+        incarnations: Mapping[str, int],
+        saved: dict[int, Plan],
+    ) -> None:
+        self.held = dict(sorted(saved.items()))  # by index
+        self.running = {index: it for index, it in self.held.items() if it.times}
+        self._comm = comm
+        self._targets = targets
+        self._incarnations = incarnations
+
+    def objection(self, plan: Plan) -> str:
+        others = [it for it in self.running.values() if it.place != plan.place]
+        if len(others) >= RUNNING_MAX or sum([len(it.times) for it in (plan, *others)]) > 8 * POINTS_MAX:
+            return f"a run follows {RUNNING_MAX} series at most, of {POINTS_MAX} points in all; cancel one first"
+        return ""
+
+    def may_cause(self, effects: Container[str]) -> bool:
+        return any([it in effects for plan in self.running.values() for it in ("applied", *plan.command.effects)])
+
+    def add(self, index: int, plan: Plan) -> None:
+        self._end_those_of(plan.command)
+        for at, it in list(self.held.items()):
+            if it.command.key != f"{(name := name_in(it.command.key))}#{self._incarnations.get(name, 0)}":
+                self.remove(at)  # Its object has been deleted.
+        self.held[index] = self.running[index] = plan
+
+    def remove(self, index: int) -> bool:
+        self.running.pop(index, None)
+        return self.held.pop(index, None) is not None
+
+    def note_run(self, command: Command, result: Result) -> None:
+        """End the plans of the parameters that a command has set."""
+        parts = command.parts or (command,)
+        if result.fate == "failed":
+            parts = () if result.undone else parts[: (result.part or 1) - (result.cause is not Cause.REACTION)]
+        for part in parts if result.fate in RAN else ():
+            if part.stock:
+                self._end_those_of(part)
+
+    def compare(self, time: float | None) -> tuple[float | None, bool]:
+        """The time to go by, and whether the solver has assigned to a parameter that follows a series. Collective."""
+        is_assigned = any([self._is_assigned(it) for it in self.running.values()])
+        votes = np.array([time if time is not None and time == time else -math.inf, -is_assigned])
+        self._comm.minimum(votes)
+        least, assigned = votes.tolist()
+        return None if least == -math.inf else least, bool(assigned)
+
+    def move(self, index: int, time: float, anyway: bool) -> Command | None:
+        """The `set` that brings a plan's parameter to this time, if its value changes."""
+        plan = self.running[index]
+        ((name, before),) = plan.command.args.items()
+        value = value_at(plan, time)
+        if time >= memoryview(plan.times).cast("d")[-1]:
+            plan.times = plan.values = b""
+            del self.running[index]
+        if value == before and not anyway:
+            return None
+        plan.command = replace(plan.command, args={name: value})
+        return plan.command
+
+    def _is_assigned(self, plan: Plan) -> bool:
+        key, name = plan.place
+        target = self._targets.get(key)
+        return isinstance(target, Parameters) and target.values.get(name) != plan.command.args[name]
+
+    def _end_those_of(self, command: Command) -> None:
+        for index in [at for at, it in self.held.items() if it.place[0] == command.key and it.place[1] in command.args]:
+            self.remove(index)

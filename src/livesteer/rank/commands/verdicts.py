@@ -1,0 +1,116 @@
+"""How the ranks agree on the way that a command has ended, once any of the solver's code has run in it.
+
+They meet straight after each handler, and after its reactions. So a rank on which one has raised goes on to nothing
+else while the others may still be inside. If those are in `steering.agree`, that call meets this one and raises, and
+the run goes on. Nothing can fetch them out of a collective of the solver's own, so then the watchdog ends the job.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from livesteer.model.entries import Cause, Fate
+from livesteer.model.errors import UsageError
+from livesteer.model.shortfall import Shortfall
+from livesteer.rank.collectives.comm import Communicator, from_first
+from livesteer.rank.collectives.failures import Failures
+from livesteer.rank.log.fates import read_vote, vote_for
+from livesteer.wire import codec
+
+_CHANGES_NAMED_MAX = 8
+_NAME_CHARS_MAX = 48
+_decode_reason = codec.decoder(tuple[Cause, str]).decode
+_decode_names = codec.decoder(list[str]).decode
+
+
+class Result(Struct, frozen=True, gc=False):
+    """What this rank knows of how a command has ended. These are fields of its `Receipt`, in order."""
+
+    fate: Fate
+    decided: bool = False
+    pieces: int = 0
+    raised: tuple[int, ...] = ()
+    error: str = ""
+    cause: Cause | None = None
+    part: int = 0
+    undone: bool = False
+    ranks_in_all: int = 0
+    changed: tuple[str, ...] | None = None
+    shortfall: Shortfall | None = None
+
+
+def refusal(cause: Cause, error: str) -> Result:
+    """One that all ranks have reached alike."""
+    return Result("rejected", True, error=error, cause=cause)
+
+
+class Verdicts:
+    """Every method is collective."""
+
+    def __init__(self, comm: Communicator, failures: Failures) -> None:
+        self._comm = comm
+        self._failures = failures
+        self._deserted = False  # True if `agree` has raised here only because the command had failed elsewhere.
+
+    def agree(self, value: float) -> float:
+        """`Steering.agree`, for a handler or a reaction. Its reduction has the shape of `conclude`'s."""
+        is_number = value == value
+        self._comm.minimum(votes := np.array([value if is_number else 0.0, is_number, math.inf, -1.0], float))
+        if votes[2] < math.inf:
+            fate, rank = read_vote(votes[2])
+            why = {"failed": "has raised", "deleted": "lacks the object"}.get(fate, "has returned without calling it")
+            self._deserted = fate == "failed"
+            raise UsageError(f"agree can't finish in this command, since rank {rank} {why}")
+        return float(votes[0]) if votes[1] else math.nan
+
+    def conclude(self, own: Result) -> Result:
+        """Decide the fate of a command that has just run the solver's code."""
+        if self._deserted:
+            own, self._deserted = Result("applied"), False
+        vote = vote_for(own.fate, self._comm.rank)
+        if own.fate == "failed":
+            self._failures.watch(own.error)
+        try:
+            while True:  # Ranks that are in `agree` will come again.
+                self._comm.minimum(votes := np.array([math.inf, 1.0, vote, 0.0], float))
+                if not votes[3]:
+                    break
+        finally:
+            self._failures.relax()
+        fate, rank = read_vote(votes[2])
+        if fate != "failed":
+            return replace(own, fate=fate, decided=True)
+        self._failures.share()
+        return replace(self.explain(own, fate, rank), ranks_in_all=self._comm.size)
+
+    def compare(self, results: list[Result]) -> list[tuple[Fate, int]]:
+        """The fate of each, and the first rank that had it."""
+        ranks = [it.raised[-1] if it.raised else self._comm.rank for it in results]
+        votes = np.array([vote_for(it.fate, rank) for it, rank in zip(results, ranks, strict=True)], np.float64)
+        self._comm.minimum(votes)
+        return [read_vote(vote) for vote in votes.tolist()]
+
+    def explain(self, own: Result, fate: Fate, rank: int) -> Result:
+        """Give all ranks the reason of the first that has rejected a command, or on which it has failed."""
+        comm = self._comm
+        reason = codec.encode((own.cause, own.error.encode(errors="replace").decode())) if rank == comm.rank else None
+        cause, error = _decode_reason(comm.broadcast(reason, rank))
+        raised = (comm.rank, rank) if own.fate == fate else (rank,)
+        return Result(fate, True, own.pieces * (fate == "failed"), raised, error, cause)
+
+    def gather(self, names: Iterable[str]) -> tuple[str, ...]:
+        """The first few, in order, of the names that any rank has."""
+        own = {name[:_NAME_CHARS_MAX] for name in names}
+        known: set[str] = set()
+        while told := from_first(self._comm, codec.encode(sorted(own)) if own - known else None):
+            known.update(_decode_names(told[1]))
+        return tuple(sorted(known)[:_CHANGES_NAMED_MAX])
+
+    def on_all(self, here: bool) -> bool:
+        self._comm.minimum(votes := np.array([float(here)]))
+        return bool(votes[0])

@@ -1,0 +1,113 @@
+"""The ranks decide each command's fate together, so that any one of them, or a checkpoint, can tell it.
+
+Most are decided as they run (applier.py). The rest are stock writes that needed no vote, and stay *open*: the receipt
+speaks only for its own rank, and says so. A gateway that hears every node needs no more than that.
+
+A checkpoint needs them all decided. One rank may take that alone, so as a rule they are compared as their batch ends.
+A solver that has vouched for its writes takes checkpoints on all ranks, and its open fates ride the next ballot.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Sequence
+from math import inf
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.frames.receipts import KEPT, ReceiptRings
+from livesteer.model.entries import FATES, Cause, Fate, Outcome
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
+
+OPEN_MAX = 32  # So many fates fit in a ballot. More than that share a reduction of their own.
+_RANKS_MAX = 1 << 20
+
+
+def vote_for(fate: Fate, rank: int) -> int:
+    """The least of these names the fate that holds, and the first rank that had it."""
+    return FATES.index(fate) * _RANKS_MAX + rank
+
+
+def read_vote(vote: float) -> tuple[Fate, int]:
+    place, rank = divmod(int(vote), _RANKS_MAX)
+    return FATES[place], rank
+
+
+class Fates:
+    """`known` are a checkpoint's outcomes, which later checkpoints pass on."""
+
+    def __init__(self, comm: Communicator, rings: ReceiptRings | None, known: list[Outcome]) -> None:
+        self.unwritten: list[Receipt] = []  # which wait for the model time
+        self._comm, self._rings = comm, rings
+        self._open: list[Receipt] = []
+        self._cast: list[Receipt] = []  # those that are in the ballot that is under way
+        self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
+        self._revisions: list[Receipt] = []  # all of this attempt's, since nothing limits how many the log may lack
+        for outcome in known:
+            self._kept[ACTIONS if outcome.action else ENTRIES].append(outcome)
+
+    def note(self, receipt: Receipt) -> None:
+        self.unwritten.append(receipt)
+        (self._revisions if receipt.revises else self._kept[receipt.series]).append(receipt)
+        if not receipt.decided:
+            self._open.append(receipt)
+
+    def end_batch(self, may_wait: bool) -> None:
+        """Collective."""
+        if len(self._open) > OPEN_MAX * may_wait:
+            self.settle()
+
+    def settle(self) -> None:
+        """Decide all that are open. Collective, unless there are none."""
+        receipts = self._cast + self._open
+        self._cast, self._open = [], []
+        if receipts:
+            self._comm.minimum(votes := np.array(self._votes(receipts) or [inf], np.float64))
+            self._decide(receipts, votes.tolist())
+
+    def cast(self) -> list[float]:
+        """For the ballot that follows a batch. There are at most OPEN_MAX."""
+        self._cast, self._open = self._open, []
+        return self._votes(self._cast) if self._cast else []
+
+    def count(self, votes: Sequence[float]) -> None:
+        if self._cast:
+            self._decide(self._cast, votes)
+            self._cast = []
+
+    def write(self, time: float | None) -> None:
+        """Let the agent read the receipts that are new."""
+        receipts, self.unwritten = self.unwritten, []
+        for receipt in receipts:
+            if receipt.time is None:
+                receipt.time = time
+        if self._rings:
+            self._rings.write(receipts)
+
+    def outcomes(self) -> list[Outcome]:
+        """The newest, as all ranks know them once they are settled: revisions, then of actions, then of entries."""
+        return [shared(it) for it in (*self._revisions, *self._kept[ACTIONS], *self._kept[ENTRIES])]
+
+    def _votes(self, receipts: list[Receipt]) -> list[float]:
+        return [vote_for(it.fate, self._comm.rank) for it in receipts]
+
+    def _decide(self, receipts: list[Receipt], votes: Sequence[float]) -> None:
+        for receipt, vote in zip(receipts, votes, strict=False):
+            (receipt.fate, rank), receipt.decided = read_vote(vote), True
+            if receipt.fate == "failed":
+                receipt.raised = (*receipt.raised, rank)
+                receipt.cause = Cause.HANDLER
+            if self._rings:
+                self._rings.amend(receipt)
+
+
+def shared(it: Receipt | Outcome) -> Outcome:
+    """Without what only this rank knows. The last rank in `raised` is the first on which anything raised."""
+    if isinstance(it, Outcome):
+        return it
+    if it.raised:
+        is_own = it.fate == "failed" and it.changed is None  # Its fate was compared only after its batch.
+        it = replace(it, raised=it.raised[-1:], error="" if is_own else it.error)
+    return it.outcome(whole=False)

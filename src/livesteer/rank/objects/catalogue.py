@@ -1,0 +1,102 @@
+"""The list of objects, as a rank keeps it: what the ranks have compared, and what it has declared itself since."""
+
+from __future__ import annotations
+
+from livesteer._native import without_traps
+from livesteer.model.catalogue import Catalogue, query_key
+from livesteer.model.errors import UsageError
+from livesteer.model.kinds import TRAITS, code_at
+from livesteer.model.orders import Orders
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.stacks import quietly
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.node import Node
+from livesteer.rank.objects.declare import compare
+from livesteer.rank.objects.live import LiveMesh
+from livesteer.rank.objects.objects import Mesh, Steerable
+from livesteer.rank.objects.unstructured import Unstructured
+from livesteer.wire import codec
+
+_BYTES_MAX = 60 << 20  # the list travels in one message of a link, with that of the nodes
+
+
+class Objects:
+    """`own` is by name. `changed` calls for a comparison, which the ranks make after their next ballot."""
+
+    def __init__(self, rank: int) -> None:
+        self.own: dict[str, Steerable] = {}
+        self.by_query_key: dict[str, Steerable] = {}
+        self.live_meshes: dict[str, LiveMesh] = {}  # by query key
+        self.changed = self.unshown = False
+        self._rank, self._revision = rank, 0
+        self._query_keys: dict[str, str] = {}  # by name
+        self._compared: dict[str, tuple[str, bytes]] = {}  # each one's kind and declaration, by name
+        self._deleted: dict[str, bytes] = {}  # of those, since they were compared
+        self._shown: dict[str, ObjectSpec] = {}  # declarations that were listed before they had been compared
+        self._orders = 0, b""
+        self._audits = True
+
+    def add(self, made: Steerable) -> None:
+        key = self._query_keys[made.spec.name] = query_key(made.spec)
+        self.own[made.spec.name] = self.by_query_key[key] = made
+        if isinstance(made, Mesh):
+            self.live_meshes[key] = LiveMesh(made, self._rank)
+        elif isinstance(made, Unstructured):
+            made.table_watchers.append(self.check)
+        self.changed = True
+
+    def remove(self, name: str) -> Steerable | None:
+        """Every rank deletes an object, whether it has it or not."""
+        if gone := self._compared.pop(name, None):
+            self._deleted[name] = gone[1]
+        if key := self._query_keys.pop(name, None):
+            del self.by_query_key[key]
+            self.live_meshes.pop(key, None)
+        self.changed = self.unshown = True
+        return self.own.pop(name, None)
+
+    def query_key(self, name: str) -> str:
+        """Empty if this rank lacks the object."""
+        return self._query_keys.get(name, "")
+
+    def is_listed(self, name: str) -> bool:
+        """Whether any rank had the object at the last comparison, and it has not been deleted since."""
+        return name in self._compared
+
+    def list_orders(self, orders: Orders) -> None:
+        self._orders = orders.revision, codec.encode(orders)
+        self.unshown = True
+
+    def check(self) -> None:
+        """Notice new declarations. An object can be given views and commands at any time."""
+        for name, it in self.own.items():
+            if not it.compared and self._shown.get(name) is not it.spec:
+                self.changed = self.unshown = True
+            elif isinstance(it, Unstructured):
+                self.changed |= self._audits and it.is_audit_due
+
+    def compare(self, comm: Communicator, steered: bool) -> None:
+        """Collective. Raises UsageError on all ranks if two declare an object differently, or the list is too long."""
+        self.changed, self.unshown, self._revision = False, True, self._revision + 1
+        self._deleted = {}
+        self._compared |= {it["name"]: (it["kind"], codec.encode(it)) for it in compare(comm, self.own.values())}
+        if steered and (size := sum([len(spec) for _, spec in self._compared.values()])) > _BYTES_MAX:
+            raise UsageError(
+                f"declarations may take {_BYTES_MAX >> 20} MiB in all, and these {len(self._compared)} objects take "
+                f"{size / (1 << 20):.1f}; declare fewer, and supply arrays in the code instead of as defaults"
+            )
+        self._audits = steered
+        for name, (kind, _) in sorted(self._compared.items()) if steered else ():
+            if audit := TRAITS[kind].audit:
+                without_traps(quietly, (code_at(audit), comm, self.own.get(name)))
+
+    def parameters_elsewhere(self) -> list[str]:
+        kinds = {name: kind for name, (kind, _) in self._compared.items() if name not in self.own}
+        return sorted(name for name, kind in kinds.items() if not TRAITS[kind].spatial)
+
+    def show(self, node: Node | None, step: int) -> None:
+        self._shown = {name: it.spec for name, it in self.own.items() if not it.compared}
+        listed = {name: spec for name, (_, spec) in self._compared.items()}
+        listed |= {name: codec.encode(spec) for name, spec in self._shown.items()}
+        catalogue = Catalogue(self._revision, tuple(listed.values()), tuple(self._deleted.values()), step, self._orders)
+        self.unshown = node is not None and not node.show(catalogue)

@@ -1,0 +1,73 @@
+"""Notices ranks that hold different values of a parameter. Clients would see only one of them.
+
+Each rank casts a digest of its values in the ballot. Digests also differ where a rank lacks an object, which is
+allowed, so a difference only makes the ranks compare value by value. Only combined votes decide when they do.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Collection, Sequence
+
+import numpy as np
+
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.objects.parameters import Parameters
+from livesteer.wire import codec
+
+_DIGESTS = 1 << 48  # A float64 holds any whole number below this.
+_PATIENCE_MAX = 1024  # While digests keep changing and differing, the ballots between comparisons double up to this.
+_SUBJECT = "parameters differ"
+
+
+class Likeness:
+    """`report` takes a subject and a problem, or no text once that is over."""
+
+    WIDTH = 2
+
+    def __init__(self, comm: Communicator, report: Callable[[str, str], None]) -> None:
+        self._comm = comm
+        self._report = report
+        self._compared: tuple[float, float] | None = None  # the votes that last made the ranks compare
+        self._patience = 1
+        self._waited = 0
+
+    @staticmethod
+    def cast(objects: Collection[Parameters]) -> tuple[float, float]:
+        """A rank with no parameters abstains."""
+        digest = sum([it.digest() for it in objects]) % _DIGESTS
+        return (digest, -digest) if objects else (math.inf, math.inf)
+
+    def count(self, votes: Sequence[float]) -> bool:
+        """True if all ranks must now call `compare`."""
+        least, greatest = votes[0], -votes[1]
+        if least >= greatest:
+            if self._compared:
+                self._compared = None
+                self._report(_SUBJECT, "")
+            return False
+        self._waited += 1
+        if (least, greatest) == self._compared or self._waited < self._patience:
+            return False
+        self._compared = least, greatest
+        self._patience = min(2 * self._patience, _PATIENCE_MAX)
+        self._waited = 0
+        return True
+
+    def compare(self, objects: Collection[Parameters]) -> None:
+        """Collective. The first rank that has an object shows its values, and any rank that differs reports it."""
+        comm, left, problem = self._comm, {it.key: it for it in objects}, ""
+        while True:
+            comm.minimum(first := np.array([comm.rank if left else math.inf], np.float64))
+            if first[0] == math.inf:
+                break
+            root = int(first[0])
+            shown = codec.encode({key: it.digests() for key, it in left.items()}) if root == comm.rank else None
+            for key, theirs in codec.decode(comm.broadcast(shown, root)).items():
+                own = left.pop(key, None)
+                if own and (names := sorted(name for name, it in own.digests().items() if it != theirs.get(name))):
+                    problem = (
+                        f"ranks differ from rank {root} in the {', '.join(names)} of {own.spec.name}, and clients see "
+                        "only one rank's value; assign a parameter alike on every rank"
+                    )
+        self._report(_SUBJECT, problem)

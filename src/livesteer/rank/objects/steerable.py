@@ -1,0 +1,169 @@
+"""What all of a simulation's objects have in common: their own commands and views."""
+
+from __future__ import annotations
+
+import inspect
+from collections.abc import Callable, Sequence
+from typing import Any, ClassVar, NamedTuple, Protocol
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.commands import stock_commands
+from livesteer.model import params
+from livesteer.model.errors import UsageError
+from livesteer.model.parts import Part
+from livesteer.model.region import brief
+from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
+from livesteer.rank.bindings.binding import Bindings
+from livesteer.rank.objects.declare import check_importable, declaring
+from livesteer.views import describe, stock_views
+
+
+class Handler(NamedTuple):
+    apply: Callable[..., int | None]
+    check: Callable[..., Any] | None = None
+
+
+class Frames(Protocol):
+    """What objects need of the rank's `Publisher`."""
+
+    owners: dict[str, Any]  # each is `Fielded`
+    bindings: Bindings
+    binding_s: float
+    fetching_s: float
+
+    @property
+    def sharers(self) -> float: ...
+
+    def enrol(self, owner: Any) -> None: ...
+
+    def redeclare(self) -> None: ...
+
+    def report(self, subject: str, problem: str) -> None: ...
+
+    def writing(self, arrays: Sequence[np.ndarray]) -> None: ...
+
+    def withdraw(self, owner: Any, field: str, values: Any, rows: Any, began_at: float) -> None: ...
+
+
+class Steerable:
+    """What all kinds of object share: their own commands and views."""
+
+    _PIECES_UNSAID: ClassVar[int | None] = None  # what a handler has touched, if it doesn't say
+
+    def __init__(self, spec: ObjectSpec, rank: int, publisher: Frames) -> None:
+        self._rank = rank
+        self._publisher = publisher
+        stock = stock_commands(spec)
+        commands = {name: it[0] for name, it in stock.items()}
+        self.spec = as_decoded(replace(spec, views=stock_views(spec.kind), commands=commands))
+        self.key = spec.key
+        self.handlers = {name: Handler(self._handling(np.errstate(all="ignore")(it[1]))) for name, it in stock.items()}
+        self.compared = False  # with the other ranks' declarations, since it last changed
+
+    def command(
+        self,
+        handler: Callable[..., int | None] | None = None,
+        *,
+        name: str | None = None,
+        effects: Sequence[str] = (),
+        check: Callable[..., Any] | None = None,
+    ) -> Any:
+        """Declare a command, as a decorator. Its parameters are those of the handler, after the target.
+
+        The handler runs on every rank that has the object, and may return how many pieces it touched there.
+        `check` takes the same arguments and runs first; if it raises on any rank, no rank applies the command.
+        """
+
+        def declare(handler: Callable[..., int | None]) -> Callable[..., int | None]:
+            declared, doc = params.declare(handler), inspect.getdoc(handler) or ""
+            command = CommandSpec(declared, effects, checked=check is not None, doc=doc)  # type: ignore[arg-type]
+            with declaring(f"a command of {self.spec.name}"):
+                called = name or handler.__name__
+            for function in filter(None, (handler, check)):
+                with declaring(f"{called}, whose handler and check must take a target and then {list(declared)}"):
+                    inspect.signature(function, follow_wrapped=False).bind(self, **declared)
+            self._redeclare(commands={**self.spec.commands, called: command})
+            self.handlers[called] = Handler(self._counted(handler), check and self._solvers(check))
+            return handler
+
+        return declare if handler is None else declare(handler)
+
+    def view(self, name: str, path: str) -> None:
+        """Declare a view by the import path of a `livesteer.View` subclass, which agents and gateways import."""
+        check_importable(path, f"the view {name!r} of {self.spec.name}")
+        with declaring(f"the view {name!r} of {self.spec.name}"):
+            self._redeclare(views={**self.spec.views, name: describe(path)})
+
+    def part(self) -> Part:
+        """This rank's share as it is now, by reference."""
+        raise NotImplementedError
+
+    def live_part(self) -> Part:
+        """The same, as clients may see it."""
+        return self.part()
+
+    def write(self, commit: Callable[[], object]) -> None:
+        """Carry out a stock write that has been staged."""
+        with np.errstate(all="ignore"):
+            self._handling(lambda _: commit())(self)
+
+    @property
+    def is_unfinished(self) -> bool:
+        return self._publisher.bindings.unfinished
+
+    def commanded(self) -> None:
+        """A command has changed something here, and perhaps the memory of any other object."""
+        self._publisher.bindings.end_bounds()
+
+    def _handling(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        """A command's writes are finished when it returns or raises."""
+        bindings = self._publisher.bindings
+
+        def handling(target: Steerable, /, **arguments: Any) -> Any:
+            bindings.handling = True
+            try:
+                return function(target, **arguments)
+            finally:
+                bindings.handling = False
+                bindings.finish_writes()
+
+        return handling
+
+    def _solvers(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        """For a handler or a check of the solver's own."""
+        handling = self._handling(function)
+
+        def running(target: Steerable, /, **arguments: Any) -> Any:
+            try:
+                with self._publisher.bindings.solver_runs():
+                    return handling(target, **arguments)
+            except ValueError as error:
+                if "read-only" not in str(error):  # NumPy has no class for this error, and only its text is at stake.
+                    raise
+                raise UsageError(
+                    f"{error}; a command writes to a field with target.edit(field)[...] = values"
+                ) from error
+
+        return running
+
+    def _counted(self, handler: Callable[..., int | None]) -> Callable[..., int | None]:
+        handle = self._solvers(handler)
+
+        def counted(target: Steerable, /, **arguments: Any) -> int | None:
+            self._publisher.writing(())  # it may write to any array, and the frames that name them are a step old
+            try:
+                pieces = handle(target, **arguments)
+            finally:
+                self.commanded()
+            try:
+                return self._PIECES_UNSAID if pieces is None else int(pieces)
+            except (TypeError, ValueError, OverflowError) as error:
+                raise UsageError(f"the handler must return a count of pieces or None, not {brief(pieces)}") from error
+
+        return counted
+
+    def _redeclare(self, **changes: Any) -> None:
+        self.spec, self.compared = as_decoded(replace(self.spec, **changes)), False
+        self._publisher.redeclare()

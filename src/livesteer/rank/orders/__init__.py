@@ -1,0 +1,1 @@
+"""A rank's standing work for records, alarms and tracks."""

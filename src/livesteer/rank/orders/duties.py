@@ -1,0 +1,61 @@
+"""What one kind of order asks of a rank."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, ClassVar
+
+from livesteer.model.orders import Orders
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.node import Node
+from livesteer.rank.objects.catalogue import Objects
+
+Mark = tuple[int, float, int, int]  # a step, its time, the last command applied, and its ordinal in the attempt
+PiecesOf = Callable[[str], Any]  # by query key; it gives None for an object that isn't here
+
+
+class Duty:
+    """All ranks call each method at the same moments. `saved` is what `save` gave the checkpoint."""
+
+    name: ClassVar[str]  # under which checkpoints keep what it saves
+    kinds: ClassVar[tuple[str, ...]] = ()  # of the orders that it serves
+    step_s = 0.0  # how long steps take, alike on all ranks
+    step = -1  # the last boundary, when it is asked to save
+
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
+        self.orders = orders
+        self.objects = objects
+        self.comm = comm
+
+    @property
+    def saves_together(self) -> bool:
+        """Whether `save` is collective."""
+        return False
+
+    def cost_us(self) -> int:
+        return sum([it.command.cost_us for it in self.orders.live.values() if it.kind in self.kinds])
+
+    def follow(self) -> bool:
+        """The orders have changed, or the run has been resumed. Returns whether it has any to serve."""
+        raise NotImplementedError
+
+    def looks(self) -> bool:
+        """Whether the next `serve` may need the objects. It must be the same on all ranks."""
+        return True
+
+    def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
+        """In every `publish`. `pieces_of` is None on all ranks if no duty `looks`, or the budget leaves the step out.
+
+        `node` is None in a replay, and while shared memory is full. Return True to wake the agent, on all ranks alike.
+        """
+        raise NotImplementedError
+
+    def join(self, node: Node) -> None:
+        """The rank has found room in its node's shared memory."""
+
+    def rest(self) -> None:
+        """No boundary is to come soon, since the run ends or pauses."""
+
+    def save(self) -> bytes:
+        """For a checkpoint. Only rank 0's is kept."""
+        return b""

@@ -1,0 +1,198 @@
+"""Samples one grid at each step, and folds that into all of its tracks. They share the reading of their fields.
+
+Where each sample goes in the tiles is worked out only when this rank's part of the grid changes.
+"""
+
+from __future__ import annotations
+
+import math
+from typing import Any
+
+import numpy as np
+
+from livesteer import _native
+from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import resolve
+from livesteer.model.kinds import TRAITS
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.stacks import quietly
+from livesteer.model.units import COORDINATES, changed_unit
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.exchange import gather_numbers, is_so_anywhere
+from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.orders.duties import PiecesOf
+from livesteer.rank.orders.track import Track
+from livesteer.tracks import windows
+from livesteer.tracks.tiles import USED
+from livesteer.views.basis import basis_of
+from livesteer.views.cell_samples import Claims
+
+_SPARE_SLOTS = np.zeros(256)  # See `_native.fold`.
+
+
+def samplers_of(tracks: list[Track], objects: Objects, comm: Communicator) -> list[Sampler]:
+    groups: dict[bytes, list[Track]] = {}
+    for track in tracks:
+        groups.setdefault(windows.sampling_of(track.order.args), []).append(track)
+    return [Sampler(it, objects, comm) for it in groups.values()]
+
+
+def _winners(comm: Communicator, claims: Claims | None) -> np.ndarray:
+    """Which of this rank's claims a window would show. Collective."""
+    disputed = np.unique(gather_numbers(comm, claims.near["sample"] if claims else np.empty(0)))
+    samples, _, firm = claims.located if claims else (disputed[:0], None, 0)
+    rivals = np.flatnonzero(np.isin(samples, disputed))
+    places, wins = disputed.searchsorted(samples[rivals]), np.ones(len(rivals), bool)
+    for axis in "yx" if len(disputed) else "":
+        votes, least = np.full(len(rivals), -np.inf), np.full(len(disputed), np.inf)
+        if claims:
+            votes[rivals >= firm] = -claims.near[axis]
+        least[places[wins]] = votes[wins]
+        comm.minimum(least)
+        wins &= least[places] == votes
+    return np.delete(np.arange(len(samples)), rivals[~wins])
+
+
+class Sampler:
+    """`tracks` come oldest first."""
+
+    def __init__(self, tracks: list[Track], objects: Objects, comm: Communicator) -> None:
+        args = tracks[0].order.args
+        self._tracks = tracks
+        self._objects = objects
+        self._comm = comm
+        self._object = args["object"]
+        self._shape: tuple[int, int] = args["shape"]
+        self._min_level = args["min_level"]
+        self._is_nested = args["form"] == windows.NESTED
+        # Only the ranks together can tell whose some samples are.
+        self._meets = self._is_nested or not TRAITS[args["form"]].boxes
+
+        # For one declaration of the object.
+        self._key = ""
+        self._plans: dict[Track, dict[str, Any]] = {}
+        self._misfits: dict[Track, BadRequest] = {}
+        self._sources: tuple[bytes, ...] = ()
+        self._natives: tuple[Any, ...] = ()
+        self._view: Any = None
+        self._grid: Any = None  # None unless it is a mesh of boxes.
+        self._question = b""
+
+        # For one layout.
+        self._blocks = b""
+        self._claims: Claims | None = None  # On an unstructured mesh, whose blocks list these.
+        self._won = np.empty(0, np.int64)  # Their slots, less those to which another rank has a better claim.
+        self._finest: Any = b""  # On a nested mesh, the finest level that any rank has at each of this one's samples.
+        self._routes: Any = None  # None once they are out of date.
+
+        self._columns: Any = bytearray()
+
+    def serve(self, step: int, time: float, index: int, pieces_of: PiecesOf | None) -> None:
+        """Collective on a nested or unstructured mesh."""
+        before = self._tracks[0].account.time
+        is_timed = math.isfinite(time) and (before is None or time >= before)
+        if not pieces_of:
+            self._miss("the budget was short")
+        else:
+            slots = self._sample(pieces_of)
+            if self._meets and is_so_anywhere(self._comm, [self._routes is None])[0]:
+                if self._is_nested:
+                    self._find_finer()
+                else:
+                    self._won, self._routes = _winners(self._comm, self._claims if slots else None), None
+            if not is_timed:
+                self._fail(BadRequest(f"the model time went from {before} to {time}"))
+            elif slots:
+                self._fold(slots, time, time - (time if before is None else before))
+            else:
+                self._routes = b""
+        for track in self._tracks:
+            account = track.account
+            account.step, account.index, account.time = step, index, time if is_timed else before
+
+    def age_tiles(self) -> None:
+        """Call it before any are dropped. After the next step, only those that it has used will be fresh."""
+        self._routes = None
+        for track in self._tracks:
+            np.minimum(track.tiles.states, USED, out=track.tiles.states)
+
+    def _sample(self, pieces_of: PiecesOf) -> int:
+        """Fill the columns, and return their length."""
+        blocks, slots = b"", 0
+        if key := self._objects.query_key(self._object):
+            if key != self._key:
+                self._plan(self._objects.own[self._object].spec, key)
+            for track, misfit in self._misfits.items():
+                track.fail(misfit)
+            try:
+                if self._grid:
+                    blocks, slots = _native.sample(pieces_of(key), self._question, self._sources, self._columns)
+                elif self._plans:
+                    blocks, slots = _native.without_traps(quietly, (self._sample_cells, pieces_of(key)))
+            except Exception as error:
+                self._fail(error)
+        elif not self._objects.is_listed(self._object):
+            self._miss(f"{self._object} had been deleted")
+        if blocks != self._blocks:
+            self._blocks, self._routes = blocks, None
+        return slots
+
+    def _sample_cells(self, pieces: Any) -> tuple[bytes, int]:
+        claims, columns = zip(*[self._view.samples(pieces, it) for it in self._plans.values()], strict=True)
+        self._claims, self._columns = claims[0], np.concatenate([*columns, _SPARE_SLOTS], dtype=np.float64)
+        return claims[0].listed if claims[0] else b"", len(columns[0])
+
+    def _fold(self, slots: int, time: float, elapsed: float) -> None:
+        if (are_new := self._routes is None) and self._grid:
+            self._routes = _native.route(self._window(), *self._shape, self._min_level, self._finest)
+        elif are_new and self._claims:
+            samples = self._claims.located.samples[self._won].astype(np.int64)
+            self._routes = _native.route_points(samples, self._won, self._shape[1])
+        natives, columns = self._natives, self._columns
+        if self._tracks[-1].account.time is None:  # At a track's first step no time has passed for it.
+            older = sum([it.account.time is not None for it in self._plans])
+            _native.fold(natives[:older], self._routes, are_new, columns, slots, time, elapsed)
+            natives, columns, elapsed = natives[older:], np.frombuffer(columns)[older * slots :], 0.0
+        _native.fold(natives, self._routes, are_new, columns, slots, time, elapsed)
+
+    def _plan(self, spec: ObjectSpec, key: str) -> None:
+        self._key, self._plans, self._misfits, self._grid = key, {}, {}, None
+        self._routes, self._columns = None, bytearray()
+        units = {name: it.unit for name, it in spec.fields.items()} | {COORDINATES: spec.unit}
+        for track in self._tracks:
+            try:
+                if change := changed_unit(track.order.command.units, {name: it for name, it in units.items() if it}):
+                    raise BadRequest(change)
+                if windows.form_of(spec) != track.order.args["form"]:
+                    raise BadRequest(f"{spec.name} has been declared as another kind of mesh")
+                self._plans[track] = args = windows.plan_of(spec, track.order.args).args
+            except BadRequest as misfit:
+                self._misfits[track] = misfit.with_traceback(None)
+                continue
+            self._view = windows.view_of(spec)
+            if spec.traits.boxes:
+                self._grid, self._question = basis_of(spec).grid.native, args["question"]
+        self._sources = tuple([resolve(spec, it["field"]).encoded for it in self._plans.values()])
+        self._natives = tuple([it.tiles.native for it in self._plans])
+
+    def _window(self) -> tuple[Any, bytes, list[bytes]]:
+        return self._grid, self._question, [self._blocks]
+
+    def _find_finer(self) -> None:
+        """Learn where finer levels cover this rank's samples. Collective."""
+        places = _native.block_places(self._window(), *self._shape) if self._blocks else b""
+        own = np.frombuffer(places, np.int32).reshape(-1, 5)
+        finer = gather_numbers(self._comm, own[own[:, 0] > 0]).reshape(-1, 5)
+        self._finest, self._routes = np.zeros(self._shape, np.uint8), None
+        if len(own):
+            near = (finer[:, 1::2] < own[:, 2::2].max(0)).all(1) & (finer[:, 2::2] > own[:, 1::2].min(0)).all(1)
+            for level, top, bottom, left, right in sorted(finer[near & (finer[:, 0] > own[:, 0].min())].tolist()):
+                self._finest[top:bottom, left:right] = level
+
+    def _miss(self, why: str) -> None:
+        for track in self._tracks:
+            track.miss(why)
+
+    def _fail(self, error: Exception) -> None:
+        for track in self._plans:
+            track.fail(error)

@@ -1,0 +1,147 @@
+"""A rank's tracks. It folds its own samples at every step, in its own memory, and needs no steering process for that.
+
+A patch that moves takes nothing along, since shares merge in any order. The ranks meet for three things only:
+
+- When patches have left many tiles behind, those are sent home, so that no rank comes to hold the whole grid.
+- On a nested mesh, each rank must know where another's finer level covers its own.
+- A checkpoint collects all shares on rank 0, and a resume deals them out again.
+"""
+
+from __future__ import annotations
+
+import contextlib
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+from msgspec.structs import replace
+
+from livesteer.model.entries import TRACK
+from livesteer.model.errors import BadRequest
+from livesteer.model.orders import Orders
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.exchange import exchange, is_so_anywhere
+from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.orders.duties import Duty, Mark, PiecesOf
+from livesteer.rank.orders.sampler import Sampler, samplers_of
+from livesteer.rank.orders.track import Track, homes_of
+from livesteer.tracks import snapshot, windows
+from livesteer.tracks.snapshot import Account
+from livesteer.tracks.tiles import FRESH, USED
+from livesteer.wire import codec
+
+if TYPE_CHECKING:
+    from livesteer.rank.node import Node
+
+_SWEEP_STEPS = 256
+_STRAYS_MIN = 64  # So many tiles are not worth a meeting.
+_Saved = dict[int, tuple[Account, list[memoryview]]]  # by the track's index
+
+
+class Tracks(Duty):
+    name = TRACK
+    kinds = (TRACK,)
+
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
+        super().__init__(orders, objects, comm, saved)
+        self._kept: dict[int, Track] = {}  # By index. It has the last few that were forgotten too.
+        self._live: list[Track] = []
+        self._samplers: list[Sampler] = []
+        self._node: Node | None = None
+        self._files: dict[int, set[Path]] = {}  # The snapshots of each.
+        self._gap = 1  # Between the last two steps that were published.
+        self.follow()
+        if self._kept:
+            self._restore(codec.decoder(_Saved).decode(saved) if saved and comm.rank == 0 else {})
+
+    @property
+    def saves_together(self) -> bool:
+        return bool(self._kept)
+
+    def follow(self) -> bool:
+        self._kept = {it.index: self._kept.get(it.index) or Track(it) for it in windows.kept_by_ranks(self.orders)}
+        self.orders.let_go(
+            [it.name for it in self.orders.ended.values() if it.kind == TRACK and it.index not in self._kept]
+        )
+        if (live := [self._kept[it.index] for it in self.orders.of(TRACK)]) != self._live:
+            self._live, self._samplers = live, samplers_of(live, self.objects, self.comm)
+        for index in self._files.keys() - self._kept.keys():
+            for path in self._files.pop(index):
+                path.unlink(missing_ok=True)
+        return bool(self._live)
+
+    def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
+        step, time, index, _ = mark
+        sweeps = pieces_of and self.comm.size > 1 and self.orders.published % _SWEEP_STEPS == _SWEEP_STEPS - 1
+        self._gap = max(step - self._live[0].account.step, 1)
+        for sampler in self._samplers:
+            if sweeps:
+                sampler.age_tiles()
+            sampler.serve(step, time, index, pieces_of)
+        if sweeps:
+            self._sweep()
+        return False
+
+    def join(self, node: Node) -> None:
+        self._node = node
+        for path in node.folder.glob("track-*-*"):
+            if int(path.name.split("-")[1]) < node.attempt:
+                path.unlink(missing_ok=True)
+
+    def leave_snapshot(self, index: int, reader: int) -> int | None:
+        """Returns the last step in it, or None if there is no such track."""
+        if not (self._node and (track := self._kept.get(index))):
+            return None
+        path = snapshot.path_of(self._node.folder, self._node.attempt, self.comm.rank, index, reader)
+        self._files.setdefault(index, set()).add(path)
+        try:
+            snapshot.write(path, track.account, track.tiles)
+        except OSError as error:
+            raise BadRequest(f"rank {self.comm.rank} can't copy the track to shared memory: {error.strerror}") from None
+        return track.account.step
+
+    def rest(self) -> None:
+        for index in self._kept:
+            with contextlib.suppress(BadRequest):  # A reply will name this rank as missing.
+                self.leave_snapshot(index, snapshot.AT_REST)
+
+    def save(self) -> bytes:
+        comm, saved = self.comm, {}
+        for sampler in self._samplers:
+            sampler.age_tiles()
+        for index, track in self._kept.items():
+            track.send_home(comm, np.flatnonzero(track.tiles.states))
+            account, parts = track.account, exchange(comm, {0: b"".join(track.tiles.part())})
+            for data in exchange(comm, {0: codec.encode(account)} if account.failed else {}):
+                account = account.beside(codec.decoder(Account).decode(data))
+            comm.minimum(missed := np.array([account.missed], float))
+            account = replace(account, missed=int(missed[0]))
+            if track in self._live and self.step >= account.step + self._gap * (account.time is not None):
+                account = replace(account, missed=account.missed + 1, problem="a checkpoint came before publish")
+            saved[index] = account, parts
+        return codec.encode(saved) if saved and comm.rank == 0 else b""
+
+    def _restore(self, saved: _Saved) -> None:
+        comm = self.comm
+        told = comm.broadcast(codec.encode({index: it[0] for index, it in saved.items()}), 0)
+        accounts = codec.decoder(dict[int, Account]).decode(told)
+        for index, track in self._kept.items():
+            if index not in accounts:
+                track.account.missed = self.orders.published - track.order.born
+                track.account.problem = "the checkpoint lacked it; call checkpoint() on all ranks, and save rank 0's"
+                continue
+            track.account = accounts[index]
+            for part in saved[index][1] if saved else ():
+                track.tiles.merge(part)
+            track.send_home(comm, np.flatnonzero(track.tiles.states))
+
+    def _sweep(self) -> None:
+        """Send home the tiles that this step has not used, if some rank has more of those than of the others."""
+        strays, crowded = [], []
+        for track in self._live:
+            unused = np.flatnonzero(track.tiles.states == USED)
+            strays.append(unused[homes_of(unused, self.comm.size) != self.comm.rank])
+            crowded.append(len(strays[-1]) > max(_STRAYS_MIN, int((track.tiles.states == FRESH).sum())))
+        for track, numbers, due in zip(self._live, strays, is_so_anywhere(self.comm, crowded), strict=True):
+            if due:
+                track.send_home(self.comm, numbers)

@@ -1,0 +1,452 @@
+"""How one mesh or point set appears in frames.
+
+A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
+Static fields and tables are left as they are until they change.
+
+Naming an array, or not copying it again, trusts the solver to say when it writes. That is audited. Every cell of a
+small static field is compared at each frame, and so is every cell of a shared array in the first frames that name it.
+Otherwise a sample of cells finds a large write at once. For a small one, two sweeps go through every cell: one compares
+static fields with their copies, and the other sees whether a named array is still as it was published. Where it can, a
+`Tripwire` tells of any write to a copied static field at once. A field that fails is copied into every frame from then
+on, and clients are told why.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import partial
+from itertools import count, pairwise, takewhile
+from typing import Any
+
+import numpy as np
+from msgspec import Raw, Struct, msgpack
+
+from livesteer._native import UNTIL_DROPPED, checksum, digest, same_cells
+from livesteer.frames import copying
+from livesteer.frames.head import INLINE, Block, Ref, Share, encode_form
+from livesteer.frames.pool import Buffer, Pool
+from livesteer.model.errors import UsageError
+from livesteer.model.remote import Remote
+from livesteer.rank.objects.objects import Fielded, Mesh
+from livesteer.rank.objects.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
+from livesteer.rank.publishing.tripwire import Tripwires
+
+INLINE_BYTES = 1 << 14
+_SAMPLED_PATCHES = 16
+_SMALL_BYTES = 1 << 18  # From this size on, a static field can have a tripwire.
+_SMALL_PATCHES = 64
+_COMPARED_BYTES = 1 << 20  # Comparing so many bytes with their copy takes about as long as finding them does.
+_PROBATION_FRAMES = 3  # A call of `writing` that is missing or late is usually so at every step.
+_PATCH_BYTES = 256  # the least that a patch of a list counts for in a sweep
+NOTHING = Raw(msgpack.encode(None))
+_THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
+_AUDITED_EDITS = 17  # a prime, so that fields which are edited in turn all come up
+_to_bytes = np.ndarray.tobytes  # some subclasses refuse their own
+
+
+class Sample(Struct, gc=False):
+    """It holds while its buffer's generation does, or with no buffer, while the field counts as unchanged."""
+
+    arrays: list[np.ndarray]  # a stack, or some patches of a list
+    rows: bytes
+    buffer: Buffer | None
+    generation: int
+    checksum: int
+    whole: bool = False  # If so, `checksum` is a digest of all the cells, and `rows` holds a flag for each row.
+
+
+class Stretch(Struct, gc=False):
+    """Some cells of a named array, and their digest when they were published."""
+
+    field: str
+    cells: np.ndarray
+    owned: bytes
+    buffer: Buffer
+    generation: int
+    digest: int
+
+
+class Showing:
+    """`share` and `table` are as of the last `update`. `report` takes a subject and its problem, if any."""
+
+    def __init__(self, owner: Fielded, pool: Pool, report: Callable[[str, str], None]) -> None:
+        self.share, self.table = Share({}, {}, NOTHING), Block(0, 0, 0)
+        self.fleeting = False
+        self.distrusted: set[str] = set()
+        self.shown_table: Any = None
+        self._owner, self._pool, self._report = owner, pool, report
+        self._fields: tuple[str, ...] = ()  # none, if the table is empty
+        self._held: dict[str, Buffer] = {}  # copies of static fields, and under "" that of the table
+        self._samples: dict[str, Sample] = {}
+        self._rows, self._ghosts = b"", owner.spec.ghosts  # to sample
+        self._frames, self._thorough = 0, True
+        self.stretches: list[Stretch] = []  # to be compared at the next frame or call of `writing`
+        self._copies: dict[str, tuple[np.ndarray, bytes | None]] = {}  # of static fields, with where patches start
+        self._digests: dict[str, dict[int, int]] = {}  # of the stretches of static fields that are lent
+        self._named_in_place: dict[str, int] = {}  # How many frames have named each field so, until its probation ends.
+        self._unreadable: set[str] = set()  # The fields that have an error in `share`.
+        self._wires = Tripwires()
+        self._edits = 0
+        self._was_read = (
+            False  # True once fields on a device have been checked, which may be before any frame has them.
+        )
+
+    def update(self, serial: int, lasting: bool) -> None:
+        """Bring it up to date for a frame. Raises OSError if there is no room.
+
+        A field that can't be read raises UsageError in the object's first frame. Later, clients get the error instead.
+        """
+        owner, fields, lent = self._owner, self.share.fields, self._pool.lent
+        if not self._fields and owner.table is self.shown_table:
+            return
+        arrays = owner.arrays() if owner.table is self.shown_table or not owner.is_empty else {}
+        if self._unreadable or UsageError in map(type, arrays.values()):
+            self._note_unreadable(arrays)
+        if owner.has_remote and not self._fetch(arrays):
+            return
+        self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
+        if self._samples:
+            self.verify(None, self._thorough)
+        if self._wires.laid or self._wires.waiting:
+            for field in self._wires.take_tripped(owner.unchanged):
+                all(map(partial(self._compare_copy, field, 0, 1), count()))
+        if owner.table is not self.shown_table:
+            self._store_table(serial)
+        if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
+            owner.unchanged -= self._copies.keys()
+        self.fleeting = False
+        for field, array in arrays.items():
+            if field in owner.unchanged:
+                continue
+            buffer = lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
+            if buffer and field not in self.distrusted and not (lasting and self._may_change(buffer)):
+                fields[field] = self._name(field, array, buffer, serial)
+            elif type(array) is np.ndarray and array.nbytes <= INLINE_BYTES and field not in owner.static:
+                fields[field] = _inline(array)
+            else:
+                fields[field] = self._copy(field, array, serial)
+        if owner.bounds or self.share.bounds:
+            self.share.bounds = shown = {}
+            for field, (low, high) in owner.bounds.items():
+                shown[field] = (
+                    None if low is None else self._bytes(field, 0),
+                    None if high is None else self._bytes(field, 1),
+                )
+        self._frames += 1
+
+    def verify(self, buffers: list[Buffer] | None = None, thorough: bool = True) -> None:
+        """Look for writes that the solver has not told of, in these buffers or anywhere.
+
+        Unless it is `thorough`, it leaves out static fields that are lent.
+        """
+        for field, it in list(self._samples.items()):
+            buffer = it.buffer
+            if buffers and buffer not in buffers:
+                continue
+            if buffer.generation != it.generation if buffer else field not in self._owner.unchanged:
+                del self._samples[field]
+                self._owner.unchanged.discard(field)
+            elif thorough or not buffer or field not in self._owner.unchanged:
+                found = _digest(it.arrays, it.rows) if it.whole else self._checksum(it.arrays, it.rows, it.generation)
+                if found != it.checksum:
+                    self._distrust(field, buffer)
+                elif buffer and not buffer.in_place and buffer.last != UNTIL_DROPPED:
+                    del self._samples[field]
+
+    def verify_stretches(self, buffers: list[Buffer] | None = None) -> None:
+        stretches, self.stretches = self.stretches, []
+        for it in stretches:
+            if buffers and it.buffer not in buffers:
+                self.stretches.append(it)
+            elif it.buffer.generation == it.generation and digest(it.cells, it.owned) != it.digest:
+                self._distrust(it.field, it.buffer)
+
+    def lift_wire(self, field: str) -> None:
+        """Before an edit. Otherwise each page that it writes to would cost a fault."""
+        self._wires.forget(field)
+
+    def stop_watching(self, buffers: list[Buffer], array: Any, rows: np.ndarray | None) -> None:
+        """The solver is about to write to these rows of an array that is lent from these buffers, or with None to any.
+
+        In the first edits, and now and then afterwards, the other rows are watched until the next frame.
+        """
+        if self.stretches:
+            self.verify_stretches(buffers)
+        if not (watched := [field for field, it in self._samples.items() if it.buffer in buffers]):
+            return
+        self.verify(buffers)
+        self._edits += 1
+        audited = rows is not None and (self._edits < _AUDITED_EDITS or not self._edits % _AUDITED_EDITS)
+        for field in watched:
+            if (it := self._samples.pop(field, None)) and audited and it.arrays[0] is array and not it.whole:
+                assert rows is not None
+                others = {*memoryview(it.rows).cast("q")}.difference((rows % len(array)).tolist())
+                it.rows = np.array(sorted(others), np.int64).tobytes()
+                it.checksum = self._checksum(it.arrays, it.rows, it.generation)
+                self._samples[field] = it
+
+    def sweep_copies(self) -> Iterator[int]:
+        """A lap for a `Sweep`, to be advanced before `update`. Anything may change while it is suspended."""
+        for field, (copy, starts) in list(self._copies.items()):
+            for first, end in _groups(copy, starts):
+                yield from takewhile(bool, map(partial(self._compare_copy, field, first, end), count()))
+
+    def sweep_named(self) -> Iterator[int]:
+        """The same, to be advanced after `update`."""
+        for field in self._fields:
+            yield from takewhile(bool, map(partial(self._note_stretch, field), count()))
+
+    def close(self) -> None:
+        self._fields, self._copies, self.stretches, self._wires = (), {}, [], Tripwires()
+        self.share.fields.clear()  # a sweep may be suspended in any of them
+        while self._held:
+            self._pool.drop(self._held.popitem()[1])
+        for field in self._owner.stored:
+            for verb in ("reads", "writes", "bounds"):
+                self._report(f"{self._owner.key} {verb} {field}", "")
+
+    def _fetch(self, arrays: dict[str, Any]) -> bool:
+        """Bring each `Remote` to the host, if the frame may. So is a static one, since it can't be audited."""
+        remote = {field: it for field, it in arrays.items() if isinstance(it, Remote)}
+        self._was_read = True
+        if not self._owner.may_fetch(sum([it.nbytes for it in remote.values() if it.whole is None])):
+            return False
+        self.distrusted.update(remote)
+        arrays.update({field: it.fetch() for field, it in remote.items()})
+        return True
+
+    def _note_unreadable(self, arrays: dict[str, Any]) -> None:
+        """Move the errors from `arrays` into `share`, and report those that have come or gone."""
+        owner = self._owner
+        errors = {field: it for field, it in arrays.items() if type(it) is UsageError}
+        if errors and not (self._frames or self._was_read):
+            raise next(iter(errors.values()))
+        for field in self._unreadable - errors.keys():
+            self._report(f"{owner.key} reads {field}", "")
+        for field, error in errors.items():
+            del arrays[field]
+            owner.unchanged.discard(field)
+            self.share.fields[field] = str(error)
+            self._report(f"{owner.key} reads {field}", str(error))
+        self._unreadable = set(errors)
+
+    def _may_change(self, buffer: Buffer) -> bool:
+        return buffer.in_place or (not buffer.first and self._owner.is_unfinished)
+
+    def _name(self, field: str, array: np.ndarray, buffer: Buffer, serial: int) -> Ref:
+        if array is not buffer.lent:
+            form = encode_form(
+                buffer.slot, buffer.committed, buffer.offset_of(array), array.dtype, array.shape, array.strides
+            )
+        elif buffer.form_shape == array.shape:
+            form = buffer.form
+        else:
+            form = encode_form(buffer.slot, buffer.committed, 0, array.dtype, array.shape, array.strides)
+            buffer.form, buffer.form_shape = form, array.shape
+        buffer.first = buffer.first or serial
+        if buffer.last < serial:
+            buffer.last = serial
+        if buffer.in_place:
+            self.fleeting = True
+            sample = self._sample(field, array, buffer)
+            if (times := self._named_in_place.get(field, 0)) < _PROBATION_FRAMES:
+                self._named_in_place[field] = times + 1
+                self._sample_whole(field, array, buffer)
+            return Ref(buffer.slot, buffer.generation, form, b"", None, sample)
+        if field in self._owner.static:
+            buffer.last = UNTIL_DROPPED
+            self._settle(field, array, buffer, None)
+        elif self._thorough or buffer.first != serial:  # a solver that publishes it twice may mean to write to it
+            self._sample(field, array, buffer)
+        return Ref(buffer.slot, buffer.generation, form, b"", None, None, True, self._pool.editions[buffer.slot])
+
+    def _copy(self, field: str, array: Any, serial: int) -> Ref:
+        owner, buffer, starts = self._owner, None, None
+        if not isinstance(array, np.ndarray):
+            assert isinstance(owner, Mesh)
+            patches = owner.interiors(array)
+            ends = np.cumsum([0, *[patch.size for patch in patches]])
+            buffer, copy = self._take((int(ends[-1]),), owner.dtypes[field], None, serial)
+            for patch, start in zip(patches, ends.tolist(), strict=False):
+                copy[start : start + patch.size].reshape(patch.shape)[...] = patch
+            starts = ends[:-1].tobytes()
+        elif array.nbytes > INLINE_BYTES:
+            # Keeping the order of Fortran arrays makes their copy a plain one too.
+            buffer, copy = self._take(array.shape, array.dtype, array.strides if array.flags.fnc else None, serial)
+            copying.copy(copy, array)
+        if buffer:
+            form = encode_form(buffer.slot, buffer.committed, 0, copy.dtype, copy.shape, copy.strides)
+            ref = Ref(buffer.slot, buffer.generation, form, b"", starts)
+        else:
+            ref = _inline(array)
+        if field in owner.static and field not in self.distrusted and not self._pool.is_in_place(array):
+            self._settle(field, array, None, buffer)
+            self._copies[field] = copy if buffer else np.ndarray(array.shape, array.dtype, ref.data), starts
+            if starts is None:
+                self._wires.note_copy(field, array, self._frames < _THOROUGH_FRAMES)
+        elif buffer:
+            self._pool.drop(buffer)
+        return ref
+
+    def _take(
+        self, shape: tuple[int, ...], dtype: np.dtype, strides: tuple[int, ...] | None, serial: int
+    ) -> tuple[Buffer, np.ndarray]:
+        buffer = self._pool.take(dtype.itemsize * math.prod(shape) or 1)
+        buffer.first = buffer.last = serial
+        return buffer, np.ndarray(shape, dtype, buffer.memory, 0, strides)
+
+    def _settle(self, field: str, array: Any, named: Buffer | None, copy: Buffer | None) -> None:
+        """A static field stays as it is, in a lent buffer or as a copy, until the solver says otherwise."""
+        self._hold(field, copy)
+        self._digests[field] = {}
+        (self._sample_whole if self._is_small(array) else self._sample)(field, array, named)
+        self._owner.unchanged.add(field)
+
+    def _hold(self, name: str, buffer: Buffer | None) -> None:
+        self._copies.pop(name, None)
+        self._wires.forget(name)
+        if old := self._held.pop(name, None):
+            self._pool.drop(old)
+        if buffer:
+            buffer.last, self._held[name] = UNTIL_DROPPED, buffer
+
+    def _store_table(self, serial: int) -> None:
+        owner = self._owner
+        columns = owner.columns()
+        data = b"".join(columns)  # type: ignore[arg-type]
+        buffer = self._pool.store(data)
+        buffer.first = serial
+        self._hold("", buffer)
+        self.table = Block(
+            buffer.slot, buffer.generation, len(data), tuple([(it.dtype.char, it.shape) for it in columns])
+        )
+        self.shown_table, self._fields = owner.table, tuple(owner.stored) if len(columns[0]) else ()
+        self._rows = owner.sampled_rows()
+        if not self._fields:
+            self.share.fields.clear()
+
+    def _sample(self, field: str, array: Any, buffer: Buffer | None) -> tuple[bytes, Any, int]:
+        rows, generation = self._rows, buffer.generation if buffer else 0
+        arrays = [array]
+        if not isinstance(array, np.ndarray):
+            places = memoryview(rows).cast("q").tolist()
+            arrays, rows = [array[row][None] for row in places[:: (len(places) - 1) // _SAMPLED_PATCHES + 1]], bytes(8)
+        found = self._checksum(arrays, rows, generation)
+        self._samples[field] = Sample(arrays, rows, buffer, generation, found)
+        return rows, self._ghosts, found
+
+    def _sample_whole(self, field: str, array: Any, buffer: Buffer | None) -> None:
+        if isinstance(array, np.ndarray):
+            arrays = [interior(array, self._ghosts)]
+            owned = self._owned_among(len(array), slice(None))
+        else:
+            arrays = [interior(array[row], self._ghosts, False) for row in self._owner.owned_rows().tolist()]
+            owned = b""
+        self._samples[field] = Sample(
+            arrays, owned, buffer, buffer.generation if buffer else 0, _digest(arrays, owned), True
+        )
+
+    def _is_small(self, array: Any) -> bool:
+        if isinstance(array, np.ndarray):
+            return array.nbytes < _SMALL_BYTES
+        rows = self._owner.owned_rows()
+        return len(rows) <= _SMALL_PATCHES and sum([array[row].nbytes for row in rows.tolist()]) < _SMALL_BYTES
+
+    def _checksum(self, arrays: list[np.ndarray], rows: bytes, seed: int) -> int:
+        if len(arrays) == 1:
+            return checksum(arrays[0], rows, self._ghosts, seed)
+        return sum([checksum(it, rows, self._ghosts, seed + at) for at, it in enumerate(arrays)])
+
+    def _compare_copy(self, field: str, first: int, end: int, number: int) -> int:
+        """Of these patches of a list, or of a stack. Returns its cost, or 0 if there is no such stretch."""
+        owner = self._owner
+        try:
+            array = owner.array(field)
+        except UsageError:  # Clients get this error.
+            return 0
+        if field not in self._copies or field not in owner.unchanged:
+            return 0
+        copy, starts = self._copies[field]
+        if starts is not None and (8 * end > len(starts) or (number and end > first + 1)):
+            return 0
+        with suppress(IndexError, ValueError):  # the solver has changed a list of patches, which is a write too
+            if starts is None:
+                array, copy = interior(array, self._ghosts), interior(copy, self._ghosts)
+            else:
+                patches = [interior(array[row], self._ghosts, False) for row in owner.owned_rows()[first:end].tolist()]
+                array = patches[0] if len(patches) == 1 else np.concatenate(patches, axis=None)
+                copy = copy[memoryview(starts).cast("q")[first] :][: array.size].reshape(array.shape)
+            if not (index := stretch(array, number, _COMPARED_BYTES) if end == first + 1 else (slice(None),)):
+                return 0
+            cells, owned = array[index], b""
+            if starts is None:
+                owned = self._owned_among(len(array), index[0])
+            if same_cells(cells, copy[index], owned):
+                return max(cells.nbytes, CALL_BYTES, _PATCH_BYTES * (end - first))
+        self._distrust(field, None)
+        return 0
+
+    def _note_stretch(self, field: str, number: int) -> int:
+        """Returns its cost, or 0 if there is no such stretch."""
+        ref = self.share.fields.get(field)
+        if not isinstance(ref, Ref) or not (ref.lent or ref.sample):
+            return 0
+        array = self._owner.array(field)
+        buffer, array = self._pool.find(array), interior(array, self._ghosts)
+        if not buffer or not (index := stretch(array, number)):
+            return 0
+        cells, owned = array[index], self._owned_among(len(array), index[0])
+        found = digest(cells, owned)
+        if field in self._owner.unchanged:  # it must also be as it was on earlier laps
+            found = self._digests[field].setdefault(number, found)
+        self.stretches.append(Stretch(field, cells, owned, buffer, buffer.generation, found))
+        return STRETCH_BYTES
+
+    def _owned_among(self, rows: int, some: slice) -> bytes:
+        """The solver is free to write to the other rows."""
+        return self._owner.owned_flags(rows)[some].tobytes()
+
+    def _distrust(self, field: str, buffer: Buffer | None) -> None:
+        owner = self._owner
+        edit = f"{owner.spec.name}.edit({field!r})"
+        if buffer and buffer.in_place:
+            cause = "was written to with no call of steering.writing before"
+        elif buffer:
+            cause = f"was written to after it was published, instead of a new array from steering.empty or {edit}"
+        else:
+            cause = f"is static, and was written to with no call of {edit} before"
+        self.distrusted.add(field)
+        owner.unchanged.discard(field)
+        self._samples.pop(field, None)
+        self._hold(field, None)
+        if buffer:
+            self._pool.withdraw(buffer)
+        problem = owner.misfit(field, f"{cause}, so replies may have been wrong; it is now copied into every kept step")
+        self._report(f"{owner.key} writes {field}", str(problem))
+
+    def _bytes(self, field: str, side: int) -> bytes | str | None:
+        assert isinstance(self._owner, Mesh)
+        try:
+            bounds = self._owner.audited_bounds(field, side)
+        except UsageError as error:
+            return str(error)
+        return None if bounds is None else bounds.tobytes()
+
+
+def _inline(array: np.ndarray) -> Ref:
+    return Ref(INLINE, 0, encode_form(INLINE, 0, 0, array.dtype, array.shape, None), _to_bytes(array))
+
+
+def _digest(arrays: list[np.ndarray], owned: bytes) -> int:
+    return hash(tuple([digest(it, owned) for it in arrays]))
+
+
+def _groups(copy: np.ndarray, starts: bytes | None) -> Iterator[tuple[int, int]]:
+    """Runs of a list's patches that lie within one stretch of its copy, and each other patch alone."""
+    if starts is None:
+        return iter([(0, 1)])
+    edges = np.append(np.frombuffer(starts, np.int64), copy.size) * copy.itemsize // STRETCH_BYTES
+    crossing = np.flatnonzero(np.diff(edges))
+    return pairwise(np.unique([0, *crossing, *crossing + 1, len(edges) - 1]).tolist())
