@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 
 import livesteer
-from tests.found.deployment_support import deployment
+from tests.support.deployment import deployment
 
 RATE, SECONDS, CLIENTS = 4.0, 150.0, 24
 

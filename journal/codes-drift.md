@@ -6,7 +6,7 @@ A code with no reduction lets a rank run ahead of its neighbours, which hides th
 collective takes some of that back. The library's own ballot was a non-blocking reduction, finished a fixed 4 steps after
 it started. I expected that to be free for ranks "a few steps apart". It was not.
 
-`tests/examples/simulations/drifting.py` has ranks in a chain. Each may be `lag` steps ahead of its neighbours, and spins
+`tests/solvers/drifting.py` has ranks in a chain. Each may be `lag` steps ahead of its neighbours, and spins
 for a random time each step (gamma, mean 10 ms, deviation 80% of that). The times are the same with and without
 steering, so a pair of runs differs by the library's CPU time and the waits that it causes, but not by cache effects. One
 client sends 50 requests a second, 5 of them commands. Each rank publishes two copied fields of 256 x 256 cells.

@@ -484,7 +484,7 @@ Every trial had two stations, one rank a node, steps under 0.1 s and small answe
 | `portions` | 96 large windows a second, at 0.3 s steps in the boundary lane | 27 messages were cut in one storm. Cutting them one batch late gave 461 violations |
 
 One `rush` trial had two log members rejoin by a snapshot. An agent that reads its timers and then does nothing was planted too. Only one of the harness's
-settings caught it, since queries and declarations also wake an agent; `tests/core/test_late_bell.py` fails on it at once.
+settings caught it, since queries and declarations also wake an agent; `tests/frames/test_late_bell.py` fails on it at once.
 
 ### What it found
 

@@ -10,17 +10,17 @@ Its verdicts are model-labelled, by a model that wrote none of the changes in th
 | `simulator/test_programs.py` | The batch ends once it has reached every rare branch. That took 182 seeds, and came to take 16. This was the whole of its fall from 368 s to 28 | 200 seeds, in 12 parts. Seeds 16 to 199 showed no fault |
 | `simulator/test_tracks.py`, random faults | The budget's thinning was patched out | It is on, and the oracle follows each step that was left out through resumes. A second case leaves out 30% of steps. With those steps not counted as missed, only that case fails |
 | `races/test_boundary_lane.py`, the dear query | The network's delay was set to 0 after a failure | The delay is back; see below |
-| `core/test_audits.py` | The rate was averaged over 80 s, not 40 | 40 s |
+| `rank/objects/test_audits.py` | The rate was averaged over 80 s, not 40 | 40 s |
 
 ## As strict
 
 | Test | Why |
 |---|---|
 | Generated programs, replies from a pause | An early index is accepted only if the ranks stood at that very step and index. A pause's frame with its index raised by one is caught in 11 s |
-| `core/test_board.py`, an agent that dies while staging | Publishing a batch before its copy is caught |
+| `frames/test_board.py`, an agent that dies while staging | Publishing a batch before its copy is caught |
 | `simulator/seams.py` | Only `rank/pauses.py` may sleep in the loop |
 | `simulator/test_budget.py` | No limit has changed. Its baseline now follows the last rank. It runs with the courier off, so it says nothing of the courier's charges |
-| `budget/test_{sensor,controller}.py`, `core/test_slack.py` | Exact values, for new rules. The sensor has gained a random test that it never reads low |
+| `budget/test_{sensor,controller}.py`, `agent/test_slack.py` | Exact values, for new rules. The sensor has gained a random test that it never reads low |
 | `faults/keeping.py` | It excuses the soak's own orders by index, and one firing of each alarm |
 | `log/members.py` | The same 2 s, by a call that cannot swallow its caller's deadline |
 | `faults/`, `launch/test_losses.py`, `log/test_old_names.py`, `races/test_freshness.py` | Stricter, or the same through a new interface |

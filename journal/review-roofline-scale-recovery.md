@@ -1,7 +1,7 @@
 # Seventh review: fault tests changed for the roofline, scale and recovery
 
 The verdicts are model-labelled. The model that gave them wrote none of the code or of the changes, except [the restorations](#eased-and-then-restored).
-It read every modification and deletion in `faults/`, `tests/{faults,simulator,races,overload,system,hosts,log,station}` and `tests/core/test_charges.py`
+It read every modification and deletion in `faults/`, `tests/{faults,simulator,races,overload,system,hosts,log,station}` and `tests/budget/test_charges.py`
 from e3409c0e up to b84702c4, the later commit "Let marks speak for an absent member only on the operator's word", and [three earlier commits](#three-earlier-commits). That includes later edits to files that were new in that span, which one diff of the whole span hides.
 The first versions of new files were not reviewed. Where a limit or a workload had moved, it put the old one back and ran the test, unless a row says otherwise.
 
@@ -42,10 +42,10 @@ Another model, which also changed the product, has since done this:
 | `races/test_stock_writes.py` | `_open` stood for `under_way`, but leaves out fates that are in a ballot | fbb502b9 |
 | `races/test_one_step.py` | It froze `station1` in place of `station0`, since node 1 has changed cells | fbb502b9 runs both. The old region can't be expected of the new cells |
 | `simulator/test_budget.py` | All four planted faults also switched off the ranks' hold | fbb502b9. Its author found that "nothing is charged" depends on where batches fall, so a change of timing may make it report `fairness` again |
-| `core/test_charges.py` | The test of every second step was deleted, and its 5% with it | fbb502b9 keeps the workload and the 5%. The old share of frames fails, as designed: 3% of steps have one |
+| `budget/test_charges.py` | The test of every second step was deleted, and its 5% with it | fbb502b9 keeps the workload and the 5%. The old share of frames fails, as designed: 3% of steps have one |
 | `simulator/test_slow_parts.py` | The two bounds above had gone for all cases | fbb502b9, for the boundary lane and for equally distant clients |
 | `races/test_replacing.py` | A pause of 0.1 s before a role starts from an old folder | bc8da924. The pause hid a fault of the simulator, which gave the successor the old copy too |
-| `station/test_convoy.py` | Deleted, though the convoy had only moved. `test_messages.py` has no late gateway and no batch of another attempt | 1b4e7646, on the new interface. Batches are now a step apart, and the wait is 5 ms for 10 |
+| `tree/test_convoy.py` | Deleted, though the convoy had only moved. `test_messages.py` has no late gateway and no batch of another attempt | 1b4e7646, on the new interface. Batches are now a step apart, and the wait is 5 ms for 10 |
 | `simulator/program_trial.py` | 66 of 200 seeds vouch for their writes, in place of their old workload | de62af54 runs the 7 up to seed 15 both ways. The next 17 passed once in their old form |
 | `log/test_member_pairs.py` | Eleven cases ran only with a folder that takes no cards | de62af54 runs them with the shared folder too |
 | `faults/slurm.py` | It waited 180 s, not 120 | 55d3c991. A requeue took 91 s. Its fourth node and short credentials came with that new case, and stay |
@@ -67,7 +67,7 @@ The first run of `faults/slurm.py` failed, for a real bug that no limit would ha
 | `simulator/test_budget.py`: "the rate never falls" | Planted in `_rate_that_fits` | The old plant no longer breaks the budget. The load and the expected violation are the same |
 | `simulator/cores.py` | Upkeep is spent after `Voter.count`, and standing questions cost time | The same cost, once for each ballot. The new options default to the old workload |
 | `log/test_member_disks.py`, `test_member_pairs.py`, `races/test_fences.py`, `test_resumes.py` | Expected failures must now pass | Stricter. But the two of the log pass only by a rule that [can lose an acked command](bugs/bug-620-marks-that-lack-an-ack.md), and is now off by default |
-| `overload/model.py`, `simulator/{reference,seams,users,world}.py`, `hosts/test_hosts.py`, `system/fake_scontrol.py`, `faults/site.py`, the set-up of `races/test_waking.py` | They follow new names and features | No limit or check moved |
+| `overload/model.py`, `simulator/{reference,seams,users,world}.py`, `system/hosts/test_hosts.py`, `system/fake_scontrol.py`, `faults/site.py`, the set-up of `races/test_waking.py` | They follow new names and features | No limit or check moved |
 | `faults/week.py` | More troubles, the same clients through all jobs, and twice the calm as a job starts | Stricter on the whole. Read, not run |
 
 The other changes only add cases.

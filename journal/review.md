@@ -41,7 +41,7 @@ etcd's rules for learners and forced restarts were not checked.
 
 ## Fuzzing
 
-`tests/fuzz` builds requests from the run's own catalogue, with edge values in each parameter, and damages sound ones.
+`tests/front/fuzz` builds requests from the run's own catalogue, with edge values in each parameter, and damages sound ones.
 It takes 10 s. With `FUZZ_EXAMPLES=2000` (1,500 for commands), about 29,000 requests went over the native link, HTTP,
 WebSocket and the bulk protocol. No process ended, no traceback was printed, no error came from an unforeseen exception,
 and only acked commands reached the log. Another 41 were written by hand: 3 MB names, 100,000 nested lists, unhashable

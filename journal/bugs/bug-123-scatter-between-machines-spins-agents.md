@@ -11,7 +11,7 @@ with none the loop never advanced. No test had TLS between enough nodes for one 
 
 **Fix.** Blocks are read with `pread`, which has no position. Nothing else used `sendfile`.
 
-**Tests.** `tests/bulk/test_blob_file.py` serves two children in turn. `tests/hosts/` runs a gateway, two stations and six
+**Tests.** `tests/bulk/test_blob_file.py` serves two children in turn. `tests/system/hosts/` runs a gateway, two stations and six
 agents on seven hosts in network namespaces, with scatters, gathers and cut links. The script passes.
 
 **Cost.** On one machine a relayed array is now copied once more. Between machines it always was.

@@ -11,6 +11,6 @@ step, so a second job could take its run. A crashed one that had been process 1 
 also serves to see a stopped rank, to survey its cores, and for `livesteer ps`. `flock` and open-file locks would not do: a forked
 child keeps them alive, and they name no process. An agent that can't see the rank's namespace can't tell stopped from working.
 
-**Test.** `tests/core/test_life.py`, beside the agent and in a namespace, with a forked child that outlives the rank. The three scripts pass.
+**Test.** `tests/agent/test_life.py`, beside the agent and in a namespace, with a forked child that outlives the rank. The three scripts pass.
 
 **Cost.** The layout of shared memory changed, so ranks and agents must be of one release.

@@ -11,4 +11,4 @@ agent's link. That task is held and never awaited, so asyncio never reported it.
 `signal`, `select`, `resource`, `time`, `errno` and `ssl`, it was the only one that conda-forge's Python 3.12 lacked. Tasks that a
 role can't do without run under `keep_running`, which logs an error and starts them again. The agent's timers are set again whatever their work raises.
 
-**Tests.** The last two of `tests/core/test_secure.py`, and `tests/races/test_loops.py`. The script passes. On conda-forge's own Python 3.12.15, so do that script and the scatters between hosts of `tests/hosts/`. The fix costs nothing.
+**Tests.** The last two of `tests/wire/test_secure.py`, and `tests/races/test_loops.py`. The script passes. On conda-forge's own Python 3.12.15, so do that script and the scatters between hosts of `tests/system/hosts/`. The fix costs nothing.

@@ -11,5 +11,5 @@ repeat it. In the thread that fetches a scatter's array it would have blocked al
 the agent has given ranks their places they all write, and one that dies halfway would leave it odd for good. The fetching thread now
 outlives any error. Receipts were written in the same way, so a row's number is now written last, and a reader reads until two copies agree.
 
-**Tests.** `test_the_ranks_state_is_never_read_half_written` in `tests/core/test_board.py` reproduces it at once, with a process
+**Tests.** `test_the_ranks_state_is_never_read_half_written` in `tests/frames/test_board.py` reproduces it at once, with a process
 that writes flat out. `tests/bulk/test_fetcher.py` raises the error in the fetching thread. The cost is a checksum of 144 bytes at each read and write.

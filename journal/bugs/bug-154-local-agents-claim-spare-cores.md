@@ -10,6 +10,6 @@ Found by a model, testing the budget. With `--ranks 2 --nodes 2` on two cores, t
 **Fix.** It also counts the live ranks in the run's other node folders on its machine. A core that ranks may use is spare only if
 there is one for each agent. Where more agents than cores share them, each is charged that much more.
 
-**Test.** `tests/core/test_cores.py`. The tester's case added 3.7 ± 1.7% outside the solver's own work, and status said 3.7%.
+**Test.** `tests/agent/test_cores.py`. The tester's case added 3.7 ± 1.7% outside the solver's own work, and status said 3.7%.
 
 **Cost.** Such runs serve fewer queries. Other runs and programs on the machine are still not seen.

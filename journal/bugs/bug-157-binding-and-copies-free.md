@@ -29,7 +29,7 @@ Most of the first has since gone: objects tell the boundary when they have chang
 so the tests of the core and the C interface were run once with a check that no unvisited object had anything pending. [200 objects that merely exist](bug-164-short-steps-exceed-when-idle.md) now cost under 2% of such a step, where they cost over 4.
 The case with replacements was not measured again, and its other parts would still be over 5%. Lending and releasing arrays are [now charged too](bug-426-standard-load-adds-over-five-percent.md).
 
-While a schedule for a field waits, `looking` stays true, which is [bug 265](bug-265-distant-schedule-keeps-looking.md). The solver's own binding is an expected failure in `tests/races/test_beyond_the_budget.py`, and `tests/core/test_upkeep.py` counts the calls that were taken out.
+While a schedule for a field waits, `looking` stays true, which is [bug 265](bug-265-distant-schedule-keeps-looking.md). The solver's own binding is an expected failure in `tests/races/test_beyond_the_budget.py`, and `tests/budget/test_upkeep.py` counts the calls that were taken out.
 
 The testers' figures above are from when binding also counted towards the choice of lane, which it [no longer does](bug-281-tuned-case-loses-its-frames.md).
 

@@ -20,7 +20,7 @@ budget. It is charged as upkeep.
 | With no `start_minimum`, before and after | 19 | 5.1 to 7.1 |
 
 With a quarter of that threshold, noise on busy cores still lengthened the ballots, and the tester's command took 18 s. In the one run since, it took 0.3 s.
-The quarter still decides whether commands are spaced out: raising it there too let waits take 1.7% of the time, and `tests/core/test_quiet.py` failed.
+The quarter still decides whether commands are spaced out: raising it there too let waits take 1.7% of the time, and `tests/rank/boundary/test_quiet.py` failed.
 A ballot that is under way when steps grow longer still takes all its steps.
 
 **Test.** `tests/races/test_drift.py`. The table is from `python -m experiments.speed.confirm_drift`.

@@ -9,5 +9,5 @@ of format 1. A replay counts them as it reads. A gateway finds the last such rec
 
 If 8e7a9b2 resumed such a run from before the write, it has already applied the other rule, and the log doesn't record that. A replay gives the first attempt's result.
 
-The finder's test passes. `tests/found/test_ghost_rules.py` also repeats the log through a gateway, and fails on the old code. Each attempt that repeats
+The finder's test passes. `tests/upgrades/test_ghost_rules.py` also repeats the log through a gateway, and fails on the old code. Each attempt that repeats
 entries reads one more record, or a few for such a log.

@@ -11,6 +11,6 @@ whose saved error is one of the library's refusals meets the checks again. What 
 refuses any command.
 
 Both resuming tests in `tests/found/test_search_for_swaps.py` failed before, and passed with this fix alone, while the false alarms
-were still there. `test_no_doubt_about_a_binding_holds_back_a_command_that_has_run_before` in `tests/core/test_own_memory.py`
+were still there. `test_no_doubt_about_a_binding_holds_back_a_command_that_has_run_before` in `tests/rank/bindings/test_own_memory.py`
 plants a doubt, so it outlasts them. By hand, a log that the release wrote, with six commands of which the release had lost five to its bindings, replayed
 to the same state. A field that such a command leaves on an array that the solver lacks refuses queries. It costs one pass over the objects for each repeated command.

@@ -10,5 +10,5 @@ renewed before `close`, all the object's fields are refused. A solver that binds
 that looks and has none, or at a regrid that nobody looks at.
 
 `test_points_that_were_not_bound_before_close_are_not_shown_as_the_last_step` in `tests/found/test_last_step_and_rhythms.py` failed before.
-`tests/core/test_last_step.py` adds points whose field is a function. **Cost:** a solver that asks `looking`, has regridded at every boundary
+`tests/rank/publishing/test_last_step.py` adds points whose field is a function. **Cost:** a solver that asks `looking`, has regridded at every boundary
 that looked, and never since, is refused at its last step unless it binds before `close`.

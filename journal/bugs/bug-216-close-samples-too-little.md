@@ -9,7 +9,7 @@ step, and fields that change go first. So a solver with steps of a few milliseco
 `tests/found/test_last_step_and_rhythms.py` shows that.
 
 **A small flood,** of nine cells in a million, was still missed. One cell that steps change is enough to show a further step, so a rank whose samples are all at rest now searches for one. It digests its fields in stretches at two boundaries, copies the
-first stretch that differs, and at a third picks the cell that changed most. The case `small-flood` now passes, as does `test_a_further_step_is_noticed_though_it_changes_one_cell_in_a_million` in `tests/core/test_last_step.py`.
+first stretch that differs, and at a third picks the cell that changed most. The case `small-flood` now passes, as does `test_a_further_step_is_noticed_though_it_changes_one_cell_in_a_million` in `tests/rank/publishing/test_last_step.py`.
 The first search is at the fourth boundary. Later ones come as the boundaries double, while they take under 0.2% of the time.
 
 **What is left** is as for [bug 51](bug-51-close-labels-later-state.md): a change that is no step, or a flood that began since the last search. With steps under a millisecond there is no search, and only one field of one object is

@@ -9,6 +9,6 @@ that command and all later ones waited for good, and status showed nothing.
 
 **Fix.** At each tick while an array is wanted, the agent looks whether its file still has a name, and fetches it again if not. That covers a half-fetched file too, whose renaming would have failed for ever.
 
-**Test.** The first of `tests/found/test_emptied_shared_memory.py` failed before and passes now.
+**Test.** The first of `tests/frames/test_emptied_shared_memory.py` failed before and passes now.
 
 **Cost.** One `fstat` for each awaited array every 0.1 s.

@@ -12,7 +12,7 @@ timed schedule as `apply` would. If the solver was found to have moved on, the o
 `close()`. See [closing-is-recorded](../closing-is-recorded.md).
 
 **Test.** `test_a_replay_decides_what_closing_applied_as_closing_did`, in `tests/races/test_resumes.py`, and
-`test_a_replay_leaves_to_closing_what_closing_applied_to_a_solver_that_had_moved_on`, in `tests/examples/test_endings.py`. It failed before
+`test_a_replay_leaves_to_closing_what_closing_applied_to_a_solver_that_had_moved_on`, in `tests/rank/log/test_endings.py`. It failed before
 the fix and passes with it, and so does the finder's script on real processes.
 
 A solver that moves on unnoticed, or resumes after doing so, can't be replayed rightly. The manual asks for a boundary straight before

@@ -10,7 +10,7 @@ with no gateway up, and one command applied in both.
 **Fix.** `cluster.json` names the inode of the folder that it was written in. Only that folder may start attempt 1 unasked. A copy asks the
 log, which numbers from 2, and which refuses it while another job runs.
 
-**Test.** `test_a_first_start_from_a_copy_of_the_folder_is_numbered_by_the_log`, in `tests/examples/test_endings.py`. It failed before the
+**Test.** `test_a_first_start_from_a_copy_of_the_folder_is_numbered_by_the_log`, in `tests/rank/log/test_endings.py`. It failed before the
 fix and passes with it, and so does the finder's script on real processes.
 
 **Not done.** Letting a copy register as attempt 1 leaves the original free to take that number while the gateway is down. Letting only a

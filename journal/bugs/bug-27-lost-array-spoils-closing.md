@@ -9,5 +9,5 @@ Found by a model, testing commands. The gateway answered all along.
 **Fix.** Arrays share closing's 8 s, less 1.5 s for saving outcomes. The commands before a lost one apply, and so does that one if the nodes
 hold it. A download that keeps getting data isn't cut off.
 
-**Test.** `test_a_lost_array_costs_closing_only_the_commands_from_it_on`, in `tests/examples/test_endings.py`. It failed before the fix and
+**Test.** `test_a_lost_array_costs_closing_only_the_commands_from_it_on`, in `tests/rank/log/test_endings.py`. It failed before the fix and
 passes with it, and so does the finder's script on real processes.

@@ -25,6 +25,6 @@ In a third run the ranks still answered for part of the time. The added time was
 **Failed attempts.** We first blamed binding, which had begun to count towards the choice of lane; leaving it out was not enough. The mirror's first version copied
 runs of rows in a Python loop, which took 230 µs for 120 rows. One call with streaming stores takes 130.
 
-**Tests.** `tests/core/test_edit_cost.py`, whose first test fails with no mirror.
+**Tests.** `tests/rank/publishing/test_edit_cost.py`, whose first test fails with no mirror.
 
 **Cost.** A third buffer for such a field. A mirror copies each row twice where the release's spare did once. Fields under 2 MiB keep the whole copy, and two buffers.

@@ -8,5 +8,5 @@ Found by a model, using the product in the field. The job ended with status 0, a
 
 **Fix.** `SystemExit` with a code of 0 or None closes.
 
-**Test.** `test_leaving_the_with_block_by_a_good_exit_closes_the_run`, in `tests/examples/test_endings.py`. It failed before the fix and
+**Test.** `test_leaving_the_with_block_by_a_good_exit_closes_the_run`, in `tests/rank/log/test_endings.py`. It failed before the fix and
 passes with it, and so does the finder's script on real processes.

@@ -19,6 +19,6 @@ Their MPI layers now give a function that posts a send or a receive, and share m
 **What stays.** A solver's own communicator that offers `Iallreduce` and says that it `overlaps` can still hang if steps suddenly lengthen. The manual now rules that out, but 8e7a9b2's did not plainly do so.
 The case `quickening-reductions` stands in for it, and is expected to fail.
 
-**Test.** `tests/examples/test_clocks_apart.py`, and the last of `tests/embed/test_apart.py`, which hung before.
+**Test.** `tests/rank/collectives/test_clocks_apart.py`, and the last of `tests/embed/test_apart.py`, which hung before.
 
 **Cost.** While such a schedule waits, a rank makes two MPI calls a step for each doubling of the ranks, where it made one. Ranks that drift meet once in 1,024 steps, or about ten times for each action if their clocks differ.

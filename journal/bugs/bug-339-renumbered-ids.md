@@ -9,4 +9,4 @@ The project's records admitted it, and a model showed it. The solver sorted its 
 The library is given ids, positions and fields. A solver whose points keep their ids, but move and exchange values, gives it the very same numbers, and is right. Any check would be a limit on how far points may move in a step, which would
 refuse Monte Carlo moves and periodic edges, and would still miss points that are renumbered among neighbours. Such a solver must declare `ids=False`, and requests by id are then refused.
 
-`test_a_command_by_id_stays_with_its_point_when_the_ids_are_wrongly_said_to_last` in `tests/found/test_solvers_own_word.py` is marked as expected to fail.
+`test_a_command_by_id_stays_with_its_point_when_the_ids_are_wrongly_said_to_last` in `tests/rank/bindings/test_solvers_own_word.py` is marked as expected to fail.

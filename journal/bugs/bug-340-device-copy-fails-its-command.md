@@ -9,4 +9,4 @@ With a function that returns a fresh copy, the handler's array was not the one t
 If the solver keeps its host copy in a variable, all that the library can see is as in [bug 213](bug-213-handlers-array-replaces-function.md). The values are now [copied into that copy](../handlers-arrays.md), which is right for both.
 A read-only copy is still refused, as for a stock write, unless the field has `writable=False`.
 
-`test_a_handler_may_change_a_device_and_bind_a_new_copy` in `tests/found/test_solvers_own_word.py` failed for the function and for the variable, and passes.
+`test_a_handler_may_change_a_device_and_bind_a_new_copy` in `tests/rank/bindings/test_solvers_own_word.py` failed for the function and for the variable, and passes.

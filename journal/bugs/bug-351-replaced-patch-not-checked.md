@@ -8,4 +8,4 @@ A model suspected it from reading, and a test showed it in both lanes. A masked 
 
 **Fix.** They are checked whenever the list is used. Queries and commands get the error that binding would have raised, until the patch is replaced.
 
-**Test.** `tests/core/test_changed_lists.py`, whose eight cases failed before. **Cost:** two passes over the list each time it is shown or read.
+**Test.** `tests/rank/bindings/test_changed_lists.py`, whose eight cases failed before. **Cost:** two passes over the list each time it is shown or read.

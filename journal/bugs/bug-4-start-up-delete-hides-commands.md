@@ -11,7 +11,7 @@ object. That can't tell every start-up from a first step's work, so there is a s
 whichever object has its name then. If there is none, `apply` raises `UsageError`.
 
 **Test.** `test_a_solver_that_deletes_as_it_starts_up_gets_its_commands_again`, in `tests/races/test_resumes.py`, and
-`test_a_resume_that_lacks_the_object_of_an_applied_command_is_told_so`, in `tests/examples/test_endings.py`. It failed before the fix and
+`test_a_resume_that_lacks_the_object_of_an_applied_command_is_told_so`, in `tests/rank/log/test_endings.py`. It failed before the fix and
 passes with it, and so does the finder's script on real processes.
 
 **A wrong guess.** At first every saved command went by name. Writing the fault trials' model showed that one which has moved could then

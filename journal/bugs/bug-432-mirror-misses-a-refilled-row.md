@@ -8,4 +8,4 @@ Two models noticed it while reading, and a third showed it in one process. Repli
 
 **Fix.** The copy follows every layout as it is set. That costs a pass over the rows at each regrid, for fields that have such a copy.
 
-**Test.** `test_a_row_that_was_freed_and_filled_between_two_frames_is_shown` in `tests/core/test_edit_cost.py`, which failed before.
+**Test.** `test_a_row_that_was_freed_and_filled_between_two_frames_is_shown` in `tests/rank/publishing/test_edit_cost.py`, which failed before.

@@ -9,5 +9,5 @@ argument, as in `depth[depth < 1e-3] = 1e-3`, changed the solver's array when th
 other paths to a derived function: the mesh kernels fill a new buffer for each input, and `take` and stacks index with arrays, so
 all had copies already.
 
-`test_a_derived_function_that_works_in_its_argument_gets_a_copy` in `tests/core/test_own_memory.py` failed before and passes now,
+`test_a_derived_function_that_works_in_its_argument_gets_a_copy` in `tests/rank/bindings/test_own_memory.py` failed before and passes now,
 as does the tester's script. It costs one copy of each input for a reduction over a derived field of points.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
+[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/rank/bindings/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, trying to break the day's fixes in the ranks.
 

@@ -10,5 +10,5 @@ edit copies everything](../memory-edits-keep-the-array.md), which is the cost. T
 second case.
 
 `test_an_edit_of_some_rows_keeps_what_the_solver_has_written_to_others` and
-`test_a_command_keeps_the_ghost_rows_that_the_solver_has_filled` in `tests/core/test_own_memory.py` fail on the old code, and both
+`test_a_command_keeps_the_ghost_rows_that_the_solver_has_filled` in `tests/rank/bindings/test_own_memory.py` fail on the old code, and both
 scripts pass. Our first drafts of those tests passed there too, because they edited too often for a spare to be reused.

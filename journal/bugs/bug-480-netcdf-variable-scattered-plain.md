@@ -10,7 +10,7 @@ Its coordinates, their units and its grid mapping were ignored too.
 **Fix.** `scatters.as_labelled` makes it a DataArray, with the coordinates and grid mapping of its group and those above. Letting xarray open the caller's own dataset was not chosen,
 since xarray turns off masking and unpacking on the variables that it reads.
 
-**Tests.** `tests/found/test_netcdf_variables.py`. Both failed before. Saved gathers and windows of 2-D and 3-D meshes, and of points, were also scattered back unchanged.
+**Tests.** `tests/client/test_netcdf_variables.py`. Both failed before. Saved gathers and windows of 2-D and 3-D meshes, and of points, were also scattered back unchanged.
 
 **Cost.** Such a variable needs the extra `xarray`, and is refused wherever the same DataArray is. `variable[:]` is stretched as before.
 

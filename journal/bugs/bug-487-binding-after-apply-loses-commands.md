@@ -2,7 +2,7 @@
 
 State: fixed
 
-[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
+[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/rank/bindings/test_binding.py` holds the case. What follows is from before that.
 
 A model suspected it from reading, and another showed it on one rank, for a solver that swaps two arrays and for one that makes new ones. The manual says to bind before `apply`.
 

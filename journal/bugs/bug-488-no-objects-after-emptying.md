@@ -8,4 +8,4 @@ Found by a model, checking clients' records under faults. It lasted until the ra
 
 **Fix.** It does so whenever it has read no list.
 
-**Test.** `test_objects_are_listed_though_shared_memory_was_emptied_just_before_the_first_step` in `tests/found/test_emptied_shared_memory.py`, which failed before.
+**Test.** `test_objects_are_listed_though_shared_memory_was_emptied_just_before_the_first_step` in `tests/frames/test_emptied_shared_memory.py`, which failed before.

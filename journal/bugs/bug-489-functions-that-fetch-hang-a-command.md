@@ -9,4 +9,4 @@ So one such function was called about 200 times and seemed to work. Two doubled 
 
 **Fix.** A fetch by a function that `follow` is calling doesn't call the functions again.
 
-**Test.** `test_a_command_calls_functions_that_read_another_field_only_a_few_times` in `tests/core/test_own_memory.py`, which failed before.
+**Test.** `test_a_command_calls_functions_that_read_another_field_only_a_few_times` in `tests/rank/bindings/test_own_memory.py`, which failed before.

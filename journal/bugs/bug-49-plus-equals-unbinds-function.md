@@ -13,5 +13,5 @@ it can't end the watch for swaps.
 have. We copied such an array into the solver's own, which was [a worse bug](bug-208-handlers-array-written-over-old.md). Now
 [the command fails](bug-213-handlers-array-replaces-function.md) if the solver won't get it.
 
-`test_adding_to_a_field_in_place_keeps_its_function` in `tests/core/test_own_memory.py` failed before and
+`test_adding_to_a_field_in_place_keeps_its_function` in `tests/rank/bindings/test_own_memory.py` failed before and
 passes now, as does the tester's script.

@@ -10,7 +10,7 @@ Found by a model, testing the clients, with data at 0.1 degrees on a mesh of 0.2
 **Fix.** The client moves an edge that all but lies on a centre or an edge of the mesh's cells to that very number, as ranks compute it. "All but" is the coordinates' rounding and 0.13% of a cell, but [at most 1%](bug-503-exact-coordinates-moved.md).
 Ranks are unchanged, so old logs replay as they ran.
 
-**Test.** `test_cuts_through_the_cells_centres_leave_no_seam` in `tests/found/test_scatters_in_tiles.py`, whose 32-bit case failed before. The finder's script passes with both sizes.
+**Test.** `test_cuts_through_the_cells_centres_leave_no_seam` in `tests/client/test_scatters_in_tiles.py`, whose 32-bit case failed before. The finder's script passes with both sizes.
 Of about 3,870 random pairs of a grid and an array, checked against exact fractions, 123 had a wrong outer column before, and none after.
 
 **Cost.** A cell whose centre is outside an array by less than that allowance counts as on its edge. Plain arrays go to the box that is given, as before.

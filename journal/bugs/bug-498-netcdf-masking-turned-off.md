@@ -8,6 +8,6 @@ Found by a model, testing the fix of [bug 480](bug-480-netcdf-variable-scattered
 
 **Fix.** With scaling off, its attributes are checked for packing. With masking off, it is read once with masking on, and the setting is put back. Comparing markers would miss those that the library has scaled.
 
-**Test.** The last in `tests/found/test_netcdf_variables.py`, which failed before. The finder's script passes.
+**Test.** The last in `tests/client/test_netcdf_variables.py`, which failed before. The finder's script passes.
 
 **Cost.** A variable with masking off is read once more. `variable[:]` has no attributes, and is taken as it is.

@@ -8,6 +8,6 @@ Found by a model, testing the fix of [bug 498](bug-498-netcdf-masking-turned-off
 
 **Fix.** The coordinates are checked too. A netCDF4 variable's attributes for packing are left out once its library has applied them.
 
-**Test.** `test_coordinates_that_are_still_packed_are_refused` in `tests/found/test_netcdf_variables.py`, which failed before.
+**Test.** `test_coordinates_that_are_still_packed_are_refused` in `tests/client/test_netcdf_variables.py`, which failed before.
 
 **Cost.** None.

@@ -14,8 +14,8 @@ frame lacks a command or was read in place, they get an error.
 Our first version always gave the error. An earlier step under its own number serves clients better, and it is all that can be
 offered when the layout has changed.
 
-`tests/examples/test_last_step.py` tries four ways of going on, on two ranks and in both lanes, and fails on the old code.
-`tests/core/test_last_step.py` adds closing commands. The tester's script passes.
+`tests/rank/publishing/test_after_the_end.py` tries four ways of going on, on two ranks and in both lanes, and fails on the old code.
+`tests/rank/publishing/test_last_step.py` adds closing commands. The tester's script passes.
 
 A rank whose samples find no such cell [searches for one](bug-216-close-samples-too-little.md), so a further step is noticed however little it changes.
 
@@ -30,4 +30,4 @@ solver that rescales a field between its last `publish` and `close()` no longer 
 
 With one small mesh and skipped ballots, `apply` and `publish` together took 11 to 14 µs, against 8 to 10 before (medians, in three pairs of runs on a busy machine).
 
-**Since format 4,** [the end is an ordinary boundary](../the-last-boundary.md). `close()` keeps no frame, and the samples are gone. `tests/examples/test_last_step.py` has the cases.
+**Since format 4,** [the end is an ordinary boundary](../the-last-boundary.md). `close()` keeps no frame, and the samples are gone. `tests/rank/publishing/test_after_the_end.py` has the cases.

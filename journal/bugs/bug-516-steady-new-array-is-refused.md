@@ -2,7 +2,7 @@
 
 State: fixed
 
-[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
+[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/rank/bindings/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, trying to break the fix of [bug 464](bug-464-stored-array-never-arrives.md), which caused it. A handler switches from a measured wind to a steady one, as the manual says, and the solver goes on updating the measured array.
 Queries and writes of that field were then refused. Release 8e7a9b2 served them.

@@ -13,5 +13,5 @@ Two models found these, one testing queries and one testing with solvers of its 
 Bindings that come with a new layout don't count towards that habit. Otherwise a correct solver that binds only after regrids
 would be refused. That left a hole, which was [bug 215](bug-215-moving-points-stale-at-close.md).
 
-The tests are in `tests/core/test_last_step.py` and `tests/examples/test_last_step.py`, and
-`test_no_write_after_closing_reaches_the_last_frame` is in `tests/core/test_own_memory.py`. All three scripts pass.
+The tests are in `tests/rank/publishing/test_last_step.py` and `tests/rank/publishing/test_after_the_end.py`, and
+`test_no_write_after_closing_reaches_the_last_frame` is in `tests/rank/bindings/test_own_memory.py`. All three scripts pass.

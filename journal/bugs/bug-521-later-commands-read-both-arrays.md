@@ -2,7 +2,7 @@
 
 State: fixed
 
-[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
+[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/rank/bindings/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, testing the fixes for handlers' arrays. A solver fetches a bed of 128 MB at every step of 20 ms, and one handler assigns `base + 1`.
 After that a write to one gauge took 41 ms, up from 1 ms. Eight a second added over 50% to step time, and the budget held none back. Release 8e7a9b2 added 3%.

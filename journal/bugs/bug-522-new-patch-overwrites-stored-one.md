@@ -2,7 +2,7 @@
 
 State: fixed
 
-[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/core/test_binding.py` holds the case. What follows is from before that.
+[A rule](../bindings-are-functions.md) has replaced the guess, and `tests/rank/bindings/test_binding.py` holds the case. What follows is from before that.
 
 Found by a model, testing the fix of [bug 464](bug-464-stored-array-never-arrives.md), which caused it. A command with no effect assigns `[base[0] + by, base[1]]`, and the solver fetches the field after `publish`.
 A second such command gives 31 in the solver and in replies, where release 8e7a9b2 gives 21.

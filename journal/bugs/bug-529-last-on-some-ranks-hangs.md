@@ -13,4 +13,4 @@ The others may instead wait for the ending rank in the solver's own halo exchang
 on its output, so the rank ends the job only on proof: after 20 s, its node's board shows that another rank went past that step. If every rank of its node passed `last`,
 it has no proof. It then logs the likely cause and the cure, and waits. Such a solver stops on some nodes only, and would hang with no steering too.
 
-**Tests.** `tests/races/test_endings.py`, and `tests/examples/test_parting.py` for the halo.
+**Tests.** `tests/races/test_endings.py`, and `tests/rank/boundary/test_parting.py` for the halo.

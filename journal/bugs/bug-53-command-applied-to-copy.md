@@ -9,7 +9,7 @@ Before a command writes through a function, the function is now called twice, wh
 not the same memory, patch by patch, the write is refused. A handler that fetches such a field gets it read-only, since reading it
 is fine.
 
-`test_no_command_is_applied_to_a_copy_that_a_function_has_made` in `tests/core/test_own_memory.py` failed before and passes now,
+`test_no_command_is_applied_to_a_copy_that_a_function_has_made` in `tests/rank/bindings/test_own_memory.py` failed before and passes now,
 as does the tester's script. It costs further calls of the function for each command.
 
 A function can also fill one buffer afresh at each call, as `np.multiply(h, 2, out=shown)` does, and two calls then agree. So until a

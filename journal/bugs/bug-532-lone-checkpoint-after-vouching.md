@@ -20,4 +20,4 @@ Meeting only while a fate is open would make the hang rare, and so let it pass t
 
 **A wrong turn.** The first fix settled fates in the last step's batch. That comes before the ranks compare `last`, so it brought bug 529 back in five of nine runs under a stream of writes.
 
-**Tests.** `tests/examples/test_parting.py` and `tests/races/test_vouched_writes.py`.
+**Tests.** `tests/rank/boundary/test_parting.py` and `tests/races/test_vouched_writes.py`.

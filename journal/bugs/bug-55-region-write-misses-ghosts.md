@@ -14,5 +14,5 @@ To keep the second affordable, the ranks pool either the ghosts' ids or the ids 
 A large region in a run with many ghosts now moves 24 bytes a ghost through every rank. I did not time that.
 Without ids, nothing tells a periodic image from a point at its position, and the manual says so.
 
-`test_ghosts_are_written_with_their_owners_however_many_and_without_ids` and `tests/found/test_ghost_rules.py` fail on the old code, and both scripts pass.
+`test_ghosts_are_written_with_their_owners_however_many_and_without_ids` and `tests/upgrades/test_ghost_rules.py` fail on the old code, and both scripts pass.
 My first test of 5,000 ghosts passed there too, because I had put them all on the domain's edge.

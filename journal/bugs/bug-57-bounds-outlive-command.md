@@ -9,7 +9,7 @@ A command ended only the bounds of its own target, but it may write the same mem
 write anything. Every command, and every `edit`, now ends the bounds of all objects. So a maximum at such a step reads every
 patch.
 
-`test_a_command_ends_the_bounds_of_every_object` in `tests/core/test_own_memory.py` failed before and passes now, as do both
+`test_a_command_ends_the_bounds_of_every_object` in `tests/rank/bindings/test_own_memory.py` failed before and passes now, as do both
 scripts.
 
 A reaction runs also on ranks where its command touched nothing, so it ends the bounds too.

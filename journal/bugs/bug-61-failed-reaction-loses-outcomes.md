@@ -12,5 +12,5 @@ Holding it could turn a crash into a hang: a reaction may fail on one rank while
 process after 60 s, with the traceback. The price is that a solver can't survive such an error if the rest of the batch takes longer than that.
 
 `test_a_failed_reaction_is_raised_on_all_ranks_and_commands_go_on`, which takes a checkpoint straight after the error, and
-`test_a_command_whose_handler_exits_has_an_outcome` fail on the old code. `tests/examples/test_mpi_endings.py` has the hang, under MPI. The script passes.
+`test_a_command_whose_handler_exits_has_an_outcome` fail on the old code. `tests/rank/log/test_mpi_endings.py` has the hang, under MPI. The script passes.
 A batch with reactions costs one more reduction.

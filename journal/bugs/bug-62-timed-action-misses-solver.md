@@ -13,7 +13,7 @@ would have made it a step late and changed old replays. But if the result of `ap
 call of `publish`, the two places are the same to the solver. The caller's bytecode shows that, so those programs keep their
 schedules. The tutorial and the examples now pass the time.
 
-`test_a_timed_write_reaches_the_solver_or_is_rejected` in `tests/core/test_last_step.py` shows it, and both scripts pass. The cost
+`test_a_timed_write_reaches_the_solver_or_is_rejected` in `tests/rank/publishing/test_last_step.py` shows it, and both scripts pass. The cost
 is that a correct solver which does anything between the two calls must now pass the time to have timed actions on its meshes and
 points.
 
@@ -24,4 +24,4 @@ the time has come, and a tracing hook would fight with debuggers. The check does
 method named `publish` passed for the library's, so both calls must now be on the same object. A function that is called within
 `publish`'s arguments is still trusted not to take the fields back.
 
-`test_only_a_loop_with_nothing_between_its_calls_is_taken_for_one` in `tests/core/test_last_step.py` tries thirteen loops, cold and warm. It passes on Python 3.11, 3.12, 3.13 and 3.14.
+`test_only_a_loop_with_nothing_between_its_calls_is_taken_for_one` in `tests/rank/publishing/test_last_step.py` tries thirteen loops, cold and warm. It passes on Python 3.11, 3.12, 3.13 and 3.14.

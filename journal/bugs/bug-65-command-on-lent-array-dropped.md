@@ -9,7 +9,7 @@ The command wrote to a copy that only the library knew. We had thought that this
 solver computes from. But the question needn't arise: [the copy now goes to the frames](../memory-edits-keep-the-array.md), and the
 solver's array gets the write. The rule to read the field again after `apply` is gone from the manual.
 
-`test_a_command_reaches_the_lent_array_that_the_solver_holds_and_no_kept_frame` in `tests/core/test_own_memory.py` failed before
+`test_a_command_reaches_the_lent_array_that_the_solver_holds_and_no_kept_frame` in `tests/rank/bindings/test_own_memory.py` failed before
 and passes now, as does the tester's script.
 
 Reading the editor showed a related mistake. A write through a list of patches didn't mark a static field that shared its memory

@@ -10,5 +10,5 @@ hooks in `native/forks.c`, from a table of lent memory that the pool keeps. A po
 arrays as private, so they need no hook. A child made by `vfork` or a raw `clone` runs no hooks, and shares all memory or none by
 its own flags.
 
-The last two tests of `tests/core/test_own_memory.py` failed before and pass now, as do both scripts. A C solver's `fork` now
+The last two tests of `tests/rank/bindings/test_own_memory.py` failed before and pass now, as do both scripts. A C solver's `fork` now
 copies its lent arrays first.

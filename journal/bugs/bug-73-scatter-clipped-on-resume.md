@@ -9,5 +9,5 @@ Found by a model, reading the project's own records, and shown by another testin
 
 **Fix.** The clipping is deleted, so a scatter is repeated as it was acked.
 
-**Test.** `test_a_logged_scatter_is_written_as_it_was_whatever_the_fields_range_is_now`, in `tests/examples/test_endings.py`. It failed
+**Test.** `test_a_logged_scatter_is_written_as_it_was_whatever_the_fields_range_is_now`, in `tests/rank/log/test_endings.py`. It failed
 before the fix and passes with it, and so does the finder's script on real processes.

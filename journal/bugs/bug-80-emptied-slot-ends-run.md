@@ -9,5 +9,5 @@ Pricing a frame read every item of the list. `None` is now allowed in any slot t
 bound again. A function that comes to return an array with no axes raised `TypeError` out of `publish` too, and is now the
 queries' error.
 
-`test_a_list_may_have_empty_slots_that_the_layout_does_not_use` and the test after it in `tests/core/test_own_memory.py` failed
+`test_a_list_may_have_empty_slots_that_the_layout_does_not_use` and the test after it in `tests/rank/bindings/test_own_memory.py` failed
 before and pass now, as does the tester's script.

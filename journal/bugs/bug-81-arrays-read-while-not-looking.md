@@ -9,5 +9,5 @@ A boundary now reads no array if the solver asked `looking`, and was told no. A 
 every boundary, so it is still watched.
 
 `test_no_array_is_read_at_a_boundary_that_is_not_looking` in `tests/core/test_swaps.py` and a test in
-`tests/core/test_last_step.py` show it, and the tester's script passes. A solver that asks is watched for swaps only while
+`tests/rank/publishing/test_last_step.py` show it, and the tester's script passes. A solver that asks is watched for swaps only while
 boundaries in a row are looking.

@@ -11,6 +11,6 @@ A longer list of words, with 0, no and off, would only move the edge. So any bar
 two, is refused. A `--NAME` with no value is refused too, where it used to take the next option or the empty text. An
 empty `--token-file`, which fell back to the owner's token, is refused.
 
-`test_a_line_that_could_mean_two_things_is_refused` in `tests/client/test_command_line.py` failed before and passes now,
+`test_a_line_that_could_mean_two_things_is_refused` in `tests/cli/test_command_line.py` failed before and passes now,
 as does the case that showed it. The cost: `--flag VALUE`, with VALUE meant for another argument, must be written in the
 other order.

@@ -12,5 +12,5 @@ such an option follows the command's name, and the simulation has an argument of
 the line is refused. Before the object's name it is always the shell's. A path option such as `--dir` clashes only with
 an argument that is text, so a wind's `dir` doesn't get in its way.
 
-The dashed values and the refusals in `tests/client/test_command_line.py` failed before and pass now, as do both cases
+The dashed values and the refusals in `tests/cli/test_command_line.py` failed before and pass now, as do both cases
 that showed it. The cost: `-drun` must be written `-d run`.

@@ -11,6 +11,6 @@ Every error of `wait` now carries the ticket, and an overload is waited out unti
 after any error or signal once it has begun to send, and for `not_applied`, which applies if the run is resumed. A
 failure to print doesn't change the status.
 
-Three tests in `tests/client/test_command_line.py`, of interruptions, of refused waits and of an overload, failed before
+Three tests in `tests/cli/test_command_line.py`, of interruptions, of refused waits and of an overload, failed before
 and pass now, as do both cases that showed it. A signal that comes just before the command is sent also gives 3, since
 the shell can't tell.

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from livesteer import BadRequest
-from tests.found.still_solver_support import start_solver
+from tests.support.still_solver import start_solver
 
 pd, xr = pytest.importorskip("pandas"), pytest.importorskip("xarray")
 

@@ -4,7 +4,7 @@ import signal
 import subprocess
 import sys
 
-from tests.found.slow_links_kit import model, until
+from tests.support.slow_links import model, until
 
 
 def test_watch_says_that_a_rank_has_died_and_goes_on_after_a_resume(start_cluster, tmp_path):

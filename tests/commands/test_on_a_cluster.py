@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 
 from livesteer.model.shortfall import Shortfall
-from tests.found.still_solver_support import shell
 from tests.support import new_key, wait_until
+from tests.support.still_solver import shell
 
 
 @pytest.fixture

@@ -12,7 +12,9 @@ ROOT = Path(__file__).parents[2]
 
 
 def test_faces_of_a_stretched_mesh_are_drawn_where_they_are(start_cluster, page):
-    cluster = start_cluster(nodes=2, ranks=2, mpi=True, command=[sys.executable, str(ROOT / "tests/grids/sound.py")])
+    cluster = start_cluster(
+        nodes=2, ranks=2, mpi=True, command=[sys.executable, str(ROOT / "tests/views/grids/sound.py")]
+    )
     with cluster.connect(timeout=60) as run:
         run["sound"].set("drag", 42, region=(3, 0, 3.5, 6)).wait()
     console = Console(page, (10, 6)).open(cluster)
@@ -25,7 +27,7 @@ def test_faces_of_a_stretched_mesh_are_drawn_where_they_are(start_cluster, page)
 
 def test_triangles_are_drawn_probed_and_written_and_an_island_is_not_missing(start_cluster, page, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=":")
-    command = [sys.executable, str(ROOT / "tests/cells/bay.py")]
+    command = [sys.executable, str(ROOT / "tests/views/cells/bay.py")]
     cluster = start_cluster(nodes=2, ranks=2, mpi=True, command=command, budget=1.0)
     console = Console(page, (8, 8)).open(cluster)
     page.select_option("#object", "bed")

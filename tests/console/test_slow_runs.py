@@ -7,8 +7,8 @@ import re
 from playwright.sync_api import expect
 
 from tests.console.support import Console
-from tests.found.slow_links_kit import model
 from tests.support import wait_until
+from tests.support.slow_links import model
 
 
 def test_the_map_waits_for_ranks_that_answer_between_slow_steps(start_cluster, page):

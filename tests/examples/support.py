@@ -2,16 +2,15 @@
 
 import re
 import sys
-from pathlib import Path
 
-HERE = Path(__file__).parent
-ROOT = HERE.parents[1]
+from tests.support import ROOT, SOLVERS
+
 EXAMPLES = ROOT / "examples"
 
 
 def simulation(name, *arguments):
-    """The command line of one of the programs in simulations/. If one rank fails, mpi4py ends them all."""
-    return [sys.executable, "-m", "mpi4py", str(HERE / "simulations" / f"{name}.py"), *map(str, arguments)]
+    """The command line of one of the programs in tests/solvers/. If one rank fails, mpi4py ends them all."""
+    return [sys.executable, "-m", "mpi4py", str(SOLVERS / f"{name}.py"), *map(str, arguments)]
 
 
 def finish(cluster, run):

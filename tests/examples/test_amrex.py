@@ -6,14 +6,15 @@ from importlib.util import find_spec
 import numpy as np
 import pytest
 
-from tests.examples.support import EXAMPLES, HERE
+from tests.examples.support import EXAMPLES
+from tests.support import SOLVERS
 
 pytestmark = pytest.mark.skipif(not find_spec("amrex"), reason="pyAMReX comes from conda-forge, for Python 3.12")
 
 
 def test_views_and_commands_follow_amrexs_regrids(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(EXAMPLES / "amrex"), prepend=":")
-    cluster = start_cluster(nodes=1, ranks=1, command=[sys.executable, HERE / "simulations/lamp_recorded.py", tmp_path])
+    cluster = start_cluster(nodes=1, ranks=1, command=[sys.executable, SOLVERS / "lamp_recorded.py", tmp_path])
     corner, replies = (0.125, 0.125, 0.25, 0.375), []
     with cluster.connect(timeout=60) as run:
         plate = run["plate"]

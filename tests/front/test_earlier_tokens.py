@@ -11,8 +11,8 @@ from functools import cache
 import pytest
 
 import livesteer
-from tests.found.deployment_support import ROOT, deployment, free_ports
 from tests.support import wait_until
+from tests.support.deployment import ROOT, deployment, free_ports
 
 
 @pytest.fixture(scope="module")

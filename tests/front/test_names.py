@@ -17,9 +17,9 @@ from urllib.parse import urlparse
 import pytest
 
 from livesteer.log import state
-from tests.found.deployment_support import deployment
 from tests.front.test_http import ADD, ONE, ask
 from tests.support import new_key, wait_until
+from tests.support.deployment import deployment
 
 CALL = {"object": "water", "command": "add", "args": ONE}
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.found.deployment_support import Deployment, deployment, until
+from tests.support.deployment import Deployment, deployment, until
 
 PROGRAMS = Path(__file__).with_name("programs")
 SAVER = (sys.executable, str(PROGRAMS / "saver.py"))

@@ -10,8 +10,8 @@ from contextlib import suppress
 
 import pytest
 
-from tests.found.deployment_support import until
 from tests.launch.support import PROGRAMS, SAVED, SAVER, job_in
+from tests.support.deployment import until
 
 TELL = "sleep 0.3; kill $(jobs -p); touch told; wait"
 NEXT = "echo next >> events"

@@ -14,9 +14,9 @@ import psutil
 import pytest
 
 from livesteer.launch import LocalCluster, family
-from tests.found.deployment_support import until
 from tests.launch.programs.saver import LINES
 from tests.launch.support import SAVED, SAVER, STRAY_S, Job, job_in, signal_all
+from tests.support.deployment import until
 
 WAITS = "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:]))"
 STOPS_WITH_ANY = """

@@ -15,9 +15,9 @@ from livesteer.launch import family, tending
 from livesteer.launch.folder import write_cluster
 from livesteer.launch.losses import ROUND_S, Answer
 from livesteer.launch.mpi import find_mpiexec
-from tests.found.deployment_support import deployment
 from tests.launch.support import PROGRAMS
 from tests.launch.test_losses import laid_out
+from tests.support.deployment import deployment
 
 
 async def test_a_host_that_returns_while_another_waits_for_a_quorum_keeps_its_place(tmp_path, monkeypatch):

@@ -15,8 +15,8 @@ import pytest
 
 import livesteer
 from livesteer.launch import LocalCluster
-from tests.found.deployment_support import deployment
 from tests.support import wait_until
+from tests.support.deployment import deployment
 
 QUAY = "water", "probe", {"field": "depth", "at": (5000, 4000)}
 MAP = "water", "window", {"field": "depth", "shape": (20, 30)}

@@ -8,9 +8,9 @@ import pytest
 
 import livesteer
 from livesteer.model.cluster import load_cluster
-from tests.found.deployment_support import deployment
-from tests.found.test_closings_resumes_and_replays import Job, connect, patiently, replayed
+from tests.rank.log.test_closings_resumes_and_replays import Job, connect, patiently, replayed
 from tests.support import wait_until
+from tests.support.deployment import deployment
 
 
 @pytest.fixture

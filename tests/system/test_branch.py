@@ -9,9 +9,9 @@ import pytest
 import livesteer
 from livesteer.launch.local import LocalCluster
 from livesteer.model.cluster import load_cluster
-from tests.found.deployment_support import deployment
-from tests.found.test_closings_resumes_and_replays import Job, connect, replayed
+from tests.rank.log.test_closings_resumes_and_replays import Job, connect, replayed
 from tests.support import wait_until
+from tests.support.deployment import deployment
 from tests.system.support import LIVESTEER, PATIENT, PROBLEM, TIMEOUT_S, running, saltmarsh, wait_for_step
 from tests.system.test_backup import add, start, start_roles
 

@@ -1,6 +1,6 @@
 """A node that is far away, as behind a satellite."""
 
-from tests.found.slow_links_kit import SlowLinks, model, until
+from tests.support.slow_links import SlowLinks, model, until
 
 
 def test_a_link_opens_though_its_round_trips_add_up_to_a_long_silence(start_cluster):

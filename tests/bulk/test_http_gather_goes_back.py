@@ -1,0 +1,39 @@
+"""A gather over HTTP may share a step that is held for others, but none that is older than its client has seen."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import time
+from contextlib import ExitStack, closing
+from urllib.parse import urlparse
+
+import pytest
+
+from tests.support.still_solver import start_solver
+
+PATCHES = """
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(256, 32768), fields={"h": "m"})
+lo = np.array([(0, y) for y in range(0, 32768, 64)])
+water.set_layout(level=[0] * len(lo), lo=lo, hi=lo + (256, 64))
+water["h"] = lambda array=np.zeros((len(lo), 64, 256)): array
+"""
+
+
+@pytest.mark.parametrize("others", [2, 1])
+def test_a_gather_is_no_older_than_the_last_answer_on_its_connection(start_cluster, tmp_path, others):
+    cluster = start_solver(start_cluster, tmp_path, PATCHES)
+    url, headers = urlparse(cluster.urls[0]), {"Authorization": f"Bearer {cluster.token}"}
+    with ExitStack() as stack:
+        run, streams = stack.enter_context(cluster.connect(timeout=60)), []
+        for _ in range(others):  # slow readers, each of another step
+            streams.append(run["water"].stream("h", chunk_bytes=1 << 17, streams=1))
+            next(streams[-1])
+            while run["water"].probe("h", (0.5, 0.5)).step < streams[-1].step + 20:
+                time.sleep(0.1)
+        connection = stack.enter_context(closing(http.client.HTTPConnection(url.hostname, url.port, timeout=90)))
+        connection.request("GET", "/api/objects/water/views/probe?field=h&at=0.5,0.5&timeout=60", headers=headers)
+        seen = json.load(connection.getresponse())["step"]
+        connection.request("GET", "/api/objects/water/gather?field=h&region=0,0,1,0.001&timeout=20", headers=headers)
+        answer = connection.getresponse()
+        assert answer.status == 429 or int(answer.headers["Livesteer-Step"]) >= seen

@@ -1,0 +1,124 @@
+"""Clients send the arguments that they were given, and don't call a group that changed the run one that did nothing."""
+
+from __future__ import annotations
+
+import json
+import shutil
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+
+import livesteer
+from tests.support.deployment import deployment, until
+
+SOLVER = """
+import time
+import numpy as np
+import livesteer
+steering = livesteer.attach()
+sea = steering.mesh("sea", domain=(0, 0, 8, 8), cells=(8, 8), fields={"column": "", "level": "m"})
+sea.set_layout(level=0, lo=(0, 0), hi=(8, 8))
+sea["column"] = lambda array=np.tile(np.arange(8.0), (8, 1)): array
+sea["level"] = lambda array=np.zeros((8, 8)): array
+breach = steering.parameters("breach", inflow=livesteer.Param(1.0, "m3/s"), wind=livesteer.Param(1.0, "m/s"))
+@breach.command
+def one_line(target, deck: str = "dt=1 5"):
+    pass
+@breach.command
+def two_lines(target, deck: str = "dt=1\\n5"):
+    pass
+for step in range(1, 10**6):
+    time.sleep(0.01)
+    steering.apply(step)
+    steering.publish(step, float(step))
+"""
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory) -> Iterator[Any]:
+    with deployment(tmp_path_factory.mktemp("clients")) as site:
+        (site.home / "solver.py").write_text(SOLVER)
+        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "solver.py")
+        until(lambda: "is ready" in site.output("run"), "the run")
+        yield site
+        site.end(job)
+
+
+@pytest.fixture
+def run(site) -> Iterator[Any]:
+    with site.connect() as run:
+        yield run
+
+
+@pytest.fixture
+def page(site, run) -> Iterator[Any]:
+    playwright = pytest.importorskip("playwright.sync_api")
+    program = next(filter(None, map(shutil.which, ("chromium-headless-shell", "chromium", "chromium-browser"))), None)
+    if not program:
+        pytest.skip("Chromium is not on the PATH")
+    connection = json.loads((site.folder / "connection.json").read_text())
+    with playwright.sync_playwright() as driver:
+        browser = driver.chromium.launch(executable_path=program, args=["--disable-gpu"])
+        page = browser.new_page()
+        page.goto(f"{connection['gateways'][0]}/#token={connection['token']}")
+        yield page
+        browser.close()
+
+
+@pytest.mark.parametrize("reused", [True, False])
+def test_a_subscription_keeps_the_region_that_it_was_given(run, reused):
+    box, subscriptions = [0, 0, 1, 8], []
+    for column in (1, 3, 5):
+        box[0], box[2] = column, column + 1
+        subscriptions.append(run["sea"].subscribe("max", "column", region=box if reused else list(box)))
+    assert [next(it).value for it in subscriptions] == [1, 3, 5]
+
+
+class Quantity:
+    """As much of Pint's as the client reads."""
+
+    def __init__(self, magnitude: float, units: str) -> None:
+        self.magnitude, self.units = magnitude, units
+
+    def __array__(self, dtype: Any = None, copy: Any = None) -> np.ndarray:
+        return np.asarray(self.magnitude, dtype)
+
+
+@pytest.mark.parametrize(
+    "given",
+    [("inflow", "meter ** 3 / second"), ("wind", "meter / second")],
+)
+def test_a_pint_quantity_in_the_right_unit_is_taken(run, given):
+    pytest.importorskip("cf_units")
+    name, units = given
+    try:
+        fate = run["breach"].set(**{name: Quantity(5.0, units)}).wait().status
+    except livesteer.BadRequest as error:
+        fate = str(error)
+    assert fate == "applied"
+
+
+@pytest.mark.parametrize("command", ["two_lines", "one_line"])
+def test_the_console_sends_an_untouched_default_as_it_is(run, page, command):
+    page.select_option("#target", "breach")
+    page.select_option("#action", f"commands/{command}")
+    page.click("#send")
+    page.locator("#fate", has_text="applied").wait_for()
+    assert run.history(limit=1)[0].command.args["deck"] == run["breach"].spec.commands[command].params["deck"].default
+
+
+@pytest.mark.parametrize(
+    "region",
+    [(0.1, 0.1, 0.2, 0.2), (0, 0, 1, 1)],
+)
+def test_the_console_does_not_say_that_a_group_which_wrote_touched_nothing(run, page, region):
+    add = {"field": "level", "value": 1}
+    before = run["sea"].min("level").value
+    ticket = run.command_all([("sea", "add", add), ("sea", "add", add | {"region": region})])
+    ticket.wait()
+    until(lambda: run["sea"].min("level").value == before + 1, "the group's first write")
+    row = page.locator(f"#history li[title^='#{ticket.index},']", has_text="at step")
+    assert "touched nothing" not in row.inner_text()

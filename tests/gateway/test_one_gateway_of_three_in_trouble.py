@@ -1,0 +1,78 @@
+"""Three gateways with the run's own etcd: one has a full disk, or is started while the log has no quorum."""
+
+from __future__ import annotations
+
+import json
+import shutil
+import subprocess
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+import pytest
+
+import livesteer
+from tests.support.deployment import Deployment, deployment, until
+
+pytestmark = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
+_OWN_MOUNTS = ("unshare", "--map-root-user", "--mount")
+
+
+def _start_all_but_gateways(site: Deployment) -> list[Any]:
+    site.init("--gateway-hosts", ",".join(["127.0.0.1"] * 3))
+    members = [site.role("log", "--index", index, name=f"log{index}") for index in range(3)]
+    site.role("station")
+    site.role("agent")
+    site.solver()
+    return members
+
+
+@pytest.mark.parametrize("room", ["200m", "2g"])
+def test_a_scatter_outlasts_one_gateways_full_disk(tmp_path, room):
+    if subprocess.run([*_OWN_MOUNTS, "true"], check=False).returncode:
+        pytest.skip("a small disk needs a mount namespace")
+    with deployment(tmp_path) as site:
+        _start_all_but_gateways(site)
+        (disk := tmp_path / "disk").mkdir()
+        mount = f'mount -t tmpfs -o size={room} small "$0" && exec "$@"'
+        words = ("livesteer", "gateway", "--dir", site.folder, "--index", 0, "--data", disk / "data")
+        site.start("gateway0", *_OWN_MOUNTS, "sh", "-c", mount, disk, *words)
+        for index in (1, 2):
+            site.role("gateway", "--index", index, name=f"gateway{index}")
+        site.connect().close()
+
+        def scatter_if_at_the_first() -> str | None:  # each client chooses one of the three at random
+            with livesteer.connect(site.folder, timeout=30) as run:
+                if run.status().gateway != "gateway0":
+                    return None
+                try:
+                    return run["plate"].scatter("heat", np.ones((256, 256))).wait().status
+                except livesteer.SteeringError as error:
+                    return repr(error)
+
+        assert until(scatter_if_at_the_first, "a client to choose gateway 0") == "applied"
+
+
+@pytest.mark.parametrize("gateway", ["restarted", "left running"])
+@pytest.mark.parametrize("commands", [0, 1])
+def test_queries_go_on_while_the_log_has_no_quorum(tmp_path, gateway, commands):
+    with deployment(tmp_path) as site:
+        members = _start_all_but_gateways(site)
+        first = site.role("gateway", "--index", 0)
+        with site.connect() as run:
+            if commands:
+                run["plate"].set("heat", 0.0).wait()
+        site.kill(*members[1:])
+        if gateway == "restarted":
+            site.kill(first)
+            site.role("gateway", "--index", 0, name="again")
+            until(lambda: site.output("again"), "the gateway to start")
+        target = json.loads((site.folder / "connection.json").read_text())
+        answer = None
+        with suppress(livesteer.Unavailable), livesteer.connect(target, timeout=20) as run:
+            answer = run["plate"].max("heat").value
+        assert answer == 0.0
+        for index in (1, 2):
+            site.role("log", "--index", index, name=f"log{index}-again")
+        with livesteer.connect(target, timeout=90) as run:
+            assert run["plate"].set("heat", 1.0).wait().index == len(run.history()) == commands + 1

@@ -1,0 +1,67 @@
+"""Under MPI, a track that is defined before the solver's first checkpoint."""
+
+from __future__ import annotations
+
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+import livesteer
+from tests.support import wait_until
+from tests.support.basin import basin, cluster_of, shell
+from tests.system.support import LIVESTEER
+
+
+@pytest.mark.parametrize(("savers", "first_together"), [([0], False), ([1], False), ([0, 1], False), ([0], True)])
+def test_it_never_ends_the_run_and_is_saved_if_all_ranks_save(tmp_path, savers, first_together):
+    with (
+        cluster_of(tmp_path, savers=savers, first_together=first_together) as cluster,
+        cluster.connect(timeout=60) as run,
+    ):
+        run.set_budget(1.0)
+        wait_until(lambda: (run.status().step or 0) > 300)
+        first = run["water"].track("low", "level", how="min", shape=(4, 4)).wait().step
+        run.schedule("sea", "set", {"gates": 2}, at_time=1e9).wait()  # For this, ranks send other messages.
+        (tmp_path / "save").touch()
+        wait_until(lambda: len(list(tmp_path.glob("saved*"))) > 3)
+        assert run["water"].tracked("low").steps_missed == 0
+        ended = cluster.end_simulation()["steps"]
+        saved = min([int(it.name.removeprefix("saved")) for it in tmp_path.glob("saved*")])
+        cluster.start_command(basin(tmp_path, resume=f"saved{saved}", savers=savers), ranks=2)
+        wait_until(lambda: (run.status().step or 0) > ended)
+        reply = run["water"].tracked("low")
+        lowest = first if len(savers) == 2 else saved + 1
+        assert (set(reply.value.flat), reply.steps_missed) == ({lowest}, lowest - first)
+
+
+def test_it_can_be_read_when_the_run_has_ended_and_its_ranks_are_gone(tmp_path):
+    with cluster_of(tmp_path) as cluster, cluster.connect(timeout=60) as run:
+        run.set_budget(1.0)
+        wait_until(lambda: (run.status().step or 0) > 300)
+        run["water"].track("peak", "level", shape=(4, 4)).wait()
+        ended = cluster.end_simulation()["steps"]
+    argv = [*LIVESTEER, "run", "--dir", str(cluster.folder), "--resume", "--stay", "--", "true"]
+    with subprocess.Popen(argv) as roles:
+        try:
+            wait_until(lambda: shell(cluster, "status").returncode == 0)
+            with livesteer.connect(cluster.folder, timeout=60) as run:
+                reply = run.tracked("water", "peak")
+        finally:
+            roles.terminate()
+    assert (reply.step, set(reply.value.flat)) == (ended, {ended})
+    assert reply.to_xarray().x.values.tolist() == [0.25, 0.75, 1.25, 1.75]
+
+
+def test_one_whose_guess_is_too_dear_is_timed(tmp_path):
+    """The guess is 25 ms a step, as if each sample had a cell of its own. They all share one."""
+    with cluster_of(tmp_path) as cluster, cluster.connect(timeout=60) as run:
+        run.set_budget(1.0)
+        wait_until(lambda: (run.status().step or 0) > 300)
+        dear = "+".join([f"level ** 0.0{it}1" for it in range(20)])
+
+        def define():
+            with suppress(livesteer.Overloaded):  # A busy machine can spoil a timing, which is kept for 30 s.
+                return run["water"].track("dear", dear, region=(0, 0, 1 / 64, 1 / 64), shape=(250, 250))
+
+        assert wait_until(define, 200).wait().status == "applied"

@@ -1,0 +1,68 @@
+"""Arguments that the last release took rightly are still taken, unless the changelog gives a step."""
+
+from __future__ import annotations
+
+import re
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+
+import livesteer
+from tests.support.deployment import ROOT, deployment, until
+
+xarray = pytest.importorskip("xarray")
+
+SOLVER = """
+import time
+from typing import Annotated
+import numpy as np
+import livesteer
+steering = livesteer.attach()
+soil = steering.mesh("soil", domain=(0, 0, 0, 4, 4, 4), cells=(4, 4, 4), unit="m", fields={"heat": "K"})
+soil.set_layout(level=0, lo=(0, 0, 0), hi=(4, 4, 4))
+heat = np.zeros((4, 4, 4))
+soil["heat"] = lambda: heat
+@soil.command
+def flow(target, velocity: Annotated[livesteer.Point, livesteer.Param(unit="m/s")]):
+    pass
+for step in range(1, 10**6):
+    time.sleep(0.01)
+    steering.apply(step)
+    steering.publish(step, float(step))
+"""
+
+
+@pytest.fixture(scope="module")
+def soil(tmp_path_factory) -> Iterator[Any]:
+    with deployment(tmp_path_factory.mktemp("arguments")) as site:
+        (site.home / "solver.py").write_text(SOLVER)
+        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "solver.py")
+        until(lambda: "is ready" in site.output("run"), "the run")
+        with site.connect() as run:
+            yield run["soil"]
+        job.terminate()
+        job.wait(60)
+
+
+def applies(send) -> bool:
+    try:
+        return send().wait().status == "applied"
+    except livesteer.BadRequest:
+        return False
+
+
+@pytest.mark.parametrize("attrs", [{}, {"units": "m/s"}])
+def test_a_point_may_be_in_its_parameters_own_unit(soil, attrs):
+    assert applies(lambda: soil.flow(xarray.DataArray([3.0, 4.0, 0.0], attrs=attrs)))
+
+
+@pytest.mark.parametrize("attrs", [{}, {"positive": "down"}])
+def test_depths_reach_a_mesh_whose_z_is_depth_or_the_changelog_says_how(soil, attrs):
+    centres = np.arange(4) + 0.5
+    coords = {"z": ("z", centres, attrs), "y": centres, "x": centres}
+    values = xarray.DataArray(np.ones((4, 4, 4)), coords, ("z", "y", "x"))
+    has_step = re.search(r"\bdepths?\b|positive", (ROOT / "CHANGELOG.md").read_text())
+    assert applies(lambda: soil.scatter("heat", values)) or has_step
