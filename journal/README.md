@@ -192,6 +192,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 - [The simulator generates solver programs](generated-programs.md)
 - [Checking the rewritten query path with a second simulation](faults-abacus.md)
+- [Rare cases, and details that the manual leaves out](rare-cases.md)
 - [Where the manual promised less than the four promises, or disagreed with itself](promises-and-the-manual.md)
 - [The last check of 8e48277](last-check-8e48277.md)
 - [A newcomer's review](review.md)
