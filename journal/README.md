@@ -230,7 +230,7 @@ These run at commit 61162b4, or at the earlier commit that the entry names.
 
 ## Bugs and leads
 
-[The list of bugs](bugs/README.md) has a page for each, with its cause, its fix and what that cost.
+[The list of bugs](bugs/README.md) has a page for each, with its cause, its fix and what that cost. [The releases](releases.md) sums them up.
 [Leads](leads.md) are suspicions that nobody has followed up. Those that were followed up are about
 [the budget](leads-settled-budget.md), [upkeep](leads-settled-upkeep.md), [launching](leads-settled-launch.md),
 [the log](leads-settled-log.md) and [solvers](leads-settled-solvers.md).

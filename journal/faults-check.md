@@ -157,7 +157,7 @@ None found a violation.
 | 5,000 simulator seeds from 95500, and 3,000 from 471080 | 45,817 faults. Seeds 98189 and 99316 pass |
 | `storm storm-lone --shared-cores`, seed 20230 | 283 faults. 95% of queries were refused, on cores shared with the simulator |
 | `targets --seed 500` | Nothing refused. The price of queries stayed at 0.1, and the run was charged 2 to 4.4%. One run can't show that the refusals are cured |
-| `targets --seed 712` and `minutes --seed 711`, at peak with the budget lifted | See [the guarantees](../docs/guarantees.md#recovery-times) |
+| `targets --seed 712` and `minutes --seed 711`, at peak with the budget lifted | See [the guarantees](../docs/concepts/guarantees.md#recovery-times) |
 
 A first start was abandoned after 35 s, since it had begun on the code before the fixes. Its `paused` trial named an old
 region again, so that seed does reproduce the bug.
@@ -206,7 +206,7 @@ ran each of these once. No answer was wrong, and no command was lost, repeated o
 | The campaign, seed 286858 | 1,255 faults, no violation; 314,291 replayed replies; 33,620 commands applied |
 | 3,000 simulator seeds from 531687000, then 7,000 from 531690000 | 58,308 faults. **One failed**, 531695985 |
 | `targets`, seed 446894, beside the simulator | No violation. Of 39,216 queries one was stale, and none refused or partial |
-| `targets`, seed 472686, and `minutes`, seed 837975, at peak | No violation. **Two targets missed**; see [the guarantees](../docs/guarantees.md#recovery-times) |
+| `targets`, seed 472686, and `minutes`, seed 837975, at peak | No violation. **Two targets missed**; see [the guarantees](../docs/concepts/guarantees.md#recovery-times) |
 | Two storms with patches of 64 cells a side and `work` at 1, seeds 90417 and 90418 | 85 faults, no violation; 72 whole gathers. 11 and 41% of queries were refused, and 5% stale, on 10 cores |
 
 The campaign's buffers are under 300 KB, and reserves begin above 1 MiB, so the last row was added. Its slow streams never
@@ -454,7 +454,7 @@ was not stuck. Its solver had no reduction, frames came 1.6 to 3.5 s apart, and 
 `Unavailable`. All three pass at the real 600 s, so this needs a thrifty run that keeps under one step in ten minutes. It is not fixed.
 
 **Not covered:** the 5%; peak load; left-out fields in point sets, in subscriptions or after a want expires on real processes; views that read
-several left-out fields; and what [the guarantees](../docs/guarantees.md#checking-it-yourself) say that the harness lacks.
+several left-out fields; and what [the guarantees](../docs/concepts/guarantees.md#checking-it-yourself) say that the harness lacks.
 
 **Repeated at 213651b,** after periods were made to lengthen sooner. A model that had written none of the code ran the campaign and the
 simulator once each, side by side, and neither found a violation. The campaign, seed 702636 on 20 cores, had 1,251 faults in 26 trials,

@@ -10,7 +10,7 @@ few will meet, or that an error message already explains, were moved here in the
 
 An array that carries a unit, as unyt's and Astropy's do, must be in the declared one. Nothing is converted.
 
-`derive`, `inputs`: None: It is never stored. `derive` is an [expression](../docs/views.md#expressions) of stored fields and earlier derived ones. With `inputs`, it is instead an elementwise `"module:function"` of those stored fields, which is slower.
+`derive`, `inputs`: None: It is never stored. `derive` is an [expression](../docs/concepts/views.md#expressions) of stored fields and earlier derived ones. With `inputs`, it is instead an elementwise `"module:function"` of those stored fields, which is slower.
 
 **An id must name the same point for the whole run**, on any rank. Points that move look just like points that are renumbered, so declare
 moving points with `ids=True`. Without that, requests by id are refused once a point has moved. If the solver renumbers its points, declare them with
@@ -21,7 +21,7 @@ Parameters are the same on all ranks, so a solver that assigns to one does so on
 but doesn't see a write inside an array parameter, so assign the whole array. A number takes the parameter's type. A fraction for an `int` raises `UsageError`
 before the first boundary, and later makes the parameter a `float`, for clients too.
 A rank that declares them later starts from what their
-commands have set. Read `breach["inflow"]` after `apply`. [The page on views](../docs/views.md#your-own-view) lists
+commands have set. Read `breach["inflow"]` after `apply`. [The page on views](../docs/how-to/extending.md#your-own-view) lists
 what a `Param` can say. A default may be infinite. Clients may give an array parameter any shape, and see up to 16 MiB of
 an object's arrays. It keeps the dtype of its default, or one that the solver has given it and that can hold it; with neither, it arrives as sent.
 In a run that an earlier release began, only a default fixes the dtype.
@@ -66,16 +66,16 @@ Only the process that attached may call `apply`. Any thread may call `empty`, `s
 or a published lent array. It is the same array, and kept steps are left with a copy. `rows` promises that no others will change, so that only those
 are copied. Stock commands call it too. A function set as `water.on_edit` is given the arguments of each `edit` first. It may bring the array up to date. If it raises for a stock write outside a group, that is rejected on all ranks.
 
-`checkpoint()` records commands, schedules, parameters and [tracks](../docs/history.md#tracks). Take it after `publish` or `close()`, together with the solver's state.
+`checkpoint()` records commands, schedules, parameters and [tracks](../docs/how-to/history.md#tracks). Take it after `publish` or `close()`, together with the solver's state.
 Call it on all ranks at the same step, and save rank 0's. Once a client has defined a track, the ranks meet in it. If only some call it, the first such call may wait 10 s, or 60 s if all have called it before, and checkpoints lack the tracks.
 With a communicator of your own, that first call can end the job instead.
 
 If a solver can't pass `last`, `close()` applies the waiting commands and returns their effects. Bring the layouts up to date before it, and
-write the results and [the last checkpoint](../docs/log.md#repeating-a-closing) after it. After a `with` block, call it again for the effects. The last step is then not kept, so clients may get an earlier one, or the error `ended`.
+write the results and [the last checkpoint](../docs/how-to/resuming.md#repeating-a-closing) after it. After a `with` block, call it again for the effects. The last step is then not kept, so clients may get an earlier one, or the error `ended`.
 
 Before its first step, a resumed solver must declare a name before it deletes it. If your start-up deletes a name only to clear it, do that `if steering.step < 0`.
 If the checkpoint's object is to go, declare it and then delete it. Declare parameters in the units that the checkpoint has.
-Every attempt must use the same step numbers. [The page on the log](../docs/log.md#steps-attempts-and-forks) says which checkpoints are refused.
+Every attempt must use the same step numbers. [The page on the log](../docs/how-to/resuming.md) says which checkpoints are refused.
 
 ### Arrays on a GPU, and immutable ones
 
@@ -186,7 +186,7 @@ A window costs up to twice as much, and a probe the same. [The journal](staggere
 
 ### What clients get
 
-The [views and commands](../docs/views.md) are those of boxes, except `layout` and `flux`. Expressions, records and tracks work too.
+The [views and commands](../docs/concepts/views.md) are those of boxes, except `layout` and `flux`. Expressions, records and tracks work too.
 
 | | A field on cells | A field on vertices |
 |---|---|---|
@@ -195,7 +195,7 @@ The [views and commands](../docs/views.md) are those of boxes, except `layout` a
 | `max`, `min` | Over those cells | Over those vertices |
 | `sum`, `mean`, `area` | Weighted by area, which is the true one on a mesh in degrees | Each vertex stands for its share of the cells round it, so the whole mesh's sum is the interpolated field's integral |
 | `set`, `add` | Write the selected cells and their ghosts | Write the selected vertices on every rank that has them |
-| `scatter` | [As on boxes](../docs/bulk.md#scatter), so by default the array's integral over the mesh is kept | Each takes the element over it. That keeps no integral, so you must say `resample="sample"` |
+| `scatter` | [As on boxes](../docs/how-to/bulk.md#scatter), so by default the array's integral over the mesh is kept | Each takes the element over it. That keeps no integral, so you must say `resample="sample"` |
 | `gather` | `value` is (cells,) | `value` is (cells, 4), by corner |
 
 - **Edges.** A sample on an edge or a vertex belongs to the cell that starts there, towards greater x and y. On the mesh's rim it belongs to a cell that it touches.
@@ -235,7 +235,7 @@ So subscriptions, records, tracks and a map that stays put pay the price of aski
 
 `set_topology` takes 35 to 70 ms, and its check for overlaps 40. After it, the first sample builds an index, which takes 75 to 110 ms and 18 bytes a cell, and the first sum takes 10 to 55 ms.
 A scatter's mean takes 0.2 s, or 1.2 s for an array of 25 million.
-All of this counts against [the budget](../docs/budget.md). If the mesh changes at most steps, call `set_topology` only when
+All of this counts against [the budget](../docs/concepts/budget.md). If the mesh changes at most steps, call `set_topology` only when
 `steering.looking` says so.
 
 The figures are medians from `python -m bench cells`, on one core of a busy AMD EPYC virtual machine. `--shuffled` numbers the triangles at random, which makes a mean over a new region
@@ -265,7 +265,7 @@ Objects and fields are named by text. Python's keyword arguments are written as 
 
 - Cells are counted from 0 and `hi` is exclusive in every language, as clients see them. Fortran's cells `1:nx` are `lo = 0`, `hi = nx`.
 - With a communicator of your own that can send messages, attach by `livesteer_attach_copying`, as the MPI layer does.
-- A derived field is an [expression](../docs/views.md#expressions): `depth = {unit = 'm', derive = 'level - bed'}`. Your own views are Python, found on `PYTHONPATH`.
+- A derived field is an [expression](../docs/concepts/views.md#expressions): `depth = {unit = 'm', derive = 'level - bed'}`. Your own views are Python, found on `PYTHONPATH`.
 - Floating-point traps are put aside during a call, and hold in your callbacks. SIGPIPE and SIGXFSZ are ignored unless you handle them.
 
 ### Fields on a GPU
@@ -397,7 +397,7 @@ A parameters object has one view, `values()`.
 The reply's `value` has the columns `name`, `value` and `nonfinite`, with `area`, `count` or `position` if that view gives them. `by` is the property that names each row.
 A feature with no cells has a sum of 0, and a mean or extreme of NaN. The first query is slower, while the gateway checks the polygons.
 
-`reply.contours(levels)` traces any picture: a window, a recorded one, or a [track](../docs/history.md), whose name stands for the field in a shell and over HTTP.
+`reply.contours(levels)` traces any picture: a window, a recorded one, or a [track](../docs/how-to/history.md), whose name stands for the field in a shell and over HTTP.
 It gives a FeatureCollection with a feature for each level, whose polygons hold all that is above that level.
 With `lines=True` it gives the lines at each level. Each feature's properties have `level`, `field`, `unit`, `step` and `time`.
 
@@ -406,7 +406,7 @@ The mesh needs a `crs`. Colours run from dark to yellow between the `limits`, an
 
 **A screen's tiles come from one step.** A gateway draws all of an address's tiles at one zoom from the same step, until 2 s pass with none asked for. The header `Livesteer-Step` names it.
 So refresh a layer no more often than every 3 s, turn its cache off, and give each viewer their own address.
-Tiles within 8 across and 5 up or down of a screen's first share 2 million samples. Those further off are drawn from a coarse picture of the whole domain, so for a large map [gather](../docs/bulk.md) a GeoTIFF instead.
+Tiles within 8 across and 5 up or down of a screen's first share 2 million samples. Those further off are drawn from a coarse picture of the whole domain, so for a large map [gather](../docs/how-to/bulk.md) a GeoTIFF instead.
 
 ## Gathers and scatters
 
@@ -430,7 +430,7 @@ A client that is killed leaves `NAME.unfinished-*`, which no reader opens. Delet
 A mean or an extreme takes longer to apply than a sample: for a million cells, 30 to 170 ms against about 10, shared among the ranks. The finest arrays take longest.
 
 As with `set`, the cells whose centres lie in the region are written. One that sticks out reads the array's outermost elements there,
-so give a source a border of zeros, a cell wide. If the array's edge drops or adds over 1% of its integral, a `"mean"` is [`partial`](../docs/views.md#when-input-does-not-arrive). A polygon, or a box within `extent`, only selects cells, and is not checked.
+so give a source a border of zeros, a cell wide. If the array's edge drops or adds over 1% of its integral, a `"mean"` is [`partial`](../docs/concepts/views.md#when-input-does-not-arrive). A polygon, or a box within `extent`, only selects cells, and is not checked.
 With a box and no `extent`, `"max"` and `"min"` reach every cell that the box overlaps, and in one that it covers in part the old value competes.
 
 An xarray `DataArray` goes where its coordinates and their CF `bounds` say, in whatever order they run, and longitudes wrap. For points, a coordinate `id` says whose each row is.
@@ -466,7 +466,7 @@ commands wait until it is sent again.
 
 ### What it costs
 
-The [budget](../docs/budget.md) paces a gather, which is far slower if agents share the ranks' cores.
+The [budget](../docs/concepts/budget.md) paces a gather, which is far slower if agents share the ranks' cores.
 [Performance](../docs/performance.md) has the rates. The gathered step usually costs another copy of its fields in shared
 memory. A solver that computes in its own arrays makes that copy on request, and the next gather waits until the budget
 has paid for it, even beyond its timeout. So ask for several fields at once. If the budget has no room for the request itself,
@@ -481,7 +481,7 @@ If a gateway fails, or lacks nodes that another reaches, the client moves within
 older step of the same attempt. If the simulation deletes an object and declares it again, look it up again: the old one refuses commands,
 and queries too unless the declaration is the same.
 
-Each [view and command](../docs/views.md) of an object is a method, and `help(water.window)` shows its arguments. `water.query("window", ...)`
+Each [view and command](../docs/concepts/views.md) of an object is a method, and `help(water.window)` shows its arguments. `water.query("window", ...)`
 and `water.command("add", ...)` take the name as text. If the simulation has its own argument called `timeout`, give it by position.
 For a parameter of that name, call `set("timeout", 7)`. A point is x first, unless its numbers are named, as in a pandas row with `lat` and `lon`.
 A box is read by its names if it is a named tuple, such as `(south, west, north, east)` or `(xmin, xmax, ymin, ymax)`. Names that aren't known are read by position.
@@ -497,7 +497,7 @@ or it raises `Unavailable`, if it has shown a later step than the last that was 
 A group holds up to 256 commands. All of their checks run before the first applies, so stock commands apply all or not at all.
 A stock command can still fail in the solver's `on_edit` or a field's function, or because an earlier command has deleted its object. After a handler, so can one with an unknown id or a region that finer cells hide. That ends the group,
 and the stock commands before it are taken back, unless a reaction or a handler has run.
-If the solver's own handler raises, the group ends there, and [only its stock commands can be taken back](../docs/instrumenting.md#commands).
+If the solver's own handler raises, the group ends there, and [only its stock commands can be taken back](../docs/how-to/extending.md#your-own-command).
 
 `schedule` takes one command or a group. Its action runs once, at the first step that reaches its moment but for rounding, even if every steering process is dead. Within a step, actions for a step come before those for a time, each the earliest first. A schedule whose moment
 has passed is rejected. Up to 1,000 may wait, each with 256 KiB of arguments at most.
@@ -542,7 +542,7 @@ After any other failure it goes on.
 ## The console
 
 Hatching marks a node that can't be reached, and magenta marks NaN or infinity. Where cells are smaller than the map's samples, the readout names the nearest sample's place.
-While the pointer is elsewhere, the map asks for a [`tolerance`](../docs/views.md#views-of-a-mesh) that is too small to show in its colours. A readout or CSV that isn't exact says so.
+While the pointer is elsewhere, the map asks for a [`tolerance`](../docs/concepts/views.md) that is too small to show in its colours. A readout or CSV that isn't exact says so.
 A hung or dead run shows its last kept step, and a view that it refuses gets a button to ask that step.
 
 **A record's plot has its whole past,** against model time. A gap breaks the line, is shaded red, and is named above the plot. In the CSV, its first and last step have no value.
@@ -558,19 +558,19 @@ address keep one order: a command waits for the earlier ones of other tabs, and 
 
 | What | Limit |
 |---|---|
-| Gateways | The one that served the page. After a resume, [get a new link](../docs/security.md#links-to-the-console) |
+| Gateways | The one that served the page. After a resume, [get a new link](../docs/how-to/security.md#links-to-the-console) |
 | Updates | Five a second, one for records and alarms, and one in two seconds for a track. None in a hidden tab |
 | A map | About 120,000 samples, 4,000 outlines, and 10,000 points or 500 over another object. A track of over 262,144 samples is shown with a stride |
 | Plots | Eight. A live one keeps 500,000 samples, and it and its CSV say how many it has dropped |
 | A record's plot | Past 20,000 steps it draws each stretch's least and greatest value. Its CSV has every step, up to a million |
 | A forcing file | 4 MiB and 120,000 lines |
-| A request | 1 MiB, and 256 KiB for a command; use [the Python client](../docs/client.md) for more |
+| A request | 1 MiB, and 256 KiB for a command; use [the Python client](../docs/how-to/client.md) for more |
 
 [An example notebook](../examples/notebook/flood.ipynb) does the same work from Jupyter.
 
 ## The run's past
 
-Together they may take half of [the budget](../docs/budget.md), and one that would pass that raises `Overloaded`. If they turn out dearer, subscriptions and queries yield first.
+Together they may take half of [the budget](../docs/concepts/budget.md), and one that would pass that raises `Overloaded`. If they turn out dearer, subscriptions and queries yield first.
 If upkeep leaves them less than half, they get that, or at least a quarter.
 Beyond it the ranks leave steps out, evenly, and `gaps` or `steps_missed` says so. They begin with the tracks, or with the records and alarms if those cost more.
 At steps under about 5 ms, take records less often or raise the budget.
@@ -619,7 +619,7 @@ The ranks hold a track, and checkpoints keep it. Its values are the same to the 
 - **Steps can be missed** if the budget is short, the object is deleted or a field's unit changes, a binding raises, or the model time goes back. `reply.problem` then says why.
 - **Reading needs every node,** since any of them may once have held any place. In a partial reply, any sample may lack some steps.
 - **Gateways store a copy** about once a minute, when the track is forgotten, and when the run ends. Backups carry it, and `last_kept=True` reads it if the run is dead or hung. They keep the last 64 tracks of up to 2 million samples.
-- **After the run,** [start its roles alone](../docs/operating.md#on-one-machine) and call `run.tracked("water", "peak")`. Records and alarms can be read then too.
+- **After the run,** [start its roles alone](../docs/how-to/operating.md#on-one-machine) and call `run.tracked("water", "peak")`. Records and alarms can be read then too.
 - **A forgotten track can be read** until its name is used again. Ranks keep the last 8, up to 16 million samples in all, and older ones come from those copies.
 
 A run may have 32 tracks at a time, each with up to 16 million samples, and 128 million in all. A sample takes 16 bytes of the checkpoint, and a few times that of the ranks' memory.
@@ -656,7 +656,7 @@ The ranks time what steering takes from them, and compare their readings once or
 | Counts | Doesn't count |
 |---|---|
 | Time inside the library's calls, whether it computes or blocks. That includes your handlers, reactions and bound functions | Waits for other ranks in `agree` |
-| What [effects](../docs/instrumenting.md#effects) add between `apply` and `publish` | Later work, such as computing on more patches |
+| What [effects](../docs/how-to/instrumenting.md#offer-checkpoint-and-stop) add between `apply` and `publish` | Later work, such as computing on more patches |
 | Time for which an agent, or another rank's library call, has a rank's core | Other ranks' own work, other programs, stations and gateways. Keep those off the ranks' cores |
 | Waits in the library's own reductions, as far as every rank has them | An agent's time, as far as that rank still waits in `agree` afterwards; a call's, as far as its whole node does |
 | 3% of the CPU time of an agent that has a core to itself, since it shares caches and memory | Anything while no rank is computing |
@@ -670,7 +670,7 @@ No clock shows the solver's caches going cold. So steering aims at a **target** 
 
 ### How it is divided
 
-1. Upkeep, fresh frames, [tracks and records](../docs/history.md) and the agents' reports come off the target first, since refusing a request wouldn't save them.
+1. Upkeep, fresh frames, [tracks and records](../docs/how-to/history.md) and the agents' reports come off the target first, since refusing a request wouldn't save them.
 2. Queries may have what is left. Commands always keep a third of it, and gathers and slow views a sixth. Each kind may use what the others don't.
 3. If queries take more than their part, the ranks answer them at every second or fourth step, which is cheaper. That isn't done for one user's flood while others are asking.
 4. Beyond that, gateways admit queries at a rate that the ranks set.
@@ -687,7 +687,7 @@ A **frame** is one step's data, kept in shared memory. The ranks choose between 
 | | The agents, from frames | The ranks, between steps |
 |---|---|---|
 | Used when | A frame at every step takes at most 2.5% of the time | Frames add over 3.5%, shared memory is full, or agents on the ranks' cores are using up the budget |
-| Typical solver | [Shares its arrays](../docs/instrumenting.md#quicker-replies), or has a few megabytes a rank | Has large private arrays |
+| Typical solver | [Shares its arrays](../docs/how-to/tuning.md#quicker-replies), or has a few megabytes a rank | Has large private arrays |
 | A reply takes | Milliseconds | Until the step ends |
 
 Steps under 15 ms get a frame every 50 ms. After frames have proved too dear, the ranks answer for at least 4 s, and twice as long each time.
@@ -731,7 +731,7 @@ The run ends: Acked commands apply at the last step. That waits 8 s for a gatewa
   One that they did show keeps its step, if the gateway that takes the resume has heard or can hear any node that applied it. After `vouch_for_writes`, a rank must also be known to be dead, or its node replaced.
   `reply.attempt` tells the two apart.
 
-**A handler that raises is not undone.** Its outcome names the fields that it edited, but not its own variables. If it raises on only some ranks, what it leaves may differ on another number of them. The earlier commands of its group are taken back only if all are stock ones, and the handler has not built on them. Use [a check](../docs/instrumenting.md#commands) to refuse on all of them.
+**A handler that raises is not undone.** Its outcome names the fields that it edited, but not its own variables. If it raises on only some ranks, what it leaves may differ on another number of them. The earlier commands of its group are taken back only if all are stock ones, and the handler has not built on them. Use [a check](../docs/how-to/extending.md#your-own-command) to refuse on all of them.
 
 `faults` kills, freezes and cuts off every kind of process under load, spoils the log's disks, and resumes and ends runs. It records what clients
 send and get, and checks the record against the first three promises. It also requires that steps go on while all of steering is frozen, and that no command applies before a step that its Python or WebSocket client had seen.
@@ -753,7 +753,7 @@ A power cut can take the last second off a mark, and marks that are restored tog
 
 Each start of the simulation is an **attempt**, and a run has one live attempt. `attach` is refused while the last one is
 still running, so each member of an ensemble needs its own run. If the last one is dead, stopped or unreachable, the new one
-takes over. Ranks that a lost machine has left hanging in MPI look busy, so first end them, or [replace that node](../docs/runbook.md#replace-a-host-by-hand). Should the old job wake, it takes no more commands. Its `checkpoint()` raises `UsageError`, even after `close()`, so it can't
+takes over. Ranks that a lost machine has left hanging in MPI look busy, so first end them, or [replace that node](../docs/how-to/runbook.md#replace-a-host-by-hand). Should the old job wake, it takes no more commands. Its `checkpoint()` raises `UsageError`, even after `close()`, so it can't
 replace the live job's. Each rank learns that from its node's agent, or from the run's folder.
 
 A first start needs no gateway, unless it is from a copy of the run's folder. A copy can't know whether the run has been started
@@ -839,7 +839,7 @@ takes them over, this gateway acks nothing more.
 
 ## Launching
 
-The demo's first five commands start two gauges, recorded maps and two [tracks](../docs/history.md), and it takes 8 steps a second so that its budget carries them.
+The demo's first five commands start two gauges, recorded maps and two [tracks](../docs/how-to/history.md), and it takes 8 steps a second so that its budget carries them.
 With `--duration` or any of Saltmarsh's options it does neither. `--past` or `--no-past` decides that instead.
 
 `run` lets every role import modules from beside your script. Standard output is your code's alone, and so is standard input, unless that is a terminal.
@@ -884,7 +884,7 @@ The status and the console name a part that has been slow for about 3 s. That al
 
 | Part | It is named when | What happens |
 |---|---|---|
-| A node | Its slowest rank's work in a step is 1.5 times the median node's, and 10 ms more | Nothing. Rebalance, or [replace it](../docs/runbook.md#replace-a-host-by-hand) |
+| A node | Its slowest rank's work in a step is 1.5 times the median node's, and 10 ms more | Nothing. Rebalance, or [replace it](../docs/how-to/runbook.md#replace-a-host-by-hand) |
 | A station, gateway or agent, with its link | It adds 80 ms to a round trip, or 25 ms if that is four times the median | From 40 ms, agents and Python clients move to a station or gateway with a third of the delay, and go back once it recovers |
 | A log disk | A sync takes 80 ms | The run's own etcd takes a leader with a quicker disk |
 
@@ -895,7 +895,7 @@ A link that loses over 2% of its packets counts as adding 200 ms. One that is me
 
 | What happens | What `tend` does |
 |---|---|
-| A rank dies | Ends the others, and [starts the command again](../docs/operating.md#restarts) |
+| A rank dies | Ends the others, and [starts the command again](../docs/how-to/operating.md#restarts) |
 | A gateway's or station's host is silent for 5 s, or lacks its role for 60 s | Moves its roles to a spare. The simulation goes on |
 | A node is silent for 5 s, and no step is seen | Moves its roles and its line in `run/hosts/agent` to a spare, and starts the command again |
 | A node is silent for 60 s with no spare in reach, or a death has no restart left | Exits with 1 |
@@ -928,7 +928,7 @@ On a shared machine, use `https://`.
 | `https://`, on the same port | Give curl `--cacert` and a copy of `tokens/ca.pem`. A browser warns that it doesn't know the certificate |
 | `http://` on the gateway's machine, or through an SSH tunnel | Only the holder of the port sees it. Open the console with a link, which holds no token |
 | `http://` from another machine | It is refused, and a browser is sent to `https://`. If curl has sent a token that way, revoke it |
-| [The address of a layer of tiles](../docs/gis.md#tiles) | It holds no token. It shows one layer, until it expires or its token is revoked |
+| [The address of a layer of tiles](../docs/how-to/gis.md#tiles) | It holds no token. It shows one layer, until it expires or its token is revoked |
 | Output | Only `token add` prints a token, and never into a file that others can read |
 
 ## Saltmarsh
@@ -1019,7 +1019,7 @@ kernels. The ranks choose the lane from what a frame costs them.
 The ranks run only stock views. They copy a frame on request for anything else, and now and then so that a hung run can be inspected.
 
 In both lanes, each answer names its step and ranks, and stations merge only those of one step. A reply is whole when every rank
-has answered or been ruled out, or when the pieces' integer areas add up to the region's. [Gathers](../docs/bulk.md) hold a frame
+has answered or been ruled out, or when the pieces' integer areas add up to the region's. [Gathers](../docs/how-to/bulk.md) hold a frame
 and stream it on sockets of their own.
 
 ### A subscription
@@ -1033,7 +1033,7 @@ in the frame lane while that loses no steps, for a simulation's own view, while 
 
 ### A command
 
-1. A gateway checks it, and appends it to [the log](../docs/log.md) once the budget admits it. The ack follows the sync. Every command has a name, so a repeat gets the first answer.
+1. A gateway checks it, and appends it to [the log](../docs/how-to/log.md) once the budget admits it. The ack follows the sync. Every command has a name, so a repeat gets the first answer.
 2. Entries flow down, and each agent stages them for its node. A rank copies them and checks their hashes.
 3. In the ballot each rank says how far it holds and has applied. All apply up to the last entry that all hold alike.
    A few small entries ride in the ballot itself. Others that a rank still lacks a ballot later are relayed over the solver's communicator.
@@ -1056,6 +1056,6 @@ The run ends at an ordinary boundary, which the solver marks with `last`. The ra
 ### Failures
 
 Nodes are dealt to stations in turn. Each agent dials its own, and each station dials every gateway. A local run of up to eight nodes and one gateway has no
-station, so its agents dial the gateway. A closed link is noticed at once, and silence after 0.7 s. An agent that loses its station uses another until its own returns. Time stamps ride the tree's messages, so parents know each link's delay, and [slow parts](../docs/operating.md#slow-parts) are left too. [Guarantees](../docs/guarantees.md) lists what each failure costs.
+station, so its agents dial the gateway. A closed link is noticed at once, and silence after 0.7 s. An agent that loses its station uses another until its own returns. Time stamps ride the tree's messages, so parents know each link's delay, and [slow parts](../docs/how-to/operating.md#slow-parts) are left too. [Guarantees](../docs/concepts/guarantees.md) lists what each failure costs.
 
 Each gateway, station and log member has a fixed slot. Replacing a host changes slots' addresses: that **topology** is logged, and pushed down the tree and to clients.

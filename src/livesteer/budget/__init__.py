@@ -1,4 +1,4 @@
 """The budget: the ranks measure what steering takes from them and set a rate of work, which gateways spend.
 
-docs/budget.md explains it.
+docs/concepts/budget.md explains it.
 """
