@@ -1,5 +1,5 @@
-"""Three ways to reach a run, behind one interface. Those by HTTP and WebSocket follow docs/how-to/http.md and share no code
-with the Python client.
+"""Three ways to reach a run, behind one interface. Those by HTTP and WebSocket follow docs/how-to/http.md and share
+no code with the Python client.
 
 A question is (object, view, arguments), and a call is (object, command, arguments). Replies and outcomes are dicts.
 """

@@ -254,7 +254,7 @@ def test_gathers_agree_with_the_views_once_the_run_has_ended(start_cluster):
 @pytest.mark.parametrize("language", ["python", "sh"])
 def test_the_manual_runs_as_written(cluster, tmp_path, language):
     (tmp_path / "run").symlink_to(cluster.folder)
-    page = (Path(__file__).parents[2] / "docs/bulk.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/how-to/bulk.md").read_text()
     blocks = re.findall(rf"^```{language}\n(.*?)^```", page, re.MULTILINE | re.DOTALL)
     program = [sys.executable, "-c"] if language == "python" else ["bash", "-eo", "pipefail", "-c"]
     done = subprocess.run([*program, "\n".join(blocks)], cwd=tmp_path, capture_output=True, text=True)

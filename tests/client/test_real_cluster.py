@@ -13,7 +13,7 @@ import livesteer
 from livesteer.launch import LocalCluster
 from tests.support import wait_until
 
-DOCS = Path(__file__).parents[2] / "docs"
+DOCS = Path(__file__).parents[2] / "docs" / "how-to"
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +32,7 @@ def run(cluster):
 
 @pytest.mark.parametrize(
     ("page", "language"),
-    [("../README.md", "python"), ("client.md", "python"), ("client.md", "sh"), ("http.md", "sh")],
+    [("../../README.md", "python"), ("client.md", "python"), ("client.md", "sh"), ("http.md", "sh")],
 )
 def test_the_examples_run_as_written(cluster, page, language):
     blocks = re.findall(rf"^```{language}\n(.*?)^```", (DOCS / page).read_text(), re.MULTILINE | re.DOTALL)

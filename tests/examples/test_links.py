@@ -6,7 +6,7 @@ from tests.examples.support import ROOT
 
 PAGES = [
     *ROOT.glob("*.md"),
-    *(it for name in ("docs", "journal", "experiments", "bench") for it in (ROOT / name).glob("*.md")),
+    *(it for name in ("docs", "journal", "experiments", "bench") for it in (ROOT / name).rglob("*.md")),
 ]
 
 
@@ -33,3 +33,15 @@ def test_links_lead_to_files_and_headings():
         if not file.exists() or (anchor and anchor not in anchors(file))
     ]
     assert found and not broken, broken
+
+
+def test_pages_that_the_code_names_exist():
+    folders = ("src", "bench", "examples", "faults")
+    texts = [file.read_text("utf-8") for name in folders for file in (ROOT / name).rglob("*.py")]
+    named = {it for text in texts for it in re.findall(r"\b(?:docs|journal)/[\w/-]+\.md", text)}
+    assert named and not [it for it in named if not (ROOT / it).exists()]
+
+
+def test_the_manuals_index_leads_to_every_page():
+    index = (ROOT / "docs" / "README.md").resolve()
+    assert set(index.parent.rglob("*.md")) - {file for file, _ in links(index)} == {index}

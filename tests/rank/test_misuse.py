@@ -240,7 +240,8 @@ def test_a_region_is_a_region_before_it_is_set_and_after_and_in_a_resumed_run(tm
 
 def test_the_references_examples_run_steered(tmp_path):
     use = 'assert dredge(water, Region.parse((0, 0, 100, 400))) == 1 and water["bed"].sum() == -16'
-    (tmp_path / "model.py").write_text(f"{blocks('instrumenting.md', 'python')}\n{use}")
+    parts = [blocks(f"how-to/{page}.md", "python") for page in ("instrumenting", "extending", "tuning", "resuming")]
+    (tmp_path / "model.py").write_text("\n".join([*parts, use]))
     done = subprocess.run(["livesteer", "run", "python", "model.py"], cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
 

@@ -1,4 +1,4 @@
-"""A run set up by hand, as docs/operating.md describes: `livesteer init`, then each role as a process of its own."""
+"""A run set up by hand, as docs/how-to/operating.md describes: `livesteer init`, then each role as its own process."""
 
 from __future__ import annotations
 

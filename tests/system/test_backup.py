@@ -1,4 +1,4 @@
-"""Backing a run up, and going on from that on other ports and stores, as docs/log.md tells an operator to."""
+"""Backing a run up, and going on from that on other ports and stores, as docs/how-to/log.md tells an operator to."""
 
 from __future__ import annotations
 

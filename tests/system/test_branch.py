@@ -1,4 +1,4 @@
-"""What-ifs and undoing, as docs/history.md tells a researcher to."""
+"""What-ifs and undoing, as docs/how-to/history.md tells a researcher to."""
 
 from __future__ import annotations
 

@@ -190,7 +190,7 @@ def test_a_table_that_does_not_fit_its_arrays_is_never_read(columns, storage, ca
 
 @pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}, {"nested": True}, {"nested": True, "dim": 3}])
 def test_the_manuals_own_view(shape, monkeypatch, tmp_path):
-    manual = (Path(__file__).parents[2] / "docs/views.md").read_text("utf-8")
+    manual = (Path(__file__).parents[2] / "docs/how-to/extending.md").read_text("utf-8")
     example = manual.split("## Your own view")[1].split("```python")[1].split("```")[0]
     (tmp_path / "manuals_view.py").write_text(example.replace('"bed"', '"speed"'))
     monkeypatch.syspath_prepend(tmp_path)

@@ -46,7 +46,7 @@ def test_what_blueprint_has_and_livesteer_lacks_is_refused():
 
 
 def test_the_manuals_solver_runs():
-    exec(blocks("meshes.md", "python solver"), found := {})
+    exec(blocks("how-to/meshes.md", "python solver"), found := {})
     assert found["bay"].array("level").shape == (5,)
 
 

@@ -17,7 +17,7 @@ from livesteer.launch.process_list import live_processes
 from tests.support import wait_until
 from tests.system.hosts.trials import patiently
 
-PAGE = (Path(__file__).parents[3] / "docs" / "runbook.md").read_text()
+PAGE = (Path(__file__).parents[3] / "docs" / "how-to" / "runbook.md").read_text()
 START, REPLACE, MOVE = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
 
 
