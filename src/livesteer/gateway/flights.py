@@ -24,7 +24,7 @@ from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies, Tally
 from livesteer.model import bits
 from livesteer.model.errors import BadRequest, Unavailable
-from livesteer.model.view import VIEW_ERRORS, Again
+from livesteer.model.view import VIEW_ERRORS, Again, TooSoon
 from livesteer.views import batch as batches
 from livesteer.wire import api, codec, tree
 
@@ -239,9 +239,13 @@ class Flights:
             late = now >= tally.sent_at + _UNANSWERED_S
             return Fate.AGAIN if late and self._is_dropped(flight, tally, now) else Fate.WAIT
         if lacking & run_state.heard:
-            hopeful = 2 * now < flight.arrived_at + flight.deadline and not (run_state.vitals.ended or run_state.stuck)
-            return Fate.AGAIN if hopeful or flight.tries < _TRIES_MAX else Fate.PART
+            return Fate.AGAIN if self._is_hopeful(flight, now) or flight.tries < _TRIES_MAX else Fate.PART
         return Fate.PART if run_state.given_up(now) and (tally.mark or not run_state.heard) else Fate.WAIT
+
+    def _is_hopeful(self, flight: Flight, now: float) -> bool:
+        """Whether a later step is likely to come in time."""
+        run_state = self._run_state
+        return 2 * now < flight.arrived_at + flight.deadline and not (run_state.vitals.ended or run_state.stuck)
 
     def _is_dropped(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether later batches have been answered, or many boundaries have passed, with no word of this one."""
@@ -278,6 +282,9 @@ class Flights:
                 self._finish_in_part(flight, tally, now)
         except VIEW_ERRORS as error:
             self._bill(flight, tally)
+            if type(error) is TooSoon and self._is_hopeful(flight, now):
+                flight.lost_serial = max(flight.lost_serial, tally.serial)
+                return self._start_again(flight)
             for it in (flight, *self._land(flight)):
                 self._owner.fail(it, error)
 

@@ -31,7 +31,7 @@ class Traits(Struct, frozen=True, kw_only=True):
     published: str  # The function by which an agent makes those pieces from frames.
     commands: str = ""  # The stock commands' parameters and stagers, by name.
     chunks: str = ""  # The class that cuts those pieces up for a gather.
-    audit: str = ""  # The collective by which ranks check what the solver has stated of it.
+    is_audited: bool = False  # The ranks check together that each of its items has one owner.
     columns: tuple[tuple[str, str, str], ...] = ()  # Of a gather's table: name, type, and any second dimension.
 
 
@@ -81,7 +81,7 @@ TRAITS: dict[str, Traits] = {
         published="agent.pieces:PublishedCells",
         commands="commands:FOR_CELLS",
         chunks="agent.bulk.cell_chunks:CellChunks",
-        audit="rank.copies:audit",
+        is_audited=True,
         columns=(
             ("x", "<f8", "corner"),
             ("y", "<f8", "corner"),

@@ -11,6 +11,7 @@ from __future__ import annotations
 import struct
 import threading
 from collections.abc import Callable, Hashable
+from enum import IntEnum
 from functools import reduce
 from typing import Any, NamedTuple, TypeVar
 
@@ -29,6 +30,16 @@ REACH = 2.0**-38  # No cell claims a point that is further off than this share o
 _BLOCK = 256  # Rows that share a bounding box, since solvers tend to keep neighbours together.
 
 Kept = TypeVar("Kept", bound=tuple[Any, ...])
+
+
+class Verdict(IntEnum):
+    """What the ranks' audit has found in the whole mesh, with this rank's cells as they are now."""
+
+    SOUND = 0
+    AWAITED = 1  # These cells were declared after the last audit.
+    DOUBLED = 2  # Some cell has two owners.
+    FOLDED = 3  # Some cell lies over its neighbour.
+    MISFLAGGED = 4  # The cells are sound, but some vertex has two owners, or none.
 
 
 class Located(NamedTuple):
@@ -58,7 +69,7 @@ class Blend(NamedTuple):
 
 
 class Topology:
-    """It never changes, so its identity can key a cache. Any thread may use it."""
+    """Only its verdict ever changes, so its identity can key a cache. Any thread may use it."""
 
     def __init__(
         self,
@@ -67,13 +78,14 @@ class Topology:
         own_cells: np.ndarray,  # bool
         own_vertices: np.ndarray,  # bool
         tiles: np.ndarray,  # uint64 (64,): the cover of what it owns
-        frame: np.ndarray,  # float64 (6,): its cells' bounds, the domain's largest coordinate, and `overlaps`
+        frame: np.ndarray,  # float64 (6,): its cells' bounds, the domain's largest coordinate, and `verdict`
     ) -> None:
         self.columns = [connectivity, coordset, own_cells, own_vertices, tiles, frame]
         self.connectivity, self.coordset = connectivity, coordset
         self.owned = own_cells, own_vertices  # Index it by `on_vertices`.
         self.cover = int.from_bytes(tiles.tobytes(), "little")
-        *self.bounds, self._scale, self.overlaps = frame.tolist()  # Those may be on any rank.
+        *self.bounds, self._scale, verdict = frame.tolist()
+        self.verdict = Verdict(verdict)
         self.made: dict[Hashable, Any] = {}  # what serves every question
         self._kept: dict[Hashable, tuple[Any, int]] = {}  # with each one's bytes, and the latest used last
         self._kept_bytes = 0
@@ -94,14 +106,29 @@ class Topology:
                 self._kept_bytes -= self._kept.pop(next(iter(self._kept)))[1]
         return made
 
-    def marked(self, overlaps: bool) -> Topology:
-        return Topology(*[*self.columns[:-1], np.append(self.columns[-1][:-1], overlaps)])
+    def judge(self, verdict: Verdict) -> None:
+        self.verdict = self.columns[-1][-1] = verdict
 
-    def rim(self) -> np.ndarray:
-        """The rows of its own cells that touch the outline of them all."""
-        sums = np.zeros(len(self.coordset), np.uint64)
-        _native.sum_edges(self.connectivity, self.coordset, self.owned[False], sums)
-        return np.flatnonzero(self._by_corners(np.bitwise_or, sums != 0) & self.owned[False])
+    def rim(self) -> tuple[np.ndarray, np.ndarray]:
+        """The rows of its own cells that touch the outline of them all, and a flag for each vertex on that outline."""
+
+        def find() -> tuple[np.ndarray, np.ndarray]:
+            sums = np.zeros(len(self.coordset), np.uint64)
+            _native.sum_edges(self.connectivity, self.coordset, self.owned[False], sums)
+            on_rim = sums != 0
+            return np.flatnonzero(self._by_corners(np.bitwise_or, on_rim) & self.owned[False]), on_rim
+
+        return self._once("rim", find)
+
+    def own_corners(self) -> np.ndarray:
+        """A flag for each vertex that is a corner of one of its own cells."""
+
+        def flag() -> np.ndarray:
+            flags = np.zeros(len(self.coordset), bool)
+            flags[self.connectivity.compress(self.owned[False], 0).ravel()] = True
+            return flags
+
+        return self._once("own corners", flag)
 
     def near(self, low: np.ndarray, high: np.ndarray) -> np.ndarray:
         """The rows of the cells whose bounds overlap a box."""

@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.model import outlines
+from livesteer.model.errors import Overloaded
 from livesteer.model.outlines import is_nested
 from livesteer.model.params import bind, check
 from livesteer.model.spec import ObjectSpec, Param
@@ -27,6 +28,10 @@ class Abort(BaseException):
 
 class TooSlow(Abort):
     """The batch would hold up an agent's event loop, so it is to be asked again in a thread."""
+
+
+class TooSoon(Overloaded):
+    """Raised by `conclude` if this step can give no answer, but one that follows will."""
 
 
 class Plan(Struct, frozen=True):

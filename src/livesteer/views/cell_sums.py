@@ -2,6 +2,9 @@
 
 A vertex stands for a share of each cell round it. Each rank weighs it by its own cells alone, so the shares add up to
 the integral of the interpolated field, whoever owns the vertex. Only its owner counts it.
+
+Nothing is answered from flags that the ranks have not audited. A mesh that has folded still gives its extremes, since
+that is just when its owner wants to look.
 """
 
 from __future__ import annotations
@@ -21,8 +24,8 @@ from livesteer.model.expressions import resolve
 from livesteer.model.params import check
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.topology import Topology
-from livesteer.model.view import Plan, Result
+from livesteer.model.topology import Topology, Verdict
+from livesteer.model.view import Plan, Result, TooSoon
 from livesteer.views import formats, reductions
 from livesteer.views.common import QUERY_S, SMALL_REPLY_BYTES, condition
 from livesteer.views.tally import Totals
@@ -47,6 +50,8 @@ def _choose(topology: Topology, region: Any, on_vertices: bool, is_weighted: boo
     if is_weighted:
         weights = topology.weights(on_vertices, globe)[rows]
         keep[(keep == 0) & (weights > 0)] = _WEIGHED
+    elif on_vertices and topology.verdict is not Verdict.SOUND:  # An extreme may be at a vertex that no rank owns.
+        keep |= topology.own_corners()[rows]
     positions = topology.positions(on_vertices)
     topology.made[on_vertices, is_weighted, globe] = True  # All that such questions share is now ready.
     return _Chosen(rows, positions if isinstance(rows, slice) else positions.take(rows, 0), keep, weights)
@@ -76,11 +81,17 @@ class _OverCells(reductions.OverCells):
     def answer(self, pieces: CellsPieces, args: dict[str, Any]) -> tuple[Any, int]:
         (field, where), on_vertices, region = args["sources"], args["on_vertices"], args["region"]
         how, tallies = (on_vertices, not self.sign, args["globe"] and tuple(args["globe"])), []
+        doubt = b""
         for part in pieces.within(int.from_bytes(args["tiles"], "little"), how):
-            if part.topology.overlaps and not self.sign:
+            verdict = part.topology.verdict
+            if verdict is Verdict.AWAITED:
+                return formats.part(formats.AWAITED, b""), 0
+            if verdict is Verdict.DOUBLED or (verdict is Verdict.FOLDED and not self.sign):
                 raise BadRequest(f"cells of {pieces.spec.name} overlap, and would count twice; the status names one")
+            if verdict is Verdict.MISFLAGGED and on_vertices:
+                doubt = formats.part(formats.MISFLAGGED, b"")
             choose = partial(_choose, part.topology, region, *how)
-            rows, positions, keep, weights = part.topology.kept((codec.encode(region), *how), choose)
+            rows, positions, keep, weights = part.topology.kept((codec.encode(region), verdict, *how), choose)
             if not len(keep):
                 continue
             if where:
@@ -93,11 +104,16 @@ class _OverCells(reductions.OverCells):
             if values.dtype.kind == "f":  # Even with a copy, doubles that lie side by side are the quickest.
                 values = np.ascontiguousarray(values, np.float64)
             tallies.append(_native.tally_points(zeros, positions, keep, values, self.sign, weights))
-        return _native.condense(tallies) or None, 0
+        return _native.condense(tallies) + doubt or None, 0
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
+        if formats.parts(partials, formats.AWAITED):
+            raise TooSoon(f"the cells of {spec.name} have changed, and the ranks have yet to check who owns them")
         tally = Totals(partials)
-        return self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
+        result = self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
+        if formats.parts(partials, formats.MISFLAGGED):
+            return {key: it for key, it in result.items() if key not in ("count", "plain")}
+        return result
 
     def place(self, spec: ObjectSpec, place: Sequence[int] | None) -> dict[str, Any]:
         return {"position": place and list(struct.unpack("2d", struct.pack("2q", *place[1:3])))}

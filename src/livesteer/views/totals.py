@@ -79,7 +79,7 @@ class Totals(Several):
 
     def combine(self, spec: ObjectSpec, results: list[dict[str, Any]], args: dict[str, Any]) -> dict[str, Any]:
         columns = {"name": args["names"]}
-        for key in [it for it in _COLUMNS if it in results[0]]:
+        for key in [it for it in _COLUMNS if all(it in result for result in results)]:
             columns[key] = np.array([it[key] for it in results], float if key in ("value", "area") else np.int64)
         if "position" in results[0]:
             columns["position"] = np.array([it["position"] or [None] * spec.dim for it in results], float)

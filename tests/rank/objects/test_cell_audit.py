@@ -1,35 +1,67 @@
-"""The ranks find any cell that has two owners or is folded, and object to no sound mesh."""
+"""The ranks find cells that are folded and cells or vertices with two owners, and object to no sound mesh."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from livesteer import BadRequest
 from livesteer.model.blueprint import topology_of
+from livesteer.model.topology import Verdict
+from livesteer.model.view import TooSoon
 from livesteer.rank.objects.copies import audit
 from tests.rank.test_misuse import Threads
-from tests.views.cells.meshes import make_mesh
+from tests.views.cells.meshes import Run, make_mesh, plane
 from tests.views.cells.test_views import drawn
 
 
-def verdict(domain, shares):
-    """One more rank lacks the mesh."""
-    slots, barrier, verdicts = [None] * (len(shares) + 1), threading.Barrier(len(shares) + 1, timeout=60), set()
+def audited(topologies, has_vertex_fields=True):
+    """Gives each its verdict, and returns what the status would say. One more rank lacks the mesh."""
+    slots, faults = [None] * (len(topologies) + 1), []
+    barrier = threading.Barrier(len(slots), timeout=60)
 
     def rank_main(rank):
         mesh = None
-        if rank < len(shares):
-            topology = topology_of(domain, **shares[rank])
-            mesh = SimpleNamespace(topology=topology, is_empty=not len(topology.connectivity))
-            mesh.note_audit = lambda finder, fault, took_s: verdicts.add(fault)
+        if rank < len(topologies):
+            it = topologies[rank]
+            it.judge(Verdict.AWAITED)
+            mesh = SimpleNamespace(topology=it, is_empty=not len(it.connectivity))
+            mesh.is_audit_due = True
+            mesh.has_vertex_fields = has_vertex_fields
+            mesh.note_audit = lambda verdict, fault: (it.judge(verdict), faults.append(fault))
         audit(Threads(rank, slots, barrier), mesh)
 
     with ThreadPoolExecutor(len(slots)) as threads:
         list(threads.map(rank_main, range(len(slots))))
-    [shared] = verdicts
-    return shared
+    [shared] = {it.verdict for it in topologies}
+    assert sum(map(bool, faults)) == (shared is not Verdict.SOUND)
+    return "".join(faults)
+
+
+def verdict(domain, shares, has_vertex_fields=False):
+    return audited([topology_of(domain, **it) for it in shares], has_vertex_fields)
+
+
+def run_with(mesh, owners, mistake):
+    """`mistake` may change a rank's arguments to set_topology."""
+    share = mesh.share
+
+    def mistaken(owners, rank, random):
+        it = share(owners, rank, random)
+        mistake(rank, it.described)
+        return it
+
+    mesh.share = mistaken
+    run = Run(mesh, owners, np.random.default_rng(0))
+    return run, audited([it.topology for it in run.parts])
+
+
+def halves_with(mistake):
+    mesh = make_mesh(8, np.random.default_rng(0))
+    return run_with(mesh, (mesh.centres[:, 0] > 4).astype(int), mistake)
 
 
 @pytest.mark.parametrize("seed", range(36))
@@ -51,3 +83,52 @@ def test_a_cell_that_is_listed_twice_or_folded_is_found_within_a_rank():
     assert "on rank 0 and on rank 0" in verdict(mesh.domain, [twice])
     mesh.vertices[40] += 1.3, 0.1
     assert "is folded" in verdict(mesh.domain, [{"coordset": mesh.vertices, "connectivity": mesh.cells}])
+
+
+@pytest.mark.parametrize("seed", range(36))
+def test_any_one_wrong_vertex_flag_is_found(seed):
+    mesh, random = drawn(seed)
+    owners = (mesh.centres[:, 0] > mesh.centres[:, 0].mean()) if seed % 2 else random.integers(3, size=len(mesh.cells))
+    shares = [mesh.share(owners, rank, random).described for rank in range(3)]
+    assert verdict(mesh.domain, shares, True) == ""
+    flags = max([it["vertex_ghost"] for it in shares], key=len)
+    flags[row := random.integers(len(flags))] ^= True
+    assert ("a ghost on every rank" if flags[row] else "mark one as a ghost") in verdict(mesh.domain, shares, True)
+
+
+@pytest.mark.parametrize("flag", [False, True])
+def test_wrong_vertex_flags_spoil_no_value_and_withhold_the_count(flag):
+    run, fault = halves_with(lambda rank, given: given.update(vertex_ghost=flag))
+    assert "the vertex at" in fault
+    mean = run.ask("mean", field="heat")
+    assert mean["value"] == pytest.approx(9) and not mean.keys() & {"count", "plain"}
+    assert run.ask("max", field="heat")["value"] == plane(np.array([8, 0]))
+    assert run.ask("mean", field="depth")["count"] == len(run.owners)
+
+
+@pytest.mark.parametrize("view", ["sum", "max"])
+@pytest.mark.parametrize("found", [Verdict.AWAITED, Verdict.DOUBLED, Verdict.FOLDED])
+def test_only_the_extremes_of_a_folded_mesh_are_answered(found, view):
+    run, _ = halves_with(lambda rank, given: None)
+    right = run.ask(view, field="depth")
+    run.parts[1].topology.judge(found)
+    if (found, view) == (Verdict.FOLDED, "max"):
+        assert run.ask(view, field="depth") == right
+    else:
+        with pytest.raises(TooSoon if found is Verdict.AWAITED else BadRequest):
+            run.ask(view, field="depth")
+
+
+def disown_a_cell(rank, given):
+    given["ghost"][given["ghost"].argmin()] = True
+
+
+def own_copies_that_are_rounded_otherwise(rank, given):
+    given.update(ghost=False, coordset=given["coordset"] * (1 - 1e-9 * rank))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 338: it looks like a halo, or like other cells")
+@pytest.mark.parametrize("mistake", [disown_a_cell, own_copies_that_are_rounded_otherwise])
+def test_a_cell_with_no_owner_or_an_inexact_copy_spoils_no_area(mistake):
+    with suppress(BadRequest):
+        assert halves_with(mistake)[0].ask("area")["value"] == pytest.approx(64)

@@ -445,6 +445,7 @@ class Boundary:
         self._words[PAUSED] = int(step) + 1
         self._words[ANSWERING] = 0
         self._keeping = _LASTING if changed else _NONE
+        self._objects.prepare_look(self._comm, True)
         self._ordinal += 1
         try:
             with self._bindings:
@@ -539,6 +540,8 @@ class Boundary:
             served = bool(self._duties.busy) and self._serve(step, time)
             if self._voter.parted:
                 self._duties.end(int(step))
+            if self._objects.audited and (answering or keeping):
+                self._audit_meshes()
             if answering:
                 self._answer(step, time)
                 cause = ANSWERS
@@ -561,6 +564,13 @@ class Boundary:
         self._keeping = _NONE
         self._bound_s = 0.0
 
+    def _audit_meshes(self) -> None:
+        """Like a fetch, it costs a boundary's answers the same however many they are. A frame's own time has it."""
+        began_s = clock.cpu_s()
+        self._objects.prepare_look(self._comm, self._voter.parted)
+        if self._answering:
+            self._bound_s += clock.cpu_s() - began_s
+
     def _serve(self, step: int, time: float) -> bool:
         """True if the orders have left something for the agent."""
         mark = int(step), time, self._ledger.applied, self._ordinal
@@ -568,6 +578,8 @@ class Boundary:
         afforded = self.accounts.controller.orders.affords(len(busy)) if self._duties.looking and not self._waits else 0
         for duty in busy:
             duty.step_s = self._rhythm.step_s
+        if afforded and self._objects.audited:
+            self._objects.prepare_look(self._comm, self._voter.parted)
         news = self._lane.serve(self._node, mark, afforded)
         if afforded:  # Other steps count as upkeep, since leaving more out would save none of their time.
             self._sensor.end_orders()

@@ -5,12 +5,13 @@ from __future__ import annotations
 from livesteer._native import without_traps
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.errors import UsageError
-from livesteer.model.kinds import TRAITS, code_at
+from livesteer.model.kinds import TRAITS
 from livesteer.model.orders import Orders
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import quietly
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.node import Node
+from livesteer.rank.objects import copies
 from livesteer.rank.objects.declare import compare
 from livesteer.rank.objects.live import LiveMesh
 from livesteer.rank.objects.objects import Mesh, Steerable
@@ -18,6 +19,7 @@ from livesteer.rank.objects.unstructured import Unstructured
 from livesteer.wire import codec
 
 _BYTES_MAX = 60 << 20  # the list travels in one message of a link, with that of the nodes
+_WATCHED_LOOKS = 1000  # After a mesh has changed, it is watched for so many looks, and twice as many as came before.
 
 
 class Objects:
@@ -35,6 +37,10 @@ class Objects:
         self._shown: dict[str, ObjectSpec] = {}  # declarations that were listed before they had been compared
         self._orders = 0, b""
         self._audits = True
+        self.audited: list[str] = []  # The names of the unstructured meshes at the last comparison.
+        self._judged: set[str] = set()  # Those that have had a verdict.
+        self._looks = 0  # How many times the ranks have been about to show those meshes.
+        self._watched_looks = 0  # Until there have been so many, the ranks meet before each to audit what has changed.
 
     def add(self, made: Steerable) -> None:
         key = self._query_keys[made.spec.name] = query_key(made.spec)
@@ -73,7 +79,7 @@ class Objects:
             if not it.compared and self._shown.get(name) is not it.spec:
                 self.changed = self.unshown = True
             elif isinstance(it, Unstructured):
-                self.changed |= self._audits and it.is_audit_due
+                self.changed |= self._audits and it.is_audit_due and self._looks >= self._watched_looks
 
     def compare(self, comm: Communicator, steered: bool) -> None:
         """Collective. Raises UsageError on all ranks if two declare an object differently, or the list is too long."""
@@ -86,9 +92,27 @@ class Objects:
                 f"{size / (1 << 20):.1f}; declare fewer, and supply arrays in the code instead of as defaults"
             )
         self._audits = steered
-        for name, (kind, _) in sorted(self._compared.items()) if steered else ():
-            if audit := TRAITS[kind].audit:
-                without_traps(quietly, (code_at(audit), comm, self.own.get(name)))
+        self.audited = sorted(name for name, it in self._compared.items() if steered and TRAITS[it[0]].is_audited)
+        self._judged &= set(self.audited)
+        self._audit(comm)
+
+    def prepare_look(self, comm: Communicator, is_final: bool) -> None:
+        """Call it before the objects are shown or asked about. `is_final` if no step will follow soon. Collective.
+
+        Ranks need not meet for a mesh that stays as it is. So its first change is audited only after the next ballot,
+        and sums wait for that. Later changes are audited here, at the expense of whatever is about to look.
+        """
+        self._looks += 1
+        if self._looks <= self._watched_looks or is_final or comm.size == 1:
+            self._audit(comm)
+
+    def _audit(self, comm: Communicator) -> None:
+        for name in self.audited:
+            mesh = self.own.get(name)
+            if without_traps(quietly, (copies.audit, comm, mesh if isinstance(mesh, Unstructured) else None)):
+                if name in self._judged:
+                    self._watched_looks = 3 * self._looks + _WATCHED_LOOKS
+                self._judged.add(name)
 
     def parameters_elsewhere(self) -> list[str]:
         kinds = {name: kind for name, (kind, _) in self._compared.items() if name not in self.own}

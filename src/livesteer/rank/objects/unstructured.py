@@ -8,17 +8,14 @@ from typing import Any
 import numpy as np
 
 from livesteer._native import without_traps
-from livesteer.budget import clock
 from livesteer.model import crs
 from livesteer.model.blueprint import topology_of
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import CellsPart
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.topology import Topology
+from livesteer.model.topology import Topology, Verdict
 from livesteer.rank.objects.fielded import Fielded
 from livesteer.rank.objects.steerable import Frames
-
-_AUDIT_S, _AUDIT_SHARE = 2.0, 0.002  # A mesh that keeps changing is audited no more often, and for no more of the time.
 
 
 def _check_seam(spec: ObjectSpec, topology: Topology, origin: int) -> None:
@@ -40,7 +37,7 @@ class Unstructured(Fielded):
         super().__init__(spec, rank, publisher)
         self.is_shared = False  # True if the run has other ranks.
         self._on_vertices = {name: field.association == "vertex" for name, field in self.stored.items()}
-        self._is_audited, self._audit_at_s = False, 0.0
+        self.has_vertex_fields = any(self._on_vertices.values())
         self.topology = topology_of(spec.domain, [], [])
         self._set_table(self.topology)
 
@@ -67,34 +64,29 @@ class Unstructured(Fielded):
                     raise ValueError(
                         "give ghost, which flags the cells that other ranks own, even if it is false for all"
                     )
-                if vertex_ghost is None and any(self._on_vertices.values()):
+                if vertex_ghost is None and self.has_vertex_fields:
                     raise ValueError("give vertex_ghost, which flags the vertices that other ranks own")
             flags = [False if it is None else it for it in (ghost, vertex_ghost)]
             topology = without_traps(topology_of, (self.spec.domain, coordset, connectivity, sizes, *flags, origin))
             _check_seam(self.spec, topology, origin)
         except (ValueError, TypeError) as error:
             raise UsageError(f"cannot describe the cells of {name} on rank {self._rank}: {error}") from error
-        self._is_audited = False
-        self._adopt(topology, self.topology.overlaps)
+        topology.judge(Verdict.AWAITED)
+        self.topology = topology
+        self._set_table(topology)
         self._publisher.binding_s += thread_time() - started
 
     @property
     def is_audit_due(self) -> bool:
-        return not self._is_audited and clock.now_s() >= self._audit_at_s
+        return self.topology.verdict is Verdict.AWAITED
 
-    def note_audit(self, finder: int, fault: str, took_s: float | None) -> None:
-        """`fault` names a cell that overlaps another, if any does. `took_s` is None if no rank has cells yet."""
-        self._is_audited = True
-        self._audit_at_s = 0 if took_s is None else clock.now_s() + max(_AUDIT_S, took_s / _AUDIT_SHARE)
-        if bool(fault) != self.topology.overlaps:
-            self._adopt(self.topology, bool(fault))
-        if self._rank == finder or not fault:
-            name = self.spec.name
-            self._publisher.report(f"{name}'s cells", fault and f"in {name}, {fault}")
-
-    def _adopt(self, topology: Topology, overlaps: bool) -> None:
-        self.topology = topology.marked(overlaps)
-        self._set_table(self.topology)
+    def note_audit(self, verdict: Verdict, fault: str) -> None:
+        """`fault` is empty except on the one rank that is to report it."""
+        if verdict is not self.topology.verdict:
+            self.topology.judge(verdict)
+            self._publisher.show_table_again(self)
+        name = self.spec.name
+        self._publisher.report(f"{name}'s cells", fault and f"in {name}, {fault}")
 
     def part(self) -> CellsPart:
         return super().part()  # type: ignore[return-value]

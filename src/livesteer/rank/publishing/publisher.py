@@ -147,6 +147,12 @@ class Publisher:
     def redeclare(self) -> None:
         self._declared = self.redeclared = True
 
+    def show_table_again(self, owner: Fielded) -> None:
+        """For a table whose columns have changed in place."""
+        owner.unchanged.clear()
+        if showing := self._showings.get(owner.key):
+            showing.shown_table = None
+
     def forget(self, key: str) -> None:
         self._declared = True
         self.owners.pop(key, None)
