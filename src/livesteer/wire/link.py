@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.wire import api, codec, secure, tree
+from livesteer.wire import api, codec, resending, secure, tree
 
 MAGIC = b"\x89LS1"
 LENGTH = struct.Struct("<I")
@@ -159,6 +159,7 @@ class Link(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        resending.hasten(transport.get_extra_info("socket"))
         if not self._accepted:
             self.transport.write(MAGIC)
 
