@@ -149,3 +149,17 @@ def test_commands_and_steps_keep_their_order_while_gateways_and_clients_hiccup(b
         assert not [it.error for it in (*user.sent, *user.asked) if it.error]
         indices = [it.index for it in user.sent]
         assert indices == sorted(set(indices)) and {it.outcome.status for it in user.sent} == {"applied"}
+
+
+def test_a_frozen_gateway_is_left_early_though_all_are_50_ms_away(boot, monkeypatch):
+    world = boot(gateways=3)
+    near = world.network.delay
+    monkeypatch.setattr(world.network, "delay", lambda *ends: 0.025 if "far" in ends else near(*ends))
+    user = world.user("far").ready()
+    for _ in range(100):
+        user.ask()
+        world.run(0.05)
+    world.freeze(first := in_use(world, user))
+    user.ask()
+    world.run(0.45)
+    assert in_use(world, user) != first

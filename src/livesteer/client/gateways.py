@@ -20,10 +20,12 @@ from __future__ import annotations
 
 import asyncio
 import ssl
+from collections import deque
 from collections.abc import Callable, Container
 from functools import partial
 from itertools import takewhile
 from random import Random
+from statistics import median
 from typing import Any
 
 from livesteer.client.places import Place
@@ -60,6 +62,7 @@ class Peer:
         self.fit = False  # by its own word, since the client last moved
         self.near = False  # it has answered some login within PING_S
         self.lag_s = 0.0  # its last login's round trip, plus the lag that it reported
+        self.trips_s: deque[float] = deque(maxlen=5)  # of its last logins
         self.timed: tuple[float, int] | None = None  # when the unanswered login was sent, and the bytes heard by then
         self.quiet_s = 0.0
         self.pinged = False
@@ -265,7 +268,8 @@ class Gateways:
         if peer.timed and peer.link:
             now, (sent_at, heard) = self._loop.time(), peer.timed
             peer.timed = None
-            peer.lag_s = welcome.lag_s + (now - sent_at) * (peer.link.received_bytes - heard < QUEUED_BYTES)
+            peer.trips_s.append((now - sent_at) * (peer.link.received_bytes - heard < QUEUED_BYTES))
+            peer.lag_s = welcome.lag_s + peer.trips_s[-1]
             if peer.link is self.link:
                 self._slowness.add(now, peer.lag_s)
 
@@ -340,11 +344,10 @@ class Gateways:
         self.choose()
 
     def _is_outrun_by(self, other: Peer) -> bool:
-        """A silence of a few round trips is usual, if all gateways are as far as the one that has just answered."""
-        if self._slowness.is_shared_by(other.lag_s):  # One quick trip over a slow way is luck.
-            return False
-        quiet_s = min(peer.quiet_s for peer in self.peers if peer.link is self.link)
-        return self.is_in_doubt(self.link) and quiet_s > 4 * (self._loop.time() - other.asked_at)
+        """A silence of a few round trips is usual. The other's one trip may have been lucky, so both gateways' count."""
+        present = next(peer for peer in self.peers if peer.link is self.link)
+        trip_s = max(self._loop.time() - other.asked_at, median(present.trips_s or [0.0]))
+        return self.is_in_doubt(self.link) and present.quiet_s > 4 * trip_s
 
     def _lost(self, peer: Peer, source: Link) -> None:
         if source is peer.link:

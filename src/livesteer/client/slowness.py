@@ -49,9 +49,6 @@ class Slowness:
     def should_leave_for(self, lag_s: float) -> bool:
         return self._is_slow and is_much_better(lag_s, min(self._lags_s))
 
-    def is_shared_by(self, lag_s: float) -> bool:
-        return self._is_slow and not self.should_leave_for(lag_s)
-
     def may_return_to(self, lag_s: float) -> bool:
         return is_no_worse(lag_s, min(self._lags_s, default=lag_s))
 
