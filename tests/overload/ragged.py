@@ -16,7 +16,7 @@ from tests.simulator.traffic import Stream, Team
 
 STENCIL_S, REDUCTION_S, REGRID_S = 0.16, 0.03, 0.2
 PATCH_BYTES, GATEWAY_BYTES_PER_S, NODE_BYTES_PER_S = 160_000, 70e6, 60e6
-GATEWAYS, STATIONS = 3, 4
+GATEWAYS, STATIONS, CLIENTS = 3, 4, 39
 
 
 class Stretch(View):
@@ -44,7 +44,8 @@ class Asked(NamedTuple):
 
 
 class Ragged:
-    def __init__(self, boot: Any, rate: float = 400, seed: int = 0, **changes: Any) -> None:
+    def __init__(self, boot: Any, rate: float = 400, seed: int = 0, roaming: bool = False, **changes: Any) -> None:
+        """Clients that are `roaming` know every gateway, and so are spread less evenly."""
         self.asked: list[Asked] = []
         self.published_at: dict[int, float] = {}
         site = self
@@ -76,7 +77,9 @@ class Ragged:
         for station in (f"station{number}" for number in range(STATIONS)):
             world.network.rates |= {(node, station): NODE_BYTES_PER_S for node in world.cluster.nodes}
             world.network.rates |= {(station, f"gateway{it}"): GATEWAY_BYTES_PER_S / STATIONS for it in range(GATEWAYS)}
-        Stream(Team(world, "all", 39), self._ask, rate, burst=4)
+        team = Team(world, "all", 0 if roaming else CLIENTS)
+        team.clients = team.clients or [world.user(f"client{it}").ready() for it in range(CLIENTS)]
+        Stream(team, self._ask, rate, burst=4)
 
     def between(self, begin: float, end: float) -> list[Asked]:
         return [it for it in self.asked if begin <= it.at < end]
