@@ -344,7 +344,7 @@ class Gateways:
         self.choose()
 
     def _is_outrun_by(self, other: Peer) -> bool:
-        """A silence of a few round trips is usual. The other's one trip may have been lucky, so both gateways' count."""
+        """A silence of a few round trips is usual. Both gateways' trips count, since one may be lucky."""
         present = next(peer for peer in self.peers if peer.link is self.link)
         trip_s = max(self._loop.time() - other.asked_at, median(present.trips_s or [0.0]))
         return self.is_in_doubt(self.link) and present.quiet_s > 4 * trip_s
