@@ -10,7 +10,7 @@ few will meet, or that an error message already explains, were moved here in the
 
 An array that carries a unit, as unyt's and Astropy's do, must be in the declared one. Nothing is converted.
 
-`derive`, `inputs`: None: It is never stored. `derive` is an [expression](../docs/concepts/views.md#expressions) of stored fields and earlier derived ones. With `inputs`, it is instead an elementwise `"module:function"` of those stored fields, which is slower.
+A derived field is never stored. `derive` is an [expression](../docs/concepts/views.md#expressions) of stored fields and earlier derived ones. With `inputs`, it is instead an elementwise `"module:function"` of those stored fields, which is slower.
 
 **An id must name the same point for the whole run**, on any rank. Points that move look just like points that are renumbered, so declare
 moving points with `ids=True`. Without that, requests by id are refused once a point has moved. If the solver renumbers its points, declare them with
