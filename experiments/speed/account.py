@@ -2,10 +2,10 @@
 
     python -m experiments.speed.account CASE RATE [SECONDS] [RANKS] [CORES]
 
-CASE is one of `bench table`'s or `stencil`, on one node, with the budget lifted. With a RATE of 0 there is no client.
+CASE is one of `bench table`'s or `stencil`, on NODES nodes, with the budget lifted. A RATE of 0 means no client.
 Unlike timers, samples add nothing to small functions. Kernel time goes to the place that entered the kernel.
-SEALED=1 makes the links as they are between machines. ROLES and SHOWN_US_MIN say what to print.
-COMMAND_RATE and REACH are as in the load, and PAD_MS as in the solver.
+SEALED=1 makes the links as they are between machines. ROLES, SHOWN_US_MIN and BY_LINE say what to print.
+COMMAND_RATE and REACH are as in the load, and PAD_MS and WORK as in the solver.
 TREES lists built copies of src/, which MPICH's ranks use in turn, so that one run compares them under the same noise.
 """
 
@@ -34,9 +34,10 @@ from bench.workload import Load
 
 HERE = Path(__file__).with_name("sampler")
 PERIOD_NS = 200_000
+NODES = int(os.environ.get("NODES", "1"))
 SHOWN_US_MIN = float(os.environ.get("SHOWN_US_MIN", "3"))
 COMMAND_RATE, REACH = float(os.environ.get("COMMAND_RATE", "4")), float(os.environ.get("REACH", "1"))
-PAD_MS = float(os.environ.get("PAD_MS", "22.5"))
+PAD_MS, WORK = float(os.environ.get("PAD_MS", "22.5")), float(os.environ.get("WORK", "3.6"))
 
 
 @cache
@@ -82,10 +83,10 @@ def show(counts: Counter[tuple[str, ...]], each_us: float, depth: int = 0) -> No
 def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str = "0") -> None:
     warm_up()
     sizes = {
-        "nodes": 1,
+        "nodes": NODES,
         "ranks_per_node": int(ranks),
-        "patches": 488 * int(ranks),
-        "work": 3.6,
+        "patches": 488 * NODES * int(ranks),
+        "work": WORK,
         "budget": 0.1 if float(rate) else 0.05,
     }
     setting = Setting(
@@ -114,13 +115,16 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str
         print(f"{last - first} steps of {float(seconds) / (last - first) * 1e3:.1f} ms")
         for role in os.environ.get("ROLES", "rank agent").split():
             counts: Counter[tuple[str, ...]] = Counter()
+            by_process: Counter[int] = Counter()
             trees = {pid: tree_of(maps[pid]) for pid in served.pids[role]}
             for pid in trees:
                 for at, address, *stack in map(str.split, (folder / str(pid)).read_text().splitlines()):
                     ours = [it[1:] for it in reversed(stack) if it[0] == "*"]
                     ours = ours[ours.index("_run") + 2 :] if "_run" in ours else ours  # from a role's event loop on
-                    if span[0] <= float(at) < span[1] and (ours or role != "rank") and "Mpi.minimum" not in ours:
+                    if span[0] <= float(at) < span[1] and (ours or role != "rank") and "Mpi.minimum" not in str(ours):
+                        by_process[pid] += 1
                         counts[f"{role} of {trees[pid]}", *ours, native_place(maps[pid], int(address, 16))] += 1
+            print("each:", *[round(by_process[pid] * PERIOD_NS / 1e3 / (last - first)) for pid in trees])
             show(counts, PERIOD_NS / 1e3 / (last - first) / len(trees) * len({*trees.values()}))
 
 

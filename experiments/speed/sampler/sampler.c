@@ -9,7 +9,7 @@
 #include <sys/syscall.h>
 #include <ucontext.h>
 
-static int out;
+static int out, by_line;
 static PyThreadState *thread;
 
 static void sample(int signal, siginfo_t *info, void *context) {
@@ -27,6 +27,7 @@ static void sample(int signal, siginfo_t *info, void *context) {
             if (!code || (uintptr_t)code % 8 || (uintptr_t)code < 65536 || !PyCode_Check(code)) break;
             const char *file = PyUnicode_DATA(code->co_filename);
             to += sprintf(to, " %s%.100s", strstr(file, "/livesteer/") ? "*" : "", (char *)PyUnicode_DATA(code->co_qualname));
+            if (by_line) to += sprintf(to, ":%d", PyCode_Addr2Line(code, 2 * _PyInterpreterFrame_LASTI(frame)));
         }
     *to++ = '\n';
     if (write(out, line, to - line)) errno = error;
@@ -35,6 +36,7 @@ static void sample(int signal, siginfo_t *info, void *context) {
 void start(const char *path, long period_ns) {
     struct perf_event_attr clock = {PERF_TYPE_SOFTWARE, sizeof clock, PERF_COUNT_SW_TASK_CLOCK, {period_ns}};
     out = open(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), thread = PyThreadState_Get();
+    by_line = getenv("BY_LINE") != NULL;
     sigaction(SIGRTMIN + 5, &(struct sigaction){.sa_sigaction = sample, .sa_flags = SA_SIGINFO | SA_RESTART}, NULL);
     int fd = syscall(SYS_perf_event_open, &clock, 0, -1, -1, PERF_FLAG_FD_CLOEXEC);
     fcntl(fd, F_SETOWN_EX, &(struct f_owner_ex){F_OWNER_TID, gettid()});
