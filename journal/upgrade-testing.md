@@ -34,7 +34,7 @@ One solver declared 34 odd field names, and views and commands under 20 names th
 | `mesh.flux(...)` and `mesh.totals(...)` asked the new views, where they had sent the solver's commands | In the Python clients a view hides a command | Those two views give way. If all stock views did, an old program's query `max` could become a command |
 | `livesteer orders` and `history` printed a track's program in hex | They showed every logged argument | They leave out what the gateway adds. `--json` has it |
 
-`tests/upgrades/test_names_of_a_released_solver.py` has these. Two old conditions are still refused: a field with a backquote in its name, and digits that aren't ASCII.
+`tests/upgrades/test_names_of_a_released_solver.py` has these. A plain condition was at first rewritten as an expression's text, which refused a backquote in a name and digits that aren't ASCII. Its program is now built directly.
 
 ## A wheel, and two MPIs
 

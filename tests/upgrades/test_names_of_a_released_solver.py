@@ -10,7 +10,7 @@ import livesteer
 from tests.support.deployment import deployment, until
 
 CALLS = ["track", "tracked", "record", "flux", "totals", "define", "follow", "tiles"]
-FIELDS = ["water depth", "2m_temp", "T.air", "u*", "not", "rho (kg/m3)", "a,b", "a-b"]
+FIELDS = ["water depth", "2m_temp", "T.air", "u*", "not", "rho (kg/m3)", "a,b", "a-b", "u`", "`v`", "u`w`"]
 
 MODEL = f"""
 import itertools, time
@@ -70,6 +70,11 @@ def test_a_view_that_hid_a_command_still_does(run):
 def test_a_plain_condition_needs_no_backquotes(run, name):
     for field in FIELDS:
         assert run[name].sum(field, where=f"{field} > 0.5 and {field}<=2").value == 3
+
+
+def test_a_plain_condition_takes_any_number_that_float_does(run):
+    for number in ("\uff11.\uff15", "\u0661", "+1", "1.", ".1_5e0_1"):
+        assert run["mesh"].sum("u*", where=f"u* > {number}").value == 5
 
 
 def test_an_order_is_listed_without_its_compiled_form(site, run):

@@ -13,7 +13,7 @@ import operator
 import re
 import struct
 from collections.abc import Iterable
-from functools import reduce
+from functools import partial, reduce
 from typing import Any
 
 import numpy as np
@@ -33,7 +33,9 @@ Source = str | bytes
 _BLANK = struct.pack("Q", 0x7FFD5A << 40)
 _KEPT_MAX = 4096
 _FLOAT32_END = 2.0**128 - 2.0**103  # From here on, numbers round to infinity.
-_PLAIN_TERM = re.compile(r"([^<>=]+?)((?:[<>=!]=|<|>)\s*[-+]?[0-9_.]+(?:[eE][-+]?[0-9]+)?)")
+_DIGITS = r"\d+(?:_\d+)*"  # of any script, as `float` reads them
+_NUMBER = rf"[-+]?(?:{_DIGITS}(?:\.(?:{_DIGITS})?)?|\.{_DIGITS})(?:[eE][-+]?{_DIGITS})?"
+_PLAIN_TERM = re.compile(rf"([^<>=]+?)([<>=!]=|<|>)\s*({_NUMBER})")
 _WEIGHTS = {Op.POWER: 20.0, Op.HYPOT: 2.0, Op.NORM: 1.0, Op.SQRT: 1.0, Op.DIVIDE: 1.0}  # of others, a quarter
 _WIDE = {"int64": (INT64, Op.ORDER_SIGNED, "q", -(1 << 63)), "uint64": (UINT64, Op.ORDER_UNSIGNED, "Q", 0)}
 
@@ -109,13 +111,15 @@ def _masks_of(spec: ObjectSpec, inputs: Iterable[str]) -> list[str]:
 
 def _plain_condition(spec: ObjectSpec, where: str) -> Formula | None:
     """If it only compares fields with numbers, as `water depth > 0.01 and speed < 2` does."""
-    terms = []
+    builder, terms = _Builder(spec, rounds_to_float32=True), []
     for term in re.split(r"\sand\s", where):
-        if not (found := _PLAIN_TERM.fullmatch(term.strip())) or (name := found[1].strip(" \t`")) not in spec.fields:
+        if not (found := _PLAIN_TERM.fullmatch(term.strip())):
             return None
-        terms.append(f"`{name}` {found[2]}")
-    builder = _Builder(spec, rounds_to_float32=True)
-    program = builder.program(builder.parse(" and ".join(terms))).pack()
+        name, sign, number = found[1].strip(), found[2], found[3]
+        if name not in spec.fields and (name := name.strip("`")) not in spec.fields:
+            return None
+        terms.append(syntax.compared(builder, builder.field(name), sign, builder.number(syntax.number_in(number))))
+    program = builder.program(reduce(partial(builder.apply, Op.AND), terms)).pack()
     return _formula(spec, program, program, Field(writable=False, derive=where))
 
 

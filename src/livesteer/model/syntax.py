@@ -47,6 +47,17 @@ def is_plain(name: str) -> bool:
     return bool(re.fullmatch(_NAME, name)) and name not in ("and", "or", "not")
 
 
+def number_in(word: str) -> float:
+    """A whole number stays exact."""
+    if math.isinf(value := float(word)):
+        raise BadRequest(f"the number {brief(word)} is too large for float64")
+    return int(word) if len(word) < 32 and word.lstrip("+-").replace("_", "").isdecimal() else value
+
+
+def compared(builder: Builder[Term], left: Term, sign: str, right: Term) -> Term:
+    return builder.apply(_COMPARISONS[sign], *((right, left) if ">" in sign else (left, right)))
+
+
 def listed(text: str) -> list[str]:
     """The expressions between commas. One within brackets or backquotes parts nothing."""
     cuts, depth = [-1], 0
@@ -101,7 +112,7 @@ class Parser(Generic[Term]):
         while self._next in _COMPARISONS:
             sign = self._operator()
             right = yield _SUM
-            held.append(self._builder.apply(_COMPARISONS[sign], *((right, left) if ">" in sign else (left, right))))
+            held.append(compared(self._builder, left, sign, right))
             if len(held) == 2:
                 held = [self._builder.apply(Op.AND, *held)]
             left = right
@@ -123,9 +134,7 @@ class Parser(Generic[Term]):
         word = self._tokens.pop()[0]
         if kind != "number":
             return self._builder.field(word.strip("`"))
-        if math.isinf(float(word)):
-            raise BadRequest(f"the number {brief(word)} is too large for float64")
-        return self._builder.number(int(word) if len(word) < 32 and word.replace("_", "").isdecimal() else float(word))
+        return self._builder.number(number_in(word))
 
     def _call(self) -> Generator[int, Term, Term]:
         if (name := self._operator()) not in _FUNCTIONS:
