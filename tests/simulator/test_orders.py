@@ -24,7 +24,7 @@ class Noting(Duty):
     name = KIND
 
     def __init__(self, orders, objects, comm, saved):
-        super().__init__(orders, objects, comm, saved)
+        super().__init__(orders, objects, comm)
         self.notes = saved.decode().split()
 
     def follow(self):
@@ -42,7 +42,7 @@ class Noting(Duty):
             self.notes.append(f"{order.name}@{mark[0]}")
         return False
 
-    def save(self):
+    def save(self, step, together):
         return " ".join(self.notes).encode()
 
 
@@ -71,7 +71,7 @@ def _kind(monkeypatch):
         return Command("", KIND, {"name": call.args["name"], "object": "row"}, cost_us=call.args["cost_us"])
 
     monkeypatch.setattr(BodyEncoder, "_command", with_notes)
-    monkeypatch.setattr(rank_orders, "DUTIES", [Noting])
+    monkeypatch.setattr(rank_orders, "Recording", Noting)
     monkeypatch.setitem(orders.LIVE_MAX, KIND, 3)
     monkeypatch.setitem(orders.NOUNS, KIND, KIND)
     for module in (entries, bodies, gateway_commands, commands):

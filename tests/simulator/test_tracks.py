@@ -9,6 +9,7 @@ import re
 from collections import defaultdict
 from dataclasses import replace
 from functools import cache
+from pathlib import Path
 from random import Random
 
 import numpy as np
@@ -124,6 +125,14 @@ class NestedSea(Sea):
     nested = True
 
 
+class VouchingSea(Sea):
+    """Its ranks meet at checkpoints, which so hold the tracks themselves."""
+
+    def declare(self):
+        super().declare()
+        self.steering.vouch_for_writes()
+
+
 async def define(run, names=tuple(ORDERS)):
     await run.objects()
     sent = [run["sea"].track(it, *ORDERS[it][:2], shape=SHAPE, **ORDERS[it][2]) for it in names]
@@ -154,6 +163,7 @@ def _small_limits(monkeypatch):
     "shape",
     [
         Shape(toy=Sea),
+        Shape(toy=VouchingSea),
         Shape(toy=NestedSea, lane="boundary", ranks=9),
         Shape(toy=Sea, reduces=False, like_mpi=True, stations=0),
     ],
@@ -307,6 +317,56 @@ def test_a_solver_that_saves_on_one_rank_goes_on_and_its_resumed_track_says_what
         world.run(2.0)
         check(reply := read(user, "peak"), range(first, saved.step + 1))
         assert "on all ranks" in reply.problem
+
+
+class Fickle(Sea):
+    """Besides the checkpoints that all ranks take, each takes some alone, but only once a track exists."""
+
+    def _advance(self):
+        super()._advance()
+        if self.steering.index and Random(self.step + 1000 * self.rank).random() < 0.2:
+            self.steering.checkpoint()
+
+
+def resumed_from_last(world, ranks=2):
+    world.run(1.0)
+    world.job.kill()
+    world.run(1.5)
+    world.launch(saved := world.job.checkpoints[-1], ranks)
+    return saved
+
+
+@pytest.mark.parametrize("shape", [Shape(toy=Fickle), Shape(toy=Fickle, reduces=False, like_mpi=True)])
+def test_a_track_makes_no_checkpoint_collective(shape):
+    with World(shape) as world:
+        user = begin(world, ["wet"])
+        resumed_from_last(world)
+        world.run(2.0)
+        check(read(user, "wet"))
+
+
+@pytest.mark.parametrize("toy", [Sea, VouchingSea])
+@pytest.mark.parametrize("harm", [Path.unlink, lambda it: it.write_bytes(it.read_bytes()[:-9] + bytes(9))])
+def test_a_share_that_is_lost_or_damaged_is_named_with_the_steps_that_it_costs(toy, harm):
+    with World(Shape(toy=toy)) as world:
+        user = begin(world, ["wet"])
+        saved = resumed_from_last(world)
+        for path in world.folder.glob("runs/*/shares/*/1"):
+            harm(path)
+        world.run(2.0)
+        reply = read(user, "wet")
+        check(reply, range(reply.since_step, saved.step + 1) if toy is Sea else ())
+        told = f"steps {reply.since_step} to {saved.step} are missing, since the checkpoint's share from rank 1"
+        assert (told in reply.problem) == (toy is Sea)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a rank that calls checkpoint() saves its share")
+def test_a_checkpoint_on_one_rank_keeps_a_track():
+    with World(Shape(toy=SavingAlone, checkpoint_every=2)) as world:
+        user = begin(world, ["peak"])
+        resumed_from_last(world)
+        world.run(2.0)
+        check(read(user, "peak"))
 
 
 def test_gateways_keep_what_the_ranks_have_let_go_or_lost(monkeypatch):

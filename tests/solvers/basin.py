@@ -14,12 +14,10 @@ from mpi4py import MPI
 
 import livesteer
 from livesteer import Param
-from livesteer.rank.orders import orders
 
 options, comm, signals = json.loads(sys.argv[1]), MPI.COMM_WORLD, []
 signal.signal(signal.SIGTERM, lambda *_: signals.append(1))
 home = Path(options["home"])
-orders.SAVERS_WAIT_S = 600 if len(options.get("savers", ())) == comm.size else 0.2
 step, height, saved = pickle.loads((home / options["resume"]).read_bytes()) if "resume" in options else (0, 0.0, None)
 steering = livesteer.attach(comm, resume=saved, replay=options.get("replay"))
 water = steering.mesh("water", domain=(0, 0, comm.size, 1), cells=(64 * comm.size, 64), fields={"level": "m"})
@@ -46,10 +44,8 @@ while not last:
     if "marks" in options:
         (home / f"reached{step}").touch()
     saves = "savers" in options and comm.allreduce((home / "save").exists(), MPI.LAND)
-    if saves and options.get("first_together"):
-        wait_s, orders.SAVERS_WAIT_S, options["first_together"] = orders.SAVERS_WAIT_S, 600, False
+    if saves and options.pop("first_together", False):
         steering.checkpoint()
-        orders.SAVERS_WAIT_S = wait_s
     if saves and step % 50 == 0:
         state = steering.checkpoint() if comm.rank in options["savers"] else None
         if comm.rank == options["savers"][0]:

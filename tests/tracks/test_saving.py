@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import shutil
 import subprocess
 from contextlib import suppress
 
@@ -33,6 +34,42 @@ def test_it_never_ends_the_run_and_is_saved_if_all_ranks_save(tmp_path, savers, 
         reply = run["water"].tracked("low")
         lowest = first if len(savers) == 2 else saved + 1
         assert (set(reply.value.flat), reply.steps_missed) == ({lowest}, lowest - first)
+        assert (f"steps {first} to {saved} are missing" in reply.problem) == (len(savers) == 1)
+
+
+@pytest.mark.parametrize("way", ["branch", "backup"])
+def test_it_outlives_the_folder_that_held_its_shares(tmp_path, way):
+    with cluster_of(tmp_path, savers=[0, 1]) as cluster, cluster.connect(timeout=60) as run:
+        run.set_budget(1.0)
+        wait_until(lambda: (run.status().step or 0) > 300)
+        first = run["water"].track("low", "level", how="min", shape=(4, 4)).wait().step
+        (tmp_path / "save").touch()
+        saved = wait_until(lambda: next(tmp_path.glob("saved*"), None))
+        cluster.end_simulation()
+    new = tmp_path / "new"
+    if way == "branch":
+        subprocess.run([*LIVESTEER, "branch", new, "--dir", cluster.folder, "--checkpoint", saved], check=True)
+    else:
+        assert shell(cluster, "backup", tmp_path / "backup").returncode == 0
+        hosts = ["--nodes", "localhost", "--gateway-hosts", "localhost"]
+        subprocess.run(
+            [*LIVESTEER, "init", "--dir", new, *hosts, "--resume", "--from", tmp_path / "backup"], check=True
+        )
+    old, copied = (
+        {(it.parent.name, it.name): it.read_bytes() for it in folder.glob("runs/*/shares/*/*")}
+        for folder in (cluster.folder, new)
+    )
+    assert len(old) >= 2 and copied == old
+    if way == "branch":
+        shutil.rmtree(cluster.folder)
+        with subprocess.Popen([*LIVESTEER, "run", "--dir", new, "--", *basin(tmp_path, resume=saved.name)]) as job:
+            try:
+                wait_until(lambda: (new / "connection.json").exists())
+                with livesteer.connect(new, timeout=60) as run:
+                    reply = run["water"].tracked("low")
+            finally:
+                job.terminate()
+        assert (set(reply.value.flat), reply.steps_missed) == ({first}, 0)
 
 
 def test_it_can_be_read_when_the_run_has_ended_and_its_ranks_are_gone(tmp_path):

@@ -70,12 +70,14 @@ def branch(
 def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> Cluster:
     """The run of this backup, laid out like `new`. Its secret is new, which shuts out the processes of `old`."""
     from livesteer.log import restoring
+    from livesteer.past.backups import unpack_shares
     from livesteer.rank.log.takeover import note_attempt, started_file
 
     attempt = 0
     with suppress(OSError, ValueError):
         attempt = int(started_file(folder, old.run_id).read_bytes()) if old else 0
     seed = asyncio.run(restoring.make_seed(source, folder, old, attempt))
+    unpack_shares(source, folder, seed.run_id)
     note_attempt(folder, seed.run_id, seed.attempt)
     kept = {
         name: getattr(old, name)

@@ -41,8 +41,7 @@ class CompiledComm:
         self._reduce, self._data_bytes = reduce, data_bytes if it.data else 0
         self.independent = bool(self._data_bytes and post and it.finish_minimum)
         if self.independent:
-            self.post_message = partial(self._post, _Post(post))
-            self.minimum_or_leave = partial(minimum_by_messages, self, self.post_message)
+            self.minimum_or_leave = partial(minimum_by_messages, self, partial(self._post, _Post(post)))
         if it.start_minimum and it.finish_minimum:
             self.start_minimum = self._start_minimum
 

@@ -35,7 +35,7 @@ from livesteer.log.opening import with_credentials_in
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import Branch, Cluster, LogPlace, load_cluster, split_address
 from livesteer.model.errors import UsageError
-from livesteer.past.backups import add_past
+from livesteer.past.backups import add_past, unpack_shares
 from livesteer.rank.log.takeover import note_attempt
 
 
@@ -78,6 +78,7 @@ def _fill(
     copy = chosen.copy_into(folder / checkpoints.FOLDER) if chosen else None
     cluster = _laid_out_like(with_credentials_in(parent, old), port)
     seed = asyncio.run(restoring.make_seed(backup, folder, None, 0, cluster.run_id, skip))
+    unpack_shares(backup, folder, cluster.run_id)
     backup.unlink()
     revisable = seed.restore.head if skip else old.branch.revisable if old.branch else 0
     cluster = replace(cluster, restore=seed.restore, branch=Branch(old.origin, revisable))

@@ -1,17 +1,24 @@
-"""Adds the recorded past to a backup of the log. A restored run's gateways copy it from there."""
+"""Adds the recorded past to a backup of the log. A restored run's gateways copy it from there.
+
+It also takes the files in which the newest checkpoints keep their tracks, and a restore puts those back.
+"""
 
 from __future__ import annotations
 
 import glob
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
+from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable
 from livesteer.past.peers import Peer
 from livesteer.past.store import Store, path_of, reading_store
+from livesteer.tracks import shares
 from livesteer.wire.past import Holdings, Parcel
+
+_SHARES_BYTES_MAX = 512 << 20
 
 
 async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: list[Path]) -> str:
@@ -21,6 +28,7 @@ async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: l
     """
     unread = []
     with closing(sqlite3.connect(f"{backup.as_uri()}?vfs=unix-none", uri=True)) as database:
+        _pack_shares(database, [home / shares.FOLDER for home in homes])
         store = Store(database)
         for index in range(len(cluster.gateways)):
             pattern = str(path_of(Path("*"), glob.escape(cluster.log_id), index))
@@ -34,6 +42,28 @@ async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: l
         f"it may lack records and tracks, since those of {', '.join(unread)} could not be read. Back up again with "
         "the gateways running, or give their --data"
     )
+
+
+def _pack_shares(database: sqlite3.Connection, homes: list[Path]) -> None:
+    room = _SHARES_BYTES_MAX
+    with database:
+        database.execute("CREATE TABLE shares (name TEXT, data BLOB)")
+        for name, path in [(name, home / name) for home in homes for name in shares.names_in(home)]:
+            with suppress(FileNotFoundError):  # A live run drops its oldest.
+                if (room := room - path.stat().st_size) >= 0:
+                    database.execute("INSERT INTO shares VALUES (?, ?)", (name, path.read_bytes()))
+
+
+def unpack_shares(backup: Path, folder: Path, run_id: str) -> None:
+    home = shares.home_in(folder, run_id)
+    with reading(backup) as database:
+        if not database.execute("SELECT 1 FROM sqlite_master WHERE name = 'shares'").fetchone():
+            return
+        for name, data in database.execute("SELECT name, data FROM shares"):
+            if shares.is_name(name):
+                home.mkdir(0o700, parents=True, exist_ok=True)
+                (home / name).parent.mkdir(exist_ok=True)
+                (home / name).write_bytes(data)
 
 
 async def _copy_from_gateway(store: Store, peer: Peer) -> bool:

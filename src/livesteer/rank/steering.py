@@ -30,6 +30,7 @@ from livesteer.rank.objects.objects import Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import Parameters
 from livesteer.rank.objects.unstructured import Unstructured
 from livesteer.rank.publishing.publisher import Publisher
+from livesteer.tracks.shares import Shelf
 
 logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
@@ -79,7 +80,10 @@ class Steering:
         timed = Timed(comm)
         self._commands = Commands(timed, opening, source, self._writer, self._publisher.bindings)
         self._ledger, progress = self._commands.ledger, self._commands.resumed
-        self._boundary = Boundary(timed, opening, self._writer, self._publisher, self._commands, self._objects)
+        shelf = None
+        if source.lookout and opening.cluster:
+            shelf = Shelf(source.lookout.folder, opening.cluster.run_id, opening.attempt, comm.rank, comm.size)
+        self._boundary = Boundary(timed, opening, self._writer, self._publisher, self._commands, self._objects, shelf)
         self.step, self.attempt = progress.step, opening.attempt
         self._incarnations = self._commands.incarnations
         self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
@@ -320,7 +324,7 @@ class Steering:
     def checkpoint(self) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`.
 
-        Call it on all ranks, and save rank 0's, which alone holds the tracks.
+        It waits for other ranks only after `vouch_for_writes`. To keep tracks, call it on all, and save rank 0's.
         """
         if self._comm.rank == 0 and (lacking := self._objects.parameters_elsewhere()):
             raise UsageError(
@@ -334,7 +338,7 @@ class Steering:
         self._boundary.catch_up()
         units = {key: it for key, it in self._commands.resumed.units.items() if key in self._saved_values}
         units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
-        if self._boundary.saves_together():
+        if self._commands.saves_together:
             self._boundary.meet_to_save(self.step)
         return self._commands.checkpoint(values, units, self._boundary.save_duties)
 

@@ -70,8 +70,8 @@ int livesteer_attach_copying(const livesteer_comm *comm, size_t data_bytes, live
                              size_t resume_bytes, const char *options);
 /* The fields' arrays must still exist. Call it before MPI_Finalize. Collective. */
 int livesteer_close(void);
-/* What to store in the solver's own checkpoint. Call it on all ranks, and save rank 0's bytes, which alone hold the
- * tracks. They last until the next call of this function. */
+/* What to store in the solver's own checkpoint. To keep tracks, call it on all ranks, and save rank 0's bytes.
+ * They last until the next call of this function. */
 int livesteer_checkpoint(const void **bytes, size_t *count);
 /* The last boundary's step, and the index of the last command or of the one being applied. Either may be NULL. */
 int livesteer_progress(int64_t *step, int64_t *index);

@@ -47,6 +47,7 @@ from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
 from livesteer.rank.orders.orders import Duties
 from livesteer.rank.publishing.publisher import Publisher
+from livesteer.tracks.shares import Shelf
 
 _NONE, _FRESH, _LASTING = Frame
 _FIRST_FRAMES = 3  # they fault their pages in, which says nothing of those to come
@@ -75,6 +76,7 @@ class Boundary:
         publisher: Publisher,
         commands: Commands,
         objects: Objects,
+        shelf: Shelf | None,
     ) -> None:
         self._comm = comm
         self._untimed = comm.untimed  # the solver would have waited in its own reduction as well
@@ -98,7 +100,7 @@ class Boundary:
         self._binding_clock: Callable[[], float] | None = None
         self._binding_s = 0.0
         self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
-        self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties)
+        self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties, shelf)
         commands.resumed.duties.clear()
         self._lane = Lane(objects, publisher.bindings, self._duties)
 
@@ -221,14 +223,8 @@ class Boundary:
             short, alone = self._reduces and self._skips > 0, not (self._reduces or voter.under_way)
             voter.part(parting.SAVING, 0.0, short, alone)
 
-    def saves_together(self) -> bool:
-        """Call it once for each checkpoint."""
-        commands = self._commands
-        self._duties.find_savers(commands.step)
-        return commands.saves_together or (self._duties.saves_together and commands.may_meet)
-
     def save_duties(self) -> dict[str, bytes]:
-        return self._duties.save(self._commands.step)
+        return self._duties.save(self._commands.step, self._commands.saves_together or self._comm.size == 1)
 
     def publish(self, step: int, time: float) -> None:
         began = clock.now_s()

@@ -19,8 +19,7 @@ from livesteer.model.errors import UsageError
 GOING_ON, SAVING, CLOSING, LAST = range(4)  # A rank's vote. LAST is added to its step.
 _PATIENCE_S = 10.0
 _CURES = {
-    SAVING: "with a track, or after vouch_for_writes, call checkpoint() on all ranks at the same step, "
-    "even if only one saves it",
+    SAVING: "after vouch_for_writes, call checkpoint() on all ranks at the same step, even if only one saves it",
     LAST: "pass last=True on all ranks at the same step, deciding it from a value that they share",
 }
 logger = logging.getLogger(__name__)

@@ -5,7 +5,6 @@ from __future__ import annotations
 import atexit
 import ctypes
 from collections.abc import Callable
-from time import sleep
 from typing import Any, Protocol
 
 import numpy as np
@@ -63,25 +62,6 @@ def minimum_by_messages(
     return started
 
 
-def have_all_come(comm: Any, step: int, wait_s: float) -> bool:
-    """Whether all ranks call this for the same step, about within `wait_s`. All that call it get the same answer.
-
-    It needs `post_message`. After False, messages of these lengths are left over, so it can't be used again.
-    """
-    deadline, ours = clock.now_s() + wait_s, np.array([1.0, step, -step])
-    for distance in [1 << it for it in range((comm.size - 1).bit_length())]:
-        sent = comm.post_message(ours.copy(), (comm.rank + distance) % comm.size, True)
-        coming = comm.post_message(theirs := ours.copy(), (comm.rank - distance) % comm.size, False)
-        while not (has_come := coming.Test()) and clock.now_s() < deadline:
-            sleep(1e-3)
-        ours = np.minimum(ours, theirs if has_come else 0.0)
-        sent.Test()
-    # One that has heard from all can safely wait to learn whether any had given up.
-    verdict = np.array([ours[0] and ours[1] == -ours[2]], float)
-    minimum_by_messages(comm, comm.post_message, verdict, waits=bool(verdict[0]))
-    return bool(verdict[0])
-
-
 class Alone:
     rank, size = 0, 1
 
@@ -111,9 +91,9 @@ class Mpi:
         return _keep([(self._comm.Iallreduce(self._in_place, values, self._min), values)])[0]
 
     def minimum_or_leave(self, values: np.ndarray, waits: bool) -> list[Any]:
-        return minimum_by_messages(self, self.post_message, values, waits)
+        return minimum_by_messages(self, self._post, values, waits)
 
-    def post_message(self, values: np.ndarray, rank: int, sends: bool) -> Any:
+    def _post(self, values: np.ndarray, rank: int, sends: bool) -> Any:
         """Its length is its tag, here and in the compiled bindings."""
         return _keep([((self._comm.Isend if sends else self._comm.Irecv)(values, rank, len(values)), values)])[0]
 

@@ -271,12 +271,8 @@ class Commands:
     @property
     def saves_together(self) -> bool:
         """The ranks meet even if no fate is open, so that a solver which saves on only some finds out at once."""
-        return self._vouched and self.may_meet
-
-    @property
-    def may_meet(self) -> bool:
         is_over = self._closing or self.is_last or self._astray or self.failures.spoiled
-        return self._comm.size > 1 and not (is_over or self.applying)
+        return self._vouched and self._comm.size > 1 and not (is_over or self.applying)
 
     def checkpoint(
         self,

@@ -15,22 +15,16 @@ PiecesOf = Callable[[str], Any]  # by query key; it gives None for an object tha
 
 
 class Duty:
-    """All ranks call each method at the same moments. `saved` is what `save` gave the checkpoint."""
+    """All ranks call each method but `save` at the same moments."""
 
     name: ClassVar[str]  # under which checkpoints keep what it saves
     kinds: ClassVar[tuple[str, ...]] = ()  # of the orders that it serves
     step_s = 0.0  # how long steps take, alike on all ranks
-    step = -1  # the last boundary, when it is asked to save
 
-    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator) -> None:
         self.orders = orders
         self.objects = objects
         self.comm = comm
-
-    @property
-    def saves_together(self) -> bool:
-        """Whether `save` is collective."""
-        return False
 
     def cost_us(self) -> int:
         return sum([it.command.cost_us for it in self.orders.live.values() if it.kind in self.kinds])
@@ -56,6 +50,6 @@ class Duty:
     def rest(self) -> None:
         """No boundary is to come soon, since the run ends or pauses."""
 
-    def save(self) -> bytes:
-        """For a checkpoint. Only rank 0's is kept."""
+    def save(self, step: int, together: bool) -> bytes:
+        """For a checkpoint after that boundary. It may be collective only if the ranks are `together`."""
         return b""

@@ -57,7 +57,7 @@ class Recording(Duty):
     kinds = (RECORD, ALARM)
 
     def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
-        super().__init__(orders, objects, comm, saved)
+        super().__init__(orders, objects, comm)
         self._beats: dict[str, _Beat] = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
         self._members: dict[str, _Members] = {}
         self._plans: dict[int, tuple[str, Any]] = {}  # by order, each with its query key
@@ -124,7 +124,7 @@ class Recording(Duty):
         self._told, self._quiet_steps = self._turn, 0
         return True
 
-    def save(self) -> bytes:
+    def save(self, step: int, together: bool) -> bytes:
         return codec.encode(self._beats) if self._beats else b""
 
     def _answer(

@@ -4,7 +4,7 @@ A patch that moves takes nothing along, since shares merge in any order. The ran
 
 - When patches have left many tiles behind, those are sent home, so that no rank comes to hold the whole grid.
 - On a nested mesh, each rank must know where another's finer level covers its own.
-- A checkpoint collects all shares on rank 0, and a resume deals them out again.
+- A resume deals out the shares that a checkpoint has kept (saved_tracks.py).
 """
 
 from __future__ import annotations
@@ -20,12 +20,14 @@ from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
 from livesteer.model.orders import Orders
 from livesteer.rank.collectives.comm import Communicator
-from livesteer.rank.collectives.exchange import exchange, is_so_anywhere
+from livesteer.rank.collectives.exchange import is_so_anywhere
 from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.orders import saved_tracks
 from livesteer.rank.orders.duties import Duty, Mark, PiecesOf
 from livesteer.rank.orders.sampler import Sampler, samplers_of
 from livesteer.rank.orders.track import Track, homes_of
 from livesteer.tracks import snapshot, windows
+from livesteer.tracks.shares import Shelf
 from livesteer.tracks.snapshot import Account
 from livesteer.tracks.tiles import FRESH, USED
 from livesteer.wire import codec
@@ -35,15 +37,15 @@ if TYPE_CHECKING:
 
 _SWEEP_STEPS = 256
 _STRAYS_MIN = 64  # So many tiles are not worth a meeting.
-_Saved = dict[int, tuple[Account, list[memoryview]]]  # by the track's index
 
 
 class Tracks(Duty):
     name = TRACK
     kinds = (TRACK,)
 
-    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
-        super().__init__(orders, objects, comm, saved)
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes, shelf: Shelf | None) -> None:
+        super().__init__(orders, objects, comm)
+        self._shelf = shelf
         self._kept: dict[int, Track] = {}  # By index. It has the last few that were forgotten too.
         self._live: list[Track] = []
         self._samplers: list[Sampler] = []
@@ -52,11 +54,7 @@ class Tracks(Duty):
         self._gap = 1  # Between the last two steps that were published.
         self.follow()
         if self._kept:
-            self._restore(codec.decoder(_Saved).decode(saved) if saved and comm.rank == 0 else {})
-
-    @property
-    def saves_together(self) -> bool:
-        return bool(self._kept)
+            saved_tracks.deal_out(comm, shelf, saved, self._kept)
 
     def follow(self) -> bool:
         self._kept = {it.index: self._kept.get(it.index) or Track(it) for it in windows.kept_by_ranks(self.orders)}
@@ -105,35 +103,29 @@ class Tracks(Duty):
             with contextlib.suppress(BadRequest):  # A reply will name this rank as missing.
                 self.leave_snapshot(index, snapshot.AT_REST)
 
-    def save(self) -> bytes:
-        comm, saved = self.comm, {}
-        for sampler in self._samplers:
-            sampler.age_tiles()
-        for index, track in self._kept.items():
-            track.send_home(comm, np.flatnonzero(track.tiles.states))
-            account, parts = track.account, exchange(comm, {0: b"".join(track.tiles.part())})
-            for data in exchange(comm, {0: codec.encode(account)} if account.failed else {}):
-                account = account.beside(codec.decoder(Account).decode(data))
-            comm.minimum(missed := np.array([account.missed], float))
-            account = replace(account, missed=int(missed[0]))
-            if track in self._live and self.step >= account.step + self._gap * (account.time is not None):
-                account = replace(account, missed=account.missed + 1, problem="a checkpoint came before publish")
-            saved[index] = account, parts
-        return codec.encode(saved) if saved and comm.rank == 0 else b""
+    def save(self, step: int, together: bool) -> bytes:
+        if not (accounts := {it: self._account_at(step, it) for it in self._kept.values()}):
+            return b""
+        saved = saved_tracks.Saved({it.order.index: self._if_lost(step, it, own) for it, own in accounts.items()})
+        if together:
+            for sampler in self._samplers:
+                sampler.age_tiles()
+            saved.collect(self.comm, accounts)
+        elif self._shelf:
+            saved.leave(self._shelf, step, self.orders.published, accounts)
+        return codec.encode(saved)
 
-    def _restore(self, saved: _Saved) -> None:
-        comm = self.comm
-        told = comm.broadcast(codec.encode({index: it[0] for index, it in saved.items()}), 0)
-        accounts = codec.decoder(dict[int, Account]).decode(told)
-        for index, track in self._kept.items():
-            if index not in accounts:
-                track.account.missed = self.orders.published - track.order.born
-                track.account.problem = "the checkpoint lacked it; call checkpoint() on all ranks, and save rank 0's"
-                continue
-            track.account = accounts[index]
-            for part in saved[index][1] if saved else ():
-                track.tiles.merge(part)
-            track.send_home(comm, np.flatnonzero(track.tiles.states))
+    def _account_at(self, step: int, track: Track) -> Account:
+        account = track.account
+        if track in self._live and step >= account.step + self._gap * (account.time is not None):
+            return replace(account, missed=account.missed + 1, problem="a checkpoint came before publish")
+        return account
+
+    def _if_lost(self, step: int, track: Track, account: Account) -> Account:
+        first, is_early = track.order.step, account is not track.account
+        last = step if is_early else account.step
+        missed = min(self.orders.published - track.order.born + is_early, last - first + 1)
+        return replace(account, missed=missed, failed=0, problem=f"steps {first} to {last} are missing")
 
     def _sweep(self) -> None:
         """Send home the tiles that this step has not used, if some rank has more of those than of the others."""

@@ -1,0 +1,95 @@
+"""What a checkpoint keeps of the tracks. A resume takes either every rank's share or none, and then says why.
+
+Ranks that have met anyway, at the run's end or after `vouch_for_writes`, put all shares in rank 0's checkpoint.
+Otherwise each leaves its own in a file (tracks/shares.py), so that a client's track never makes one wait for another.
+"""
+
+from __future__ import annotations
+
+import logging
+import os
+from pathlib import Path
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.exchange import exchange
+from livesteer.rank.orders.track import Track
+from livesteer.tracks import shares
+from livesteer.tracks.shares import Shelf
+from livesteer.tracks.snapshot import Account
+from livesteer.tracks.tiles import bytes_of
+from livesteer.wire import codec
+
+_NO_SHARES = "the checkpoint is not rank 0's, or is from the middle of a replay"
+_decode_share = codec.decoder(dict[int, tuple[Account, memoryview]]).decode  # by the track's index
+_decode_accounts = codec.decoder(dict[int, Account]).decode
+logger = logging.getLogger(__name__)
+
+
+class Saved(Struct):
+    if_lost: dict[int, Account] = {}  # what each track says of itself, should a share be lacking
+    shares: list[memoryview] = []
+    place: bytes = b""  # the folder of the files, if they hold the shares
+    files: int = 0
+
+    def collect(self, comm: Communicator, accounts: dict[Track, Account]) -> None:
+        """Collective. It drops tiles."""
+        for track, account in accounts.items():
+            track.send_home(comm, np.flatnonzero(track.tiles.states))
+            self.shares += exchange(comm, {0: _share_of({track: account})})
+
+    def leave(self, shelf: Shelf, step: int, published: int, accounts: dict[Track, Account]) -> None:
+        grids_bytes = sum([bytes_of(it.order.args["shape"]) for it in accounts])
+        self.place = os.fsencode(shelf.leave(step, published, _share_of(accounts), grids_bytes))
+        self.files = shelf.ranks
+
+
+def deal_out(comm: Communicator, shelf: Shelf | None, data: bytes, tracks: dict[int, Track]) -> None:
+    """Fill the tracks from rank 0's `data`, which may lack one that has had no step yet. Collective."""
+    own = codec.decoder(Saved).decode(data) if data and comm.rank == 0 else Saved()
+    saved: Saved = codec.decoder(Saved).decode(comm.broadcast(codec.encode(replace(own, shares=[])), 0))
+    found, lack = _read_files(comm, shelf, saved) if saved.files else (own.shares, _NO_SHARES)
+    accounts: dict[int, Account] = {}
+    for share in found:
+        for index, (account, part) in _decode_share(share).items():
+            accounts[index] = accounts.get(index, account).beside(account)
+            if index in tracks:
+                tracks[index].tiles.merge(part)
+    if not (accounts := _of_all_ranks(comm, accounts)) and saved.if_lost:
+        accounts = {index: replace(it, problem=f"{it.problem}, since {lack}") for index, it in saved.if_lost.items()}
+        if comm.rank == 0:
+            logger.warning("the tracks lack all steps up to the checkpoint, since %s", lack)
+    for index, track in tracks.items():
+        track.account = accounts.get(index, track.account)
+        track.send_home(comm, np.flatnonzero(track.tiles.states))
+
+
+def _share_of(accounts: dict[Track, Account]) -> bytes:
+    return codec.encode({it.order.index: (account, b"".join(it.tiles.part())) for it, account in accounts.items()})
+
+
+def _read_files(comm: Communicator, shelf: Shelf | None, saved: Saved) -> tuple[list[memoryview], str]:
+    """Each is read by one of the ranks that can see it. A branch or a restored run has copies in its own folder."""
+    place = Path(os.fsdecode(saved.place))
+    paths = shares.files_in(sorted({place, shelf.home / place.name if shelf else place}))
+    bids = np.array([(comm.rank - it) % comm.size if it in paths else np.inf for it in range(saved.files)], float)
+    comm.minimum(best := bids.copy())
+    read = {rank: shares.read(paths[rank]) for rank in np.flatnonzero((bids == best) & (bids < np.inf)).tolist()}
+    comm.minimum(is_read := -np.array([bool(read.get(it)) for it in range(saved.files)], float))
+    if is_read.all():
+        return [it for it in read.values() if it], ""
+    return [], (
+        f"the checkpoint's share from rank {is_read.argmax()} is not in the run's folder. Either the solver doesn't "
+        "call checkpoint() on all ranks, or that file is lost, or was dropped for newer ones"
+    )
+
+
+def _of_all_ranks(comm: Communicator, own: dict[int, Account]) -> dict[int, Account]:
+    accounts: dict[int, Account] = {}
+    for theirs in exchange(comm, {0: codec.encode(own)} if own else {}):
+        for index, account in _decode_accounts(theirs).items():
+            accounts[index] = accounts.get(index, account).beside(account)
+    return dict(_decode_accounts(comm.broadcast(codec.encode(accounts), 0)))

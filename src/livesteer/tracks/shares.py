@@ -1,0 +1,125 @@
+"""The files in which ranks leave their shares of the tracks, at a checkpoint for which they don't meet.
+
+A solver may call `checkpoint()` on only some ranks, so no rank can wait there for another. Each writes a file in the
+run's folder, and the checkpoint only names them. That folder may be shared, or each machine may have a copy.
+
+    runs/RUN_ID/shares/CHECKPOINT/RANK    the share, and then its CRC-32
+"""
+
+from __future__ import annotations
+
+import logging
+import os
+import re
+import shutil
+import zlib
+from contextlib import suppress
+from pathlib import Path
+from threading import Event, Thread
+
+from livesteer.log.disk import sync_folder
+
+FOLDER = "shares"
+KEPT_MIN, KEPT_MAX = 2, 256  # checkpoints; between these, as many as fit the next two limits
+_KEPT_BYTES_MAX = 2 << 30
+_KEPT_FILES_MAX = 1 << 16
+_WAIT_S, _BYTES_PER_S = 2.0, 20e6  # A slower disk is left to finish in the background.
+_CRC_BYTES = 4
+_FILE = re.compile(r"\d[\w-]*/\d+")
+logger = logging.getLogger(__name__)
+
+
+def home_in(folder: Path, run_id: str) -> Path:
+    return folder / "runs" / run_id / FOLDER
+
+
+def names_in(home: Path) -> list[str]:
+    """Of all the files, as CHECKPOINT/RANK, the newest first."""
+    return sorted(filter(is_name, [str(it.relative_to(home)) for it in home.glob("*/*")]), reverse=True)
+
+
+def is_name(text: str) -> bool:
+    return bool(_FILE.fullmatch(text))
+
+
+def files_in(places: list[Path]) -> dict[int, Path]:
+    """One checkpoint's, by rank."""
+    found: dict[int, Path] = {}
+    for place in places:
+        with suppress(OSError):
+            found |= {int(name): place / name for name in os.listdir(place) if name.isdecimal()}
+    return found
+
+
+def read(path: Path) -> memoryview | None:
+    """None unless it is whole."""
+    with suppress(OSError):
+        data = memoryview(path.read_bytes())
+        if len(data) > _CRC_BYTES and _crc_of(data[:-_CRC_BYTES]) == data[-_CRC_BYTES:]:
+            return data[:-_CRC_BYTES]
+    return None
+
+
+def _crc_of(data: bytes | memoryview) -> bytes:
+    return zlib.crc32(data).to_bytes(_CRC_BYTES)
+
+
+class Shelf:
+    """Where one rank of one attempt leaves its shares."""
+
+    def __init__(self, folder: Path, run_id: str, attempt: int, rank: int, ranks: int) -> None:
+        self.home = home_in(folder, run_id)
+        self._run_id, self._attempt = run_id, attempt
+        self._rank, self.ranks = rank, ranks
+        self._written = Event()
+        self._written.set()
+
+    def leave(self, step: int, published: int, share: bytes, grids_bytes: int) -> Path:
+        """Returns the checkpoint's folder. A disk that hangs is waited for once, and one that fails costs the share."""
+        place = self.home / f"{self._attempt:06}-{step:012}-{published:012}-{self._run_id}"
+        bytes_of_all = max(grids_bytes, len(share) * self.ranks)  # a guess
+        kept = max(min(_KEPT_BYTES_MAX // bytes_of_all, _KEPT_FILES_MAX // self.ranks, KEPT_MAX), KEPT_MIN)
+        if not self._written.is_set():
+            self._warn("the last checkpoint's is still being written")
+            return place
+        self._written = Event()
+        work = place, share, kept, self._written
+        try:
+            Thread(target=self._write, args=work, daemon=True).start()
+        except RuntimeError:  # at the limit of threads
+            self._write(*work)
+        self._written.wait(_WAIT_S + len(share) / _BYTES_PER_S)
+        return place
+
+    def _write(self, place: Path, share: bytes, kept: int, written: Event) -> None:
+        try:
+            made = [it for it in (self.home.parent.parent, self.home.parent, self.home, place) if _make_folder(it)]
+            with (draft := place / f"draft-{self._rank}").open("wb") as file:
+                file.writelines([share, _crc_of(share)])
+                file.flush()
+                draft.replace(place / str(self._rank))
+                written.set()
+                os.fsync(file.fileno())
+            for folder in (place, *[it.parent for it in made]):
+                sync_folder(folder)
+            if place in made:  # On each file system, only one rank has made it.
+                for old in sorted([it for it in self.home.iterdir() if it < place])[: 1 - kept]:
+                    shutil.rmtree(old, ignore_errors=True)
+        except OSError as error:
+            if not written.is_set():
+                self._warn(str(error))
+                with suppress(OSError):
+                    (place / f"draft-{self._rank}").unlink()
+        finally:
+            written.set()
+
+    def _warn(self, why: str) -> None:
+        logger.warning("rank %d can't save its share of the tracks, so this checkpoint lacks them: %s", self._rank, why)
+
+
+def _make_folder(path: Path) -> bool:
+    """False if it is there already."""
+    with suppress(FileExistsError):
+        path.mkdir(0o700)
+        return True
+    return False
