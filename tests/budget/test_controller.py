@@ -79,8 +79,9 @@ def test_bursts_of_a_load_that_fits_never_cut_the_rate(weight, bursts):
 @given(st.floats(0.3, 8), st.floats(1.15, 3))
 def test_a_cut_stops_near_the_rate_that_fits_while_gateways_savings_still_hide_it(weight, times):
     made, fits = Controller(BUDGET), 0.04 / weight
-    for _ in range(10):
-        spent = Spent(answers=times * 0.04 * PERIOD_S)
+    spent = Spent(answers=times * 0.04 * PERIOD_S)
+    beyond_s = spent.answers - controller.TARGET * BUDGET * PERIOD_S
+    for _ in range(max(10, math.ceil(BUDGET / beyond_s))):  # until it is a second of the budget ahead
         made.settle(Reading(PERIOD_S + spent.answers, 5, 5, spent, admitted_s=times * fits * PERIOD_S), BUDGET)
     assert (0.85 if times < 1.25 else 0.45) * fits < made.allowance.rate < 1.15 * fits
 

@@ -57,6 +57,10 @@ class Costs:
         return self.step_s * (1 - node * self.imbalance + sway + noise)
 
 
+# Lockstep with a core for each rank. As on real cores, the standard load adds 4%, and half of it would add 3.
+DESK = Costs(answering_s=2e-4, wake_s=1.5e-4, query_s=4e-5, upkeep_s=1e-4, command_s=6e-4)
+
+
 def _drawn(*key: int) -> float:
     """From 0 to 2, and always the same for one key."""
     return blake2b(repr(key).encode()).digest()[0] / 127.5
@@ -230,6 +234,8 @@ class CoreWorld(World):
         )
         super().__init__(shape, seed)
         self.costs = costs
+        self.slowness = 1.0  # Answers and wakes take so many times as long, as when neighbours crowd a host's caches.
+        self.stall_s = 0.0  # The next rank to answer loses this much once, as when its host takes the core away.
         self._ranks_per_core = ranks_per_core
         self._cores: dict[str, Core] = {}
         self._answer_costs_s: dict[int, float] = {}  # by question
@@ -286,12 +292,13 @@ class CoreWorld(World):
         def work_on(questions: Any, each_s: float) -> None:
             numbers = batch.numbers(questions)
             known.update(dict.fromkeys(numbers, each_s))
-            self._running().compute(each_s * len(numbers))
+            self._running().compute(self.slowness * each_s * len(numbers))
 
         def answer(board: Any, outbox: Any, asked: list[Any], mark: Any, *args: Any) -> None:
             hot = self.cluster.nodes[int(_drawn(mark[0]) * 127.5) % self.shape.nodes]
             each_s = costs.query_s * (not costs.hot_spot or self._running().host == hot)
-            self._running().compute(costs.answering_s)
+            stall_s, self.stall_s = self.stall_s, 0.0
+            self._running().compute(self.slowness * costs.answering_s + stall_s)
             for batches in asked:
                 work_on(batches[3] if batches[3:] else board.questions(*batches)[2], each_s)
                 in_ranks(board, outbox, [batches], mark, *args)
@@ -316,6 +323,6 @@ class CoreWorld(World):
             patch.object(batch, "split", priced),
             patch.object(Worker, "run", in_thread),
             patch("livesteer.agent.courier.Courier.stage_like", lambda *_: None),  # so that every message costs a wake
-            watch(Agent, "_receive", before=lambda *_: self._running().compute(costs.wake_s)),
+            watch(Agent, "_receive", before=lambda *_: self._running().compute(self.slowness * costs.wake_s)),
             watch(Voter, "count", after=lambda *_: self._running().compute(costs.upkeep_s)),
         ]

@@ -12,7 +12,7 @@ import pytest
 from livesteer.budget.controller import Controller
 from livesteer.budget.scheduler import Scheduler
 from livesteer.gateway.caller import Caller
-from tests.simulator.cores import CoreWorld, Costs
+from tests.simulator.cores import DESK, CoreWorld, Costs
 from tests.simulator.loop import Violation
 from tests.simulator.traffic import (
     Request,
@@ -251,3 +251,60 @@ def test_queries_are_not_refused_for_long_where_that_would_save_nothing():
         queries.forget()
         stretch = measure(world, 20)
     assert queries.served == 1 and stretch.added < BUDGET
+
+
+@contextmanager
+def near_the_budget(slowness: float = 1.0, first_s: float = 0.0) -> Iterator[tuple[CoreWorld, Team, Stream]]:
+    with CoreWorld(DESK, nodes=2, ranks_per_core=1) as world:
+        world.slowness, world.stall_s = slowness, first_s
+        world.boot()
+        world.run(2)
+        team = Team(world, "team", 10)
+        Stream(team, churn, 4, burst=2)
+        queries = Stream(team, probe, 400, burst=4)
+        world.run(3)
+        yield world, team, queries
+
+
+@pytest.mark.parametrize("stall_s", [0.1, 1.0])
+def test_one_stall_in_a_call_refuses_nothing_of_a_load_that_is_near_the_budget(stall_s):
+    with near_the_budget() as (world, _, queries):
+        world.stall_s = stall_s
+        world.run(1.5)
+        assert world.roles["gateway0"].run_state.allowance.share > 0.8 * BUDGET
+        assert BUDGET / 2 < measure(world, 8).added < BUDGET
+    assert queries.served == 1
+
+
+def test_a_slow_first_answer_refuses_nothing():
+    with near_the_budget(first_s=0.06) as (world, _, queries):
+        world.run(3)
+    assert queries.served == 1
+
+
+def test_stalls_that_keep_coming_are_held_to_the_budget():
+    with near_the_budget() as (world, _, _):
+        for second in range(0, 25, 3):
+            world.scheduler.later(second, lambda: setattr(world, "stall_s", 0.06))
+        world.run(ONSET_S)
+        assert measure(world, 18).added < BUDGET
+
+
+def test_a_slow_spell_of_the_host_is_met_by_sharing_boundaries():
+    with near_the_budget() as (world, _, queries):
+        world.slowness = 2.4
+        world.run(3)
+        world.slowness = 1.0
+        world.run(5)
+    assert queries.served == 1
+
+
+def test_a_load_that_only_just_fits_is_not_taken_for_the_flood_before_it():
+    with near_the_budget(slowness=1.7) as (world, team, queries):
+        flood = Stream(team, probe, 1500)
+        world.run(2)
+        flood.stop()
+        world.run(20)
+        queries.forget()
+        assert 0.8 * BUDGET < measure(world, 10).added < BUDGET
+    assert queries.served == 1

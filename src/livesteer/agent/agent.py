@@ -307,7 +307,7 @@ class Agent:
     def _take_batch(self, link: Link, batch: tree.Batch) -> None:
         ranks = self._ranks
         if batch.short:
-            ranks.note_short(batch.short == tree.HOGGED)
+            ranks.note_short(batch.short)
         if batch.serial == tree.BOUNDARY:
             if ranks.board and batch.attempt == ranks.attempt:
                 ranks.board.stage(batch.gateway, batch.number, batch.questions, batch.cost_s)

@@ -30,6 +30,9 @@ def _packed(ranks: tuple[int, ...]) -> bytes:
     return bits.pack(bits.of(ranks))
 
 
+_SHORTAGES = {tree.SHORT: board.SHORT_UNTIL, tree.HOGGED: board.HOGGED_UNTIL, tree.FLOODED: board.FLOODED_UNTIL}
+
+
 class NodeRanks:
     def __init__(self, folder: Path, gateways: int) -> None:
         self.board: Board | None = None
@@ -76,11 +79,10 @@ class NodeRanks:
             self.board.signal(board.FOLLOWED_UNTIL, monotonic(), tree.FOLLOWED_S)
             self.note_watched()
 
-    def note_short(self, hogged: bool = False) -> None:
-        if self.board:
-            self.board.signal(board.SHORT_UNTIL, monotonic(), _SHORT_S + self.state().step_s)
-            if hogged:
-                self.board.signal(board.HOGGED_UNTIL, monotonic(), _SHORT_S + self.state().step_s)
+    def note_short(self, shortage: int = tree.SHORT) -> None:
+        for bit, word in _SHORTAGES.items():
+            if self.board and shortage & bit:
+                self.board.signal(word, monotonic(), _SHORT_S + self.state().step_s)
 
     def note_frames_missed(self) -> None:
         """Have the ranks answer for a while, so that each frame that they keep lasts longer."""

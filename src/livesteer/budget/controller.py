@@ -11,10 +11,14 @@ Where the ranks answer, they see all that gateways admit, so the rate goes strai
 An overload gets ahead before that acts, and then pays it back, so that the mean stays at the aim.
 An agent's pace for gathers is found in the same way.
 
+A cost that comes once, such as a host's stall inside a call, is shown but cuts no rate. No refusal would have saved it.
+
 Only addition, multiplication and division are used, so that different machines get the same bits.
 """
 
 from __future__ import annotations
+
+from itertools import repeat
 
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.orders import OrdersPace
@@ -36,9 +40,11 @@ RESPONSE_S = 1.0  # a rate corrects its error in about this long
 _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds nobody up for long
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
 _SAVING_S = 8.0  # queries that have been under their aim may use the last tenth too, for about this long
-_HICCUP = 1.5  # times their aim: what they take beyond it is not their doing, unless more of them have come
-_FLOOD_MARGIN = 1.15  # An overload settles lower by this factor, since its refusals also stir the machines.
-_OWING_S = 5.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
+_GRACE = 1.0  # times those savings may be owed before the rate is cut, so that shared boundaries are tried first
+_LEAP = 0.25  # of the budget: a kind of work that takes so much more than usual in one period may have had a hiccup
+_LEAPS_S = 16.0  # A leap is remembered for about this long.
+_FLOOD_MARGIN = 1.15  # A flood settles lower by this factor, since its refusals also stir the machines.
+_OWING_S = 6.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
 
@@ -59,8 +65,26 @@ def shares_of(spent: Spent, elapsed_s: float) -> Spent:
     return Spent._make([it / own_s for it in spent]) if own_s > 0 else Spent()
 
 
+def _faded(before: Spent, kept: float, more: Spent) -> Spent:
+    return Spent._make([kept * a + b for a, b in zip(before, more, strict=True)])
+
+
+class _Leaps:
+    """The time by which one kind of work has been dearer than usual. A leap that comes alone is a hiccup."""
+
+    def __init__(self) -> None:
+        self._recent_s = self._excused_s = 0.0
+
+    def without_hiccup(self, spent_s: float, usual_s: float, kept: float) -> float:
+        """What was excused in the last period counts after all, as far as it has come again."""
+        leap_s = max(spent_s - usual_s, 0.0)
+        again_s, self._excused_s = min(self._excused_s, leap_s), max(leap_s - self._recent_s, 0.0)
+        self._recent_s = kept * self._recent_s + leap_s
+        return spent_s - self._excused_s + again_s
+
+
 class Controller:
-    """`recent` has the shares of step time that steering has lately added.
+    """`recent` has the shares of step time that steering has lately added, hiccups apart.
 
     `pressure` is 1 when upkeep, frames and quick queries have just taken all that is theirs, in the last second or so.
     """
@@ -76,7 +100,8 @@ class Controller:
         self._admitted_s = self._answering_s = 0.0
         self._fitting = 0.0  # the seconds that gateways may admit for each that queries may take
         self._saved_s = 0.0  # of their aim that queries have lately left unused; negative while they owe
-        self._recent_spent = Spent()
+        self._recent_spent = self._shown_spent = Spent()  # The second has the hiccups too.
+        self._leaps = [_Leaps() for _ in Spent._fields]
         self._recent_s = 0.0
 
     def settle(self, reading: Reading, budget: float, step_s: float = 0.0) -> None:
@@ -84,12 +109,14 @@ class Controller:
         before, elapsed_s, signals = self.allowance, reading.elapsed_s, reading.signals
         stretch = max(_RECENT_STEPS * step_s / RECENT_S, 1.0)
         kept = RECENT_S / (RECENT_S + elapsed_s / stretch)
+        self._shown_spent = _faded(self._shown_spent, kept, reading.spent)
         self._recent_s = kept * self._recent_s + elapsed_s
-        self._recent_spent = Spent._make([kept * a + b for a, b in zip(self._recent_spent, reading.spent, strict=True)])
+        lasting = self._without_hiccups(reading, budget, stretch)
+        self._recent_spent = _faded(self._recent_spent, kept, lasting)
         self.recent = recent = shares_of(self._recent_spent, self._recent_s)
 
         target = max(TARGET * budget - UNSEEN_S * reading.ballots / (elapsed_s or 1.0), TARGET_MIN * budget)
-        # A rank that was paused in a call raises the mean for long, so that counts only while periods bear it out.
+        # Several stalls in a row raise the mean for long, so that counts only while periods bear it out.
         now = shares_of(reading.spent, elapsed_s)
         if recent.orders:
             self.orders.settle(now, recent, budget, elapsed_s, reading.steps)
@@ -105,7 +132,8 @@ class Controller:
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
         usual_aim = quick_aim
-        quick_aim += self._balance(reading, quick_aim, own_s, budget, stretch)
+        counted_s = lasting.quick * (_FLOOD_MARGIN if signals.flooded else 1.0)
+        quick_aim += self._balance(counted_s, quick_aim, own_s, budget, stretch)
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
         bulk_aim = max(threads_aim - recent.views, _BULK_FLOOR * threads_aim)
@@ -113,7 +141,7 @@ class Controller:
         pressure = (fixed + quick_load * quick_aim) / (target - left + quick_aim)
         self.pressure += (min(pressure, _FALL_MAX) - self.pressure) * min(elapsed_s / RESPONSE_S, 0.5)
         self._admitted_s = kept * self._admitted_s + reading.admitted_s
-        self._answering_s = kept * self._answering_s + reading.spent.quick * bool(reading.spent.answers)
+        self._answering_s = kept * self._answering_s + lasting.quick * bool(reading.spent.answers)
         scale = budget / before.budget
         if self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick:
             rate = self._ranks_rate(scale * before.rate, RESTING_RATE * budget, usual_aim, quick_aim, signals.short)
@@ -123,13 +151,18 @@ class Controller:
             period=before.period + 1,
             budget=budget,
             rate=rate,
-            shares=recent.shown,
+            shares=shares_of(self._shown_spent, self._recent_s).shown,
             command_rate=command_rate,
             background_rate=background_rate,
             clock_s=before.clock_s + elapsed_s,
             commands_s=before.commands_s + reading.spent.commands,
             pace=follow(scale * before.pace, bulk_aim, bulk_load, elapsed_s, signals.pressed),
         )
+
+    def _without_hiccups(self, reading: Reading, budget: float, stretch: float) -> Spent:
+        kept = _LEAPS_S / (_LEAPS_S + reading.elapsed_s / stretch)
+        usual_s = [(it + _LEAP * budget) * reading.elapsed_s for it in self.recent]
+        return Spent._make(map(_Leaps.without_hiccup, self._leaps, reading.spent, usual_s, repeat(kept)))
 
     def _agents_rate(self, before: float, resting: float, aim: float, load: float, reading: Reading) -> float:
         short = reading.signals.short
@@ -149,20 +182,15 @@ class Controller:
         """
         fitting = max(self._admitted_s / self._answering_s, self._admitted_s / self._recent_s / _FALL_MAX / usual_aim)
         self._fitting = fitting if self.recent.quick > usual_aim else max(fitting, self._fitting)
-        if self.savings < 0:
+        if self.savings < (0.0 if short else -_GRACE):
             rate = min(aim * self._fitting, 2 * before)
         else:
-            rate = min(before * (1 + self.savings), resting * _RANGE if short else max(resting, aim * fitting))
+            most = resting * _RANGE if short else max(resting, aim * fitting)
+            rate = min(before * (1 + max(self.savings, 0.0)), most)
         return max(rate, resting / _RANGE)
 
-    def _balance(self, reading: Reading, aim: float, own_s: float, budget: float, stretch: float) -> float:
-        """By how much queries may now pass their aim. They pay back what they were let in beyond it, but no hiccup."""
-        too_many = reading.admitted_s and reading.admitted_s * self._answering_s >= aim * own_s * self._admitted_s
-        spent_s = reading.spent.quick
-        if reading.signals.short:
-            spent_s *= _FLOOD_MARGIN
-        elif not too_many:
-            spent_s = min(spent_s, _HICCUP * aim * own_s)
+    def _balance(self, spent_s: float, aim: float, own_s: float, budget: float, stretch: float) -> float:
+        """By how much queries may now pass their aim. They pay back what they have taken beyond it."""
         saved_s = max(self._saved_s + (aim * own_s - spent_s) / stretch, -_OWING_S * aim)
         most_s = (1 - TARGET) * budget * _SAVING_S
         self._saved_s = saved_s = min(saved_s, most_s)

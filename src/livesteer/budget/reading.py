@@ -50,6 +50,7 @@ class Signals(NamedTuple):
     frameless: bool = False  # a rank has no room for frames, or they are gone before queries reach them
     short: bool = False  # a gateway is holding queries back for want of rate
     hogged: bool = False  # that is one user's doing, while others ask for little
+    flooded: bool = False  # it is refusing over a fifth of them
     pressed: bool = False  # an agent is holding a gather or an upload back
     sharing: bool = False  # an agent has no core of its own
 

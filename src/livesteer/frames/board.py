@@ -33,7 +33,8 @@ CALLS = 4  # the agent counts the times that it has had something new for the ra
 WARY = 5  # the agent's: not 0 while boundaries are to wait for this node's batches
 PASSED = 56  # the ranks': 1 more than the last step at which any has gone on. It has a cache line to itself
 # Float words, all the agent's: the budget, and until when each of the budget's signals holds.
-BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, SHORT_UNTIL, PRESSED_UNTIL, HOGGED_UNTIL = range(8, 15)
+BUDGET, WATCHED_UNTIL, FOLLOWED_UNTIL, FRAMELESS_UNTIL, PRESSED_UNTIL = range(8, 13)
+SHORT_UNTIL, HOGGED_UNTIL, FLOODED_UNTIL = range(13, 16)
 STANDING, STANDING_UNTIL = 48, 49  # the agent's: an integer that names its standing questions, and a float
 # The ranks' state, with the shares of its allowance last. A checksum follows: any rank may write it until the agent has
 # chosen one, and may be stopped or die halfway.

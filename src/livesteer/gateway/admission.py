@@ -6,6 +6,7 @@ import asyncio
 import math
 from collections.abc import Hashable
 
+from livesteer.budget.fading import Fading
 from livesteer.budget.lines import Lines, Turn
 from livesteer.budget.scheduler import DEAR, PATIENT, UNTIMED, Income, Job, Scheduler
 from livesteer.budget.weights import Weights
@@ -25,6 +26,7 @@ _IMPORT_S = 0.1  # The first call of a simulation's own view may take this long 
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
 _EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
 _HOGGED_S = 3.0  # A modest user may ask only so often.
+_FLOOD_S = 1.0  # The share that is refused is judged over about this long.
 _RETRY_S_MAX = 30.0  # The budget may be raised meanwhile.
 _SMALL_BYTES = 64 << 10
 _SUBSCRIBERS = object()
@@ -44,6 +46,7 @@ class Admission:
         self._windows = Window(), Window(), self.boundary_window  # for agents' event loops, their threads, and ranks
         self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
+        self._let_in, self._refused = Fading(_FLOOD_S), Fading(_FLOOD_S)
         self._explained: tuple[object, str] = None, ""
 
     @property
@@ -54,7 +57,11 @@ class Admission:
     @property
     def shortage(self) -> int:
         """For a batch."""
-        return self.is_short * (tree.HOGGED if self._clock() < self._hogged_at + _HOGGED_S else tree.SHORT)
+        if not self.is_short:
+            return 0
+        now = self._clock()
+        is_flooded = 4 * self._refused.read(now) > self._let_in.read(now)
+        return tree.SHORT | tree.HOGGED * (now < self._hogged_at + _HOGGED_S) | tree.FLOODED * is_flooded
 
     def earn(self, now: float) -> None:
         if now >= self._earned_at + _EARN_EVERY_S:
@@ -123,6 +130,7 @@ class Admission:
         if not self.reserve(flight):
             return Turn.WAIT
         scheduler.admit(job)
+        self._let_in.add(1, now)
         bill.is_open = True
         if job.tier is DEAR:
             self._dear_bills[job.user] = bill
@@ -216,6 +224,7 @@ class Admission:
             return refusal_for_debt(job, wait_s)
         if not self.is_short:
             return Overloaded(f"{_TOO_MUCH}: replies are being asked for faster than they are read", wait_s)
+        self._refused.add(1, self._clock())
         if self._explained[0] is not allowance:
             self._explained = allowance, f"{_TOO_MUCH}: {explain_budget(self._run_state)}"
         return Overloaded(self._explained[1], wait_s)

@@ -181,7 +181,7 @@ class Ask(Struct, array_like=True):
     timeout_s: float
 
 
-SHORT, HOGGED = 1, 2  # The second means that one user is the cause, while others ask for little.
+SHORT, HOGGED, FLOODED = 1, 2, 4  # These bits stand for the budget's signals of the same names.
 # A batch's frame may be pinned while it is read, or for a while after too, which makes every rank allocate buffers.
 UNPINNED, WHILE_READ, LEASED = range(3)
 
@@ -200,7 +200,7 @@ class Batch(Message, gc=False):
     ask: Ask | None = None  # unless all of the views are stock ones
     wanted_s: float = 0.0  # if it is one query that may be slow: how long its answer is waited for
     mark: Mark | None = None  # of the frame
-    short: int = 0  # SHORT if its gateway has lately held requests back for want of rate, or HOGGED
+    short: int = 0  # SHORT if its gateway has lately held requests back for want of rate, and the other bits
     aim: int = 0  # the ordinal of the boundary for which it has left on time
 
 

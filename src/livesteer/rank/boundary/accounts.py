@@ -63,6 +63,7 @@ class Accounts:
             frameless=cramped or floats[board.FRAMELESS_UNTIL] > now or self._keeps_no_frames(now),
             short=floats[board.SHORT_UNTIL] > now,
             hogged=floats[board.HOGGED_UNTIL] > now,
+            flooded=floats[board.FLOODED_UNTIL] > now,
             pressed=floats[board.PRESSED_UNTIL] > now,
             sharing=not words[outbox.SPARE],
         )
