@@ -144,6 +144,9 @@ def test_collectives_and_messages_larger_than_the_socket_buffers():
         assert np.array_equal(heard[before].view(int), np.full(1_000_000, before))
         assert len(heard[after]) == 0
         assert comm.broadcast(b"news" if comm.rank == 9 else None, 9) == b"news"
+        parcels = {to: bytes([comm.rank, to]) * 300_000 for to in range(10) if (comm.rank + to) % 3}
+        come = [bytes([sender, comm.rank]) * 300_000 for sender in range(10) if (sender + comm.rank) % 3]
+        assert list(map(bytes, comm.send_parcels(parcels))) == come and comm.send_parcels({}) == []
         assert total(boundary, comm.rank) == 45
         assert comm.gather(bytes([comm.rank])) == (None if comm.rank else [bytes([rank]) for rank in range(10)])
 

@@ -15,6 +15,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec import msgpack
 
 from saltmarsh.comm import Buffer, Communicator
 from saltmarsh.errors import PeerLost
@@ -198,6 +199,20 @@ class SocketCommunicator(Communicator):
         elif root and self.rank == 0:
             message = self._swap({}, [root])[root]
         return bytes(self._pass_down(message))
+
+    def send_parcels(self, parcels: Mapping[int, bytes]) -> list[memoryview]:
+        """Send each to its rank, and return those that come, in their senders' order.
+
+        They hop by powers of two, so no rank needs to know who sends to it, or a link to every other.
+        """
+        held = [(self.rank, to, memoryview(data)) for to, data in parcels.items()]
+        for hop in [1 << it for it in range((self.size - 1).bit_length())]:
+            going = [it for it in held if (it[1] - self.rank) % self.size & hop]
+            held = [it for it in held if not (it[1] - self.rank) % self.size & hop]
+            ahead, behind = (self.rank + hop) % self.size, (self.rank - hop) % self.size
+            come = self.exchange({ahead: msgpack.encode(going)}, [behind])[behind]
+            held += msgpack.decode(come.data, type=list[tuple[int, int, memoryview]])
+        return [it[2] for it in sorted(held, key=lambda it: it[0])]
 
     def _reduce(self, array: np.ndarray, combine: np.ufunc) -> None:
         self._count_call()

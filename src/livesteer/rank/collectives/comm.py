@@ -29,6 +29,7 @@ class Communicator(Protocol):
 
     Only if its `overlaps` is true are several under way at once. If it is
     `independent`, as MPI is, several may be under way too, and a rank may wait for one while others only test it.
+    It may offer `send_parcels` too, as `Mpi` does. Otherwise all parcels are broadcast.
     """
 
     @property
@@ -104,7 +105,7 @@ class Mpi:
         self._comm.Bcast(buffer, root)
         return bytes(buffer)
 
-    def exchange(self, parcels: dict[int, bytes]) -> list[memoryview]:
+    def send_parcels(self, parcels: dict[int, bytes]) -> list[memoryview]:
         """See `exchange.py`."""
         sizes, coming = np.zeros((2, self.size), np.int32)
         sizes[list(parcels)] = list(map(len, parcels.values()))

@@ -1,10 +1,10 @@
-"""Collectives by which ranks hand each other bytes. They work with any communicator, and faster with mpi4py's."""
+"""Collectives by which ranks hand each other bytes. They work with any communicator."""
 
 from __future__ import annotations
 
 import numpy as np
 
-from livesteer.rank.collectives.comm import Communicator, Mpi, Timed
+from livesteer.rank.collectives.comm import Communicator
 from livesteer.wire import codec
 
 _decode_parcels = codec.decoder(dict[int, memoryview]).decode
@@ -12,8 +12,8 @@ _decode_parcels = codec.decoder(dict[int, memoryview]).decode
 
 def exchange(comm: Communicator, parcels: dict[int, bytes]) -> list[memoryview]:
     """Send each parcel to the rank that it is for, and return those that have come."""
-    if isinstance(plain := comm.untimed if isinstance(comm, Timed) else comm, Mpi):
-        return plain.exchange(parcels)
+    if send := getattr(comm, "send_parcels", None):
+        return [memoryview(it) for it in send(parcels) if it]
     received = []
     for sender in gather_numbers(comm, np.array([comm.rank] if parcels else [])).tolist():
         data = comm.broadcast(codec.encode(parcels) if sender == comm.rank else None, sender)
