@@ -237,19 +237,26 @@ int field_is_remote(Field *field, const Patch *patch) {
     return storage->form == UNOPENED && open_storage(field, patch->part) ? -1 : storage->form == REMOTE;
 }
 
-/* As `field_cells`, but each address is a place, and so the kind is KINDS. */
-int field_places(Field *field, const Patch *patch, Cells *cells) {
+/* As `field_cells`, but each address is a place in a contiguous stack, so the kind is KINDS. Returns a row's size. */
+int64_t field_stacked_places(const Field *field, const Patch *patch, Cells *cells) {
     const Table *table = field->mesh->table;
-    const Py_buffer *starts = &field->parts->starts.view;
-    if (patch->row + 1 >= starts->shape[0]) return MISFIT(field, "it has no row %d", patch->row);
-    const char *start = (const char *)starts->buf + patch->row * starts->strides[0];
-    int64_t first = LOAD(int64_t, start), size = 1;
+    int64_t first = 0, size = 1;
     *cells = (Cells){.kind = KINDS, .stagger = field->stagger};
     for (int axis = 0; axis < table->grid->dim; axis++) {
         cells->stride[axis] = size, first += table->ghosts[axis] * size;
         size *= stored_size(field, patch, axis) + 2 * table->ghosts[axis];
     }
-    cells->base = (const char *)(intptr_t)first;
+    cells->base = (const char *)(intptr_t)(patch->row * size + first);
+    return size;
+}
+
+/* The same for a Remote, whose rows may differ in size. */
+int field_places(Field *field, const Patch *patch, Cells *cells) {
+    const Py_buffer *starts = &field->parts->starts.view;
+    if (patch->row + 1 >= starts->shape[0]) return MISFIT(field, "it has no row %d", patch->row);
+    const char *start = (const char *)starts->buf + patch->row * starts->strides[0];
+    int64_t size = field_stacked_places(field, patch, cells);
+    cells->base = (const char *)((intptr_t)cells->base + LOAD(int64_t, start) - patch->row * size);
     if (LOAD(int64_t, start + starts->strides[0]) - LOAD(int64_t, start) == size) return 0;
     return MISFIT(field, "row %d is not of its patch's size, with ghosts", patch->row);
 }

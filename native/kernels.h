@@ -325,6 +325,7 @@ Program *field_program(Field *field); /* NULL unless it is an expression */
 int field_cells(Field *field, const Patch *patch, Cells *cells);
 PyObject *field_name(const Field *field);
 int field_is_remote(Field *field, const Patch *patch);
+int64_t field_stacked_places(const Field *field, const Patch *patch, Cells *cells);
 int field_places(Field *field, const Patch *patch, Cells *cells);
 int field_fetch(Field *field, PyObject *places, Array *values);
 int field_derive(Field *field, Gather *gather, void *task, size_t count, Py_buffer *values);
@@ -409,6 +410,8 @@ PyObject *py_unround(PyObject *module, PyObject *args);
 /* ---- tracks.c ---- */
 
 PyObject *py_fold(PyObject *module, PyObject *args);
+PyObject *py_fold_stacks(PyObject *module, PyObject *args);
+PyObject *py_route_cells(PyObject *module, PyObject *args);
 PyObject *py_route_points(PyObject *module, PyObject *args);
 PyObject *py_route(PyObject *module, PyObject *args);
 PyObject *py_block_places(PyObject *module, PyObject *args);

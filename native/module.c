@@ -25,6 +25,7 @@ SHIELDED(cover_points)
 SHIELDED(cut)
 SHIELDED(evaluate)
 SHIELDED(fold)
+SHIELDED(fold_stacks)
 SHIELDED(join)
 SHIELDED(match_points)
 SHIELDED(merge_tiles)
@@ -69,6 +70,7 @@ static PyMethodDef functions[] = {
     {"extent", (PyCFunction)(void (*)(void))py_extent, METH_FASTCALL},
     {"fingerprint", py_fingerprint, METH_O},
     {"fold", shielded_fold, METH_VARARGS},
+    {"fold_stacks", shielded_fold_stacks, METH_VARARGS},
     {"grid", py_grid, METH_VARARGS},
     {"guard_forks", py_guard_forks, METH_O},
     {"held_s", py_held_s, METH_NOARGS},
@@ -83,6 +85,7 @@ static PyMethodDef functions[] = {
     {"rows", py_rows, METH_O},
     {"same_cells", py_same_cells, METH_VARARGS},
     {"route", shielded_route, METH_VARARGS},
+    {"route_cells", py_route_cells, METH_VARARGS},
     {"route_points", py_route_points, METH_VARARGS},
     {"sample", shielded_sample, METH_VARARGS},
     {"select", shielded_select, METH_VARARGS},

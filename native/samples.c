@@ -67,6 +67,7 @@ struct Sampling {
     Output items;
     uint64_t samples;
     PyObject *sources, *columns; /* for `py_sample`, which reads these in place of the question's field */
+    bool locates;                /* `columns` then gets the places of the first source, and no values */
 };
 
 INLINE size_t width_of(Kind kind) { return kind == F4 ? 4 : 8; }
@@ -142,19 +143,29 @@ INLINE int64_t offset_of(const Grid *grid, const Patch *patch, const Cells *cell
     return cell * cells->stride[axis];
 }
 
+/* Writes each slot's place, in a Remote or else in a stack. */
+static int place_items(const Sampling *sampling, Field *field, int64_t *places) {
+    const Item *items = (const Item *)sampling->items.data, *end = items + sampling->items.size / sizeof *items;
+    Conveyor conveyor = {I8, .offsets = sampling->offsets, .offsets_room = 2 * sampling->axes[0].count};
+    for (const Item *it = items; it < end; it++) {
+        Cells cells;
+        if (sampling->locates)
+            field_stacked_places(field, whole_patch(sampling, it), &cells);
+        else if (field_places(field, whole_patch(sampling, it), &cells))
+            return -1;
+        sampling->read(sampling, it, &cells, &conveyor, (char *)(places + it->offset));
+    }
+    take_all(&conveyor);
+    return 0;
+}
+
 static int fetch_items(const Sampling *sampling, Field *field, const Item *items, const Item *end, Kind kind,
                        char *to) {
-    Conveyor conveyor = {I8, .offsets = sampling->offsets, .offsets_room = 2 * sampling->axes[0].count};
     size_t count = 0;
     for (const Item *it = items; it < end; it++)
         count += (size_t)(it->end[0] - it->first[0]) * (it->end[1] - it->first[1]);
     PyObject *places = PyBytes_FromStringAndSize(NULL, 8 * count);
-    int status = places ? 0 : -1;
-    Cells cells;
-    for (const Item *it = items; !status && it < end; it++)
-        if (!(status = field_places(field, whole_patch(sampling, it), &cells)))
-            sampling->read(sampling, it, &cells, &conveyor, PyBytes_AS_STRING(places) + 8 * it->offset);
-    take_all(&conveyor);
+    int status = places ? place_items(sampling, field, (int64_t *)PyBytes_AS_STRING(places)) : -1;
     Array values;
     status = status ? status : field_fetch(field, places, &values);
     Py_XDECREF(places);
@@ -240,6 +251,7 @@ static int read_columns(Sampling *sampling, size_t count) {
     if (!read || (PyByteArray_GET_SIZE(sampling->columns) < size && PyByteArray_Resize(sampling->columns, 2 * size)))
         return -1;
     double *columns = (double *)PyByteArray_AS_STRING(sampling->columns), *spare = columns + sources * count;
+    if (sampling->locates) return sources == 1 ? place_items(sampling, *fields, (int64_t *)columns) : malformed();
     for (Py_ssize_t at = 0; at < sources; at++) {
         if (field_program(fields[at])) continue;
         read[known++] = (Input){F8, .field = fields[at], .values = columns + at * count};
@@ -589,9 +601,9 @@ INLINE void read_slots(const Sampling *sampling, const Item *item, const Cells *
     Kind kind = cells->kind;
     for (int32_t slot = item->first[1], end = item->end[1]; slot < end; slot++, to += pitch) {
         const char *row = plane + slot_offset(up, slot);
-        if (apart)
+        if (apart && kind != KINDS)
             for (int32_t at = 0; at < apart; at++) __builtin_prefetch(row + offsets[at]);
-        else
+        else if (kind != KINDS)
             announce(row + low, least(span, ANNOUNCED_BYTES_MAX));
         announce(to, least(count * width, ANNOUNCED_BYTES_MAX));
         put_run(conveyor, (Run){row, to, offsets, count, kind});
@@ -680,13 +692,13 @@ static int drop_covered(Sampling *sampling) {
     return status;
 }
 
-static int sample_window(Mesh *mesh, Question *question, PyObject *sources, PyObject *columns, Output *out,
-                         uint64_t *area) {
+static int sample_window(Mesh *mesh, Question *question, PyObject *sources, PyObject *columns, bool locates,
+                         Output *out, uint64_t *area) {
     Item usual[ITEMS_USUAL];
     int64_t origins[LEVELS_MAX][2];
     Sampling sampling = {mesh, question, read_window, .origins = origins, .items = {(char *)usual, 0, sizeof usual}};
     if (halved_axes(question)) sampling.read = read_halves;
-    sampling.sources = sources, sampling.columns = columns;
+    sampling.sources = sources, sampling.columns = columns, sampling.locates = locates;
     if (!(sampling.table = table_for(mesh, question))) return -1;
     if (!next_patch(sampling.table, NULL, &question->body.reach)) return 0;
     int status = lay_axes(sampling.table->grid, question, sampling.axes);
@@ -705,7 +717,7 @@ static int sample_window(Mesh *mesh, Question *question, PyObject *sources, PyOb
 }
 
 int answer_window(Mesh *mesh, Question *question, Output *out, uint64_t *area) {
-    return sample_window(mesh, question, NULL, NULL, out, area);
+    return sample_window(mesh, question, NULL, NULL, false, out, area);
 }
 
 PyObject *py_sample(PyObject *module, PyObject *args) {
@@ -713,7 +725,8 @@ PyObject *py_sample(PyObject *module, PyObject *args) {
     const char *data;
     Py_ssize_t size;
     Question question;
-    if (!PyArg_ParseTuple(args, "Oy#O!Y", &pieces, &data, &size, &PyTuple_Type, &sources, &columns) ||
+    int locates;
+    if (!PyArg_ParseTuple(args, "Oy#O!Yp", &pieces, &data, &size, &PyTuple_Type, &sources, &columns, &locates) ||
         question_open(&question, data, size))
         return NULL;
     Breath breath = {Py_None};
@@ -722,7 +735,7 @@ PyObject *py_sample(PyObject *module, PyObject *args) {
     uint64_t slots = 0;
     question.body.flags &= ~ROUNDING;
     if (mesh.table_owner && (mesh.table = table_of(mesh.table_owner)))
-        sample_window(&mesh, &question, sources, columns, &out, &slots);
+        sample_window(&mesh, &question, sources, columns, locates, &out, &slots);
     mesh_close(&mesh);
     scratch_free(&question.scratch);
     return Py_BuildValue("NK", output_finish(&out), (unsigned long long)slots);

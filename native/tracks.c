@@ -6,6 +6,7 @@
 #define TILE_SAMPLES (TILE_ROWS * TILE_COLUMNS)
 #define ROUTES_AHEAD 24
 #define LANES 8
+#define LINES_AT_ONCE 12
 #define UNUSED 255
 
 typedef enum { MAX, MIN, FIRST, DURATION } How;
@@ -98,7 +99,7 @@ INLINE int fold_as(How how, bool is_new, const Track *track, Step step, const do
         const Route *it = step.routes + at;
         const double *later = values + step.routes[least(at + ROUTES_AHEAD, step.count - 1)].place;
         if (how != FIRST) __builtin_prefetch(later);
-        if (how >= FIRST || is_new) __builtin_prefetch(later + TILE_SAMPLES);
+        __builtin_prefetch(later + TILE_SAMPLES);
         size_t number = it->place / (2 * TILE_SAMPLES);
         if (number >= tiles || it->slot >= step.slots) return malformed();
         Tile *tile = is_new ? open_tile(track, number, FRESH) : (Tile *)values + number;
@@ -142,6 +143,165 @@ PyObject *py_fold(PyObject *module, PyObject *args) {
     PyBuffer_Release(&routes), PyBuffer_Release(&columns);
     return status ? NULL : Py_NewRef(Py_None);
 }
+
+/* ---- One pass, from the solver's stacks to the tiles ---- */
+
+/* A route that names its samples' cells. An unused lane repeats one of those. */
+typedef struct {
+    uint32_t cells[LANES], place, used; /* a bit for each lane */
+} Line;
+
+typedef struct {
+    Array array;
+    double values[LINES_AT_ONCE * LANES];
+} Stack;
+
+typedef struct {
+    Step step;
+    const Line *lines;
+    Track *tracks;
+    Program *programs; /* one for each track, which read the stacks' `values` */
+    Stack *stacks;
+    Py_ssize_t tracks_open, stacks_open;
+    size_t cells, tiles; /* the fewest that any stack, and any track, has */
+} Pass;
+
+PyObject *py_route_cells(PyObject *module, PyObject *args) {
+    Py_buffer routes, cells;
+    if (!PyArg_ParseTuple(args, "y*y*", &routes, &cells)) return NULL;
+    size_t count = cells.len < 8 ? 0 : routes.len / sizeof(Route);
+    PyObject *lines = PyBytes_FromStringAndSize(NULL, count * sizeof(Line));
+    for (size_t at = 0; lines && at < count; at++) {
+        Route route = LOAD(Route, (char *)routes.buf + at * sizeof route);
+        Line *line = (Line *)PyBytes_AS_STRING(lines) + at;
+        line->place = route.place, line->used = 0;
+        for (int lane = 0; lane < LANES; lane++) {
+            bool is_used = route.after[lane] != UNUSED;
+            int64_t slot = least((int64_t)route.slot + is_used * route.after[lane], cells.len / 8 - 1);
+            line->cells[lane] = LOAD(int64_t, (char *)cells.buf + 8 * slot), line->used |= is_used << lane;
+        }
+    }
+    PyBuffer_Release(&routes), PyBuffer_Release(&cells);
+    return lines;
+}
+
+INLINE void gather_as(Kind kind, Stack *stack, const Line *lines, const Line *later, int count) {
+    const char *cells = stack->array.view.buf;
+    size_t size = kind == F8 ? 8 : stack->array.view.itemsize;
+    for (int at = 0; at < count; at++)
+        for (int lane = 0; lane < LANES; lane++) {
+            __builtin_prefetch(cells + size * later[at].cells[lane]);
+            stack->values[at * LANES + lane] = load(kind, cells + size * lines[at].cells[lane]);
+        }
+}
+
+INLINE void fold_lines(How how, bool is_new, const Track *track, const Step *step, const Line *lines, const Line *later,
+                       int count, const double *samples) {
+    double *values = track->memory.buf;
+    for (int at = 0; at < count; at++, samples += LANES) {
+        if (how != FIRST) __builtin_prefetch(values + later[at].place);
+        __builtin_prefetch(values + later[at].place + TILE_SAMPLES);
+        size_t number = lines[at].place / (2 * TILE_SAMPLES);
+        Tile *tile = is_new ? open_tile(track, number, FRESH) : (Tile *)values + number;
+        double *line = tile->value + lines[at].place % TILE_SAMPLES / LANES * LANES;
+        for (int half = 0; half < LANES; half += 4) {
+            Mask used = ((Mask){1, 2, 4, 8} & (int64_t)(lines[at].used >> half)) != 0;
+            fold_four(how, is_new, step, samples + half, (int64_t *)&used, line + half);
+        }
+    }
+}
+
+#define FOLD_LINES(how)                                                                                                \
+    (step.is_new ? fold_lines(how, true, track, &step, lines, later, count, samples)                                   \
+                 : fold_lines(how, false, track, &step, lines, later, count, samples))
+
+/* While it works on some lines, the memory of `later` ones is asked for. */
+FOR_EACH_CPU static int run_pass(const Pass *pass) {
+    const Step step = pass->step;
+    for (size_t first = 0; first < step.count; first += LINES_AT_ONCE) {
+        int count = least(step.count - first, LINES_AT_ONCE);
+        const Line *lines = pass->lines + first;
+        const Line *later = pass->lines + least(first + count, step.count - count);
+        uint32_t cell = 0, place = 0;
+        for (const Line *it = lines; it < lines + count; place = place < it->place ? it->place : place, it++)
+            for (int lane = 0; lane < LANES; lane++) cell = cell < it->cells[lane] ? it->cells[lane] : cell;
+        if (cell >= pass->cells || place / (2 * TILE_SAMPLES) >= pass->tiles) return malformed();
+        for (Stack *it = pass->stacks; it < pass->stacks + pass->stacks_open; it++)
+            if (it->array.kind == F8)
+                gather_as(F8, it, lines, later, count);
+            else
+                gather_as(it->array.kind, it, lines, later, count);
+        for (Py_ssize_t at = 0; at < pass->tracks_open; at++) {
+            const Track *track = pass->tracks + at;
+            double samples[LINES_AT_ONCE * LANES];
+            program_run(pass->programs + at, count * LANES, samples);
+            switch (track->how) {
+            case MAX: FOLD_LINES(MAX); break;
+            case MIN: FOLD_LINES(MIN); break;
+            case FIRST: FOLD_LINES(FIRST); break;
+            default: FOLD_LINES(DURATION);
+            }
+        }
+    }
+    return 0;
+}
+
+static int open_stack(Pass *pass, PyObject *given) {
+    Array *array = &pass->stacks[pass->stacks_open].array;
+    if (array_open(array, given)) return -1;
+    pass->stacks_open++;
+    if (array->kind == KINDS || !PyBuffer_IsContiguous(&array->view, 'C')) return malformed();
+    pass->cells = least(pass->cells, array->view.len / array->view.itemsize);
+    return 0;
+}
+
+static bool is_named(const Input *input, PyObject *name) {
+    return PyBytes_Check(name) && (size_t)PyBytes_GET_SIZE(name) == input->name_size &&
+           !memcmp(PyBytes_AS_STRING(name), input->name, input->name_size);
+}
+
+static int open_track(Pass *pass, PyObject *given, PyObject *packed, PyObject *names, Scratch **scratch) {
+    Track *track = pass->tracks + pass->tracks_open;
+    Program *program = pass->programs + pass->tracks_open;
+    char *data;
+    Py_ssize_t size;
+    if (!PyArg_Parse(given, TRACK_FORMAT, TRACK_MEMBERS((*track)))) return -1;
+    pass->tracks_open++;
+    pass->tiles = least(pass->tiles, track->states.len);
+    if (track_check(track) || PyBytes_AsStringAndSize(packed, &data, &size)) return -1;
+    if (program_open(program, data, size, scratch)) return -1;
+    for (Input *input = program->inputs; input < program->inputs + program->head.inputs; input++) {
+        for (Py_ssize_t at = 0; at < pass->stacks_open; at++)
+            if (is_named(input, PyTuple_GET_ITEM(names, at))) input->values = pass->stacks[at].values;
+        if (!input->values || input->kind != F8) return malformed();
+    }
+    return 0;
+}
+
+PyObject *py_fold_stacks(PyObject *module, PyObject *args) {
+    PyObject *tracks, *programs, *names, *stacks, *lines;
+    Pass pass = {.cells = UINT32_MAX, .tiles = UINT32_MAX};
+    if (!PyArg_ParseTuple(args, "O!O!O!O!Spdd", &PyTuple_Type, &tracks, &PyTuple_Type, &programs, &PyTuple_Type, &names,
+                          &PyTuple_Type, &stacks, &lines, &pass.step.is_new, &pass.step.time, &pass.step.elapsed))
+        return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(tracks), fields = PyTuple_GET_SIZE(stacks);
+    if (PyTuple_GET_SIZE(programs) != count || PyTuple_GET_SIZE(names) != fields) return malformed(), NULL;
+    pass.lines = (const Line *)PyBytes_AS_STRING(lines), pass.step.count = PyBytes_GET_SIZE(lines) / sizeof(Line);
+    Scratch *scratch = NULL;
+    int status = !(pass.tracks = scratch_take(&scratch, count + 1, sizeof(Track))) ||
+                 !(pass.programs = scratch_take(&scratch, count + 1, sizeof(Program))) ||
+                 !(pass.stacks = scratch_take(&scratch, fields + 1, sizeof(Stack)));
+    for (Py_ssize_t at = 0; !status && at < fields; at++) status = open_stack(&pass, PyTuple_GET_ITEM(stacks, at));
+    for (Py_ssize_t at = 0; !status && at < count; at++)
+        status = open_track(&pass, PyTuple_GET_ITEM(tracks, at), PyTuple_GET_ITEM(programs, at), names, &scratch);
+    status = status || run_pass(&pass);
+    while (pass.tracks_open) track_close(pass.tracks + --pass.tracks_open);
+    while (pass.stacks_open) PyBuffer_Release(&pass.stacks[--pass.stacks_open].array.view);
+    scratch_free(&scratch);
+    return status ? NULL : Py_NewRef(Py_None);
+}
+
+/* ---- Routes ---- */
 
 typedef struct {
     Py_ssize_t columns;

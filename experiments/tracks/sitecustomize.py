@@ -2,8 +2,9 @@
 
 STAGES=/tmp/stages PYTHONPATH=experiments/tracks python -m bench.tracks --nodes 2 --ranks-per-node 12 --patches 11712
 
-Steps take the VARIANTS by turns, so that a busy machine slows all alike. A number is for variants.patch. At a `floor`
-step a bare loop first reads the lines that the step needs; FLOOR names floor.c, compiled as a shared library.
+Steps take the VARIANTS by turns, so that a busy machine slows all alike. `columns` does without the one pass, and a
+number is for variants.patch. At a `floor` step a bare loop first reads the lines that the step needs. FLOOR names
+floor.c, compiled as a shared library.
 """
 
 import ctypes
@@ -14,7 +15,7 @@ from time import thread_time
 
 VARIANTS = os.environ.get("VARIANTS", "0").split()
 REGRID_EVERY = 4
-COLUMNS = ("slots", "all", "sample", "route", "fold", "fields", "tiles", "lines", "tile lines")
+COLUMNS = ("slots", "all", "sample", "route", "fold", "sweep", "fields", "tiles", "lines", "tile lines")
 
 
 def lines_of_fields(mesh, side):
@@ -46,6 +47,7 @@ def lines_of_tiles(sampler):
 def instrument():
     from livesteer import _native
     from livesteer.rank.boundary.boundary import Boundary
+    from livesteer.rank.orders.tracks import Tracks
 
     spent, serve = defaultdict(float), Boundary._serve
 
@@ -63,10 +65,15 @@ def instrument():
     def noting(self, step, time):
         variant = VARIANTS[step // REGRID_EVERY % len(VARIANTS)]
         samplers = self._duties["track"]._samplers
+        for it in samplers:
+            it.kept = it._one_pass or getattr(it, "kept", None)
+            it._one_pass = None if variant == "columns" else it.kept
         if variant == "floor" and samplers and samplers[0]._routes:
             lists = lines_of_fields(self._objects.own["water"], samplers[0]._shape[0]), lines_of_tiles(samplers[0])
             for name, count, lines in zip(("fields", "tiles"), ("lines", "tile lines"), lists, strict=True):
-                timed(name, ctypes.CDLL(os.environ["FLOOR"]).touch)(ctypes.c_void_p(lines.ctypes.data), ctypes.c_long(len(lines)))
+                timed(name, ctypes.CDLL(os.environ["FLOOR"]).touch)(
+                    ctypes.c_void_p(lines.ctypes.data), ctypes.c_long(len(lines))
+                )
                 spent[count] = len(lines)
         elif variant.isdecimal() and hasattr(library := ctypes.CDLL(_native.__file__), "variant"):
             ctypes.c_int.in_dll(library, "variant").value = int(variant)
@@ -75,9 +82,9 @@ def instrument():
             print(step, self._comm.rank, *[spent.pop(it, 0) for it in COLUMNS], file=file)
         return news
 
-    Boundary._serve = noting
-    for name in COLUMNS[2:5]:
-        setattr(_native, name, timed(name, getattr(_native, name)))
+    Boundary._serve, Tracks._sweep = noting, timed("sweep", Tracks._sweep)
+    for name in ("sample", "route", "route_cells", "fold", "fold_stacks"):
+        setattr(_native, name, timed(name.partition("_")[0], getattr(_native, name)))
 
 
 def sum_up(ranks_per_node=12, cores_per_node=3):

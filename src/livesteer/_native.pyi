@@ -303,8 +303,13 @@ class Rounds:
 
 # A track is its way of folding, its rows and columns, its tiles' memory and their states.
 # A window is a grid, a question and a list of parts from `sample`.
-def sample(pieces: Any, question: bytes, sources: tuple[bytes, ...], columns: bytearray, /) -> tuple[bytes, int]:
-    """A window's part with no values, and how many slots it has. `columns` gets so many doubles for each source."""
+def sample(
+    pieces: Any, question: bytes, sources: tuple[bytes, ...], columns: bytearray, locates: bool, /
+) -> tuple[bytes, int]:
+    """A window's part with no values, and how many slots it has. `columns` gets so many doubles for each source.
+
+    If it `locates`, they are int64 instead: where each slot's cell would be in a contiguous stack of a stored field.
+    """
 
 def route(window: Any, rows: int, columns: int, min_level: int, finest: Any, /) -> bytes:
     """Each sample's slot, and its place in the tiles. `finest` is empty, or has each sample's least level."""
@@ -314,6 +319,14 @@ def route_points(samples: Any, slots: Any, columns: int, /) -> bytes:
 
 def fold(tracks: Any, routes: Any, are_new: bool, columns: Any, slots: int, time: float, elapsed: float, /) -> None:
     """Fold each column into its track. 256 spare doubles must follow the last."""
+
+def route_cells(routes: bytes, cells: bytearray, /) -> bytes:
+    """The routes, each with its samples' cells in place of their slots."""
+
+def fold_stacks(
+    tracks: Any, programs: Any, names: Any, stacks: Any, lines: bytes, are_new: bool, time: float, elapsed: float, /
+) -> None:
+    """Fold each program's values into its track. The first four are tuples, and each stack holds the field named."""
 
 def block_places(window: Any, rows: int, columns: int, /) -> bytes:
     """Five int32 for each block: its level, its first and end rows, and its first and end columns."""

@@ -20,6 +20,7 @@ from livesteer.model.units import COORDINATES, changed_unit
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.collectives.exchange import gather_numbers, is_so_anywhere
 from livesteer.rank.objects.catalogue import Objects
+from livesteer.rank.orders import one_pass
 from livesteer.rank.orders.duties import PiecesOf
 from livesteer.rank.orders.track import Track
 from livesteer.tracks import windows
@@ -77,6 +78,7 @@ class Sampler:
         self._view: Any = None
         self._grid: Any = None  # None unless it is a mesh of boxes.
         self._question = b""
+        self._one_pass: one_pass.OnePass | None = None
 
         # For one layout.
         self._blocks = b""
@@ -106,6 +108,8 @@ class Sampler:
                 self._fold(slots, time, time - (time if before is None else before))
             else:
                 self._routes = b""
+            if self._one_pass:
+                self._one_pass.stacks = ()
         for track in self._tracks:
             account = track.account
             account.step, account.index, account.time = step, index, time if is_timed else before
@@ -117,7 +121,7 @@ class Sampler:
             np.minimum(track.tiles.states, USED, out=track.tiles.states)
 
     def _sample(self, pieces_of: PiecesOf) -> int:
-        """Fill the columns, and return their length."""
+        """Fill the columns, or find the stacks for one pass. Returns the number of slots."""
         blocks, slots = b"", 0
         if key := self._objects.query_key(self._object):
             if key != self._key:
@@ -126,7 +130,7 @@ class Sampler:
                 track.fail(misfit)
             try:
                 if self._grid:
-                    blocks, slots = _native.sample(pieces_of(key), self._question, self._sources, self._columns)
+                    blocks, slots = self._sample_boxes(pieces_of(key))
                 elif self._plans:
                     blocks, slots = _native.without_traps(quietly, (self._sample_cells, pieces_of(key)))
             except Exception as error:
@@ -136,6 +140,12 @@ class Sampler:
         if blocks != self._blocks:
             self._blocks, self._routes = blocks, None
         return slots
+
+    def _sample_boxes(self, pieces: Any) -> tuple[bytes, int]:
+        if self._one_pass and (found := self._one_pass.find(self._objects.own[self._object], pieces)):
+            return found
+        self._one_pass = None
+        return _native.sample(pieces, self._question, self._sources, self._columns, False)
 
     def _sample_cells(self, pieces: Any) -> tuple[bytes, int]:
         claims, columns = zip(*[self._view.samples(pieces, it) for it in self._plans.values()], strict=True)
@@ -148,12 +158,16 @@ class Sampler:
         elif are_new and self._claims:
             samples = self._claims.located.samples[self._won].astype(np.int64)
             self._routes = _native.route_points(samples, self._won, self._shape[1])
-        natives, columns = self._natives, self._columns
+        groups = [(slice(0, None), elapsed)]
         if self._tracks[-1].account.time is None:  # At a track's first step no time has passed for it.
             older = sum([it.account.time is not None for it in self._plans])
-            _native.fold(natives[:older], self._routes, are_new, columns, slots, time, elapsed)
-            natives, columns, elapsed = natives[older:], np.frombuffer(columns)[older * slots :], 0.0
-        _native.fold(natives, self._routes, are_new, columns, slots, time, elapsed)
+            groups = [(slice(0, older), elapsed), (slice(older, None), 0.0)]
+        for which, passed in groups:
+            if self._one_pass:
+                self._one_pass.fold(self._natives, which, self._routes, are_new, (time, passed))
+            else:
+                columns = np.frombuffer(self._columns)[which.start * slots :] if which.start else self._columns
+                _native.fold(self._natives[which], self._routes, are_new, columns, slots, time, passed)
 
     def _plan(self, spec: ObjectSpec, key: str) -> None:
         self._key, self._plans, self._misfits, self._grid = key, {}, {}, None
@@ -172,7 +186,10 @@ class Sampler:
             self._view = windows.view_of(spec)
             if spec.traits.boxes:
                 self._grid, self._question = basis_of(spec).grid.native, args["question"]
-        self._sources = tuple([resolve(spec, it["field"]).encoded for it in self._plans.values()])
+        formulas = [resolve(spec, it["field"]) for it in self._plans.values()]
+        self._sources, self._one_pass = tuple([it.encoded for it in formulas]), None
+        if self._grid and one_pass.suits(spec, formulas):
+            self._one_pass = one_pass.OnePass(spec, formulas, self._question)
         self._natives = tuple([it.tiles.native for it in self._plans])
 
     def _window(self) -> tuple[Any, bytes, list[bytes]]:
