@@ -4,6 +4,7 @@
 
 The ranks hold Saltmarsh's whole coast, but declare it as one square of a mesh that is 22 times as wide. PLACE is `hot`,
 where most queries fall, or `cold`. Steps are paced, and as uneven as on 479 machines. See account.py for the output.
+With WIDE=1 it is one node of 121: 32 ranks on all but two cores, three gateways, and steps of about 250 ms.
 """
 
 from __future__ import annotations
@@ -21,7 +22,7 @@ from typing import Any
 
 import numpy as np
 
-SIDE = 22
+SIDE, RANKS, GATEWAYS, PACE = (11, 32, 3, 0.44) if os.environ.get("WIDE") else (22, 8, 5, 1.0)
 STEPS_MS = (391, 510, 411, 772, 524, 500, 407, 785, 485, 520, 605, 777, 517, 465, 492, 814, 371, 513, 491, 1104)
 
 
@@ -43,7 +44,7 @@ def solve(place: str, *options: str) -> None:
         set_layout(self, level, np.reshape(lo, (-1, 2)) + shift, np.reshape(hi, (-1, 2)) + shift, row=row)
 
     livesteer.Steering.mesh, livesteer.Mesh.set_layout = declare_wider, set_moved
-    simulation._Clock.pace = lambda self, _: pace(self, next(steps_ms) / 1e3)
+    simulation._Clock.pace = lambda self, _: pace(self, PACE * next(steps_ms) / 1e3)
     cli.main(options, "saltmarsh")
 
 
@@ -65,8 +66,9 @@ def main(place: str, seconds: str = "17", rate: str = "400") -> None:
     from livesteer.launch import LocalCluster, Pins, process_list
 
     warm_up()
-    own, *others = sorted(os.sched_getaffinity(0))
-    setting = Setting(1, 8, 1, 8 * 488, 36, frames="copied")
+    cores, apart = sorted(os.sched_getaffinity(0)), -2 if RANKS > 8 else 1
+    own, others = cores[:apart], cores[apart:]
+    setting = Setting(1, RANKS, len(own), RANKS * 488, 36, frames="copied")
     with scratch(None) as folder:
         build = ["cc", "-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), HERE / "sampler.c"]
         subprocess.run([*build, "-o", folder / "sampler.so"], check=True)
@@ -77,13 +79,13 @@ def main(place: str, seconds: str = "17", rate: str = "400") -> None:
             1, nodes=1, steps=0, pace_ms=570, witness=True, step_log=folder / "steps", pid_file=pid_file
         )
         command = ["env", "-C", str(ROOT), sys.executable, "-m", __spec__.name, "solve", place, *flags(options)]
-        pins = Pins(ranks=[own] * 8, agents="ranks", stations=others[:1], gateways=others[:1] * 5)
+        pins = Pins(ranks=setting.cores()["ranks"], agents="ranks", stations=others[:1], gateways=others[:1] * GATEWAYS)
         cluster = LocalCluster(
             folder / "run",
             pins=pins,
             nodes=1,
-            ranks=8,
-            gateways=5,
+            ranks=RANKS,
+            gateways=GATEWAYS,
             budget=0.2,
             command=command,
             mpi=False,
@@ -115,7 +117,7 @@ def main(place: str, seconds: str = "17", rate: str = "400") -> None:
                     if (
                         span[0] <= float(at) < span[1]
                         and (ours or role != "rank")
-                        and "SocketCommunicator.minimum" not in stack
+                        and "SocketCommunicator.minimum" not in str(stack)
                     ):
                         counts[role, *ours, native_place(maps[pid], int(address, 16))] += 1
             show(counts, PERIOD_NS / 1e3 / (last - first) / len(served.pids[role]))
