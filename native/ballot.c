@@ -6,6 +6,7 @@
 
 #define OFFERS 3
 #define HABITS 65536.0
+#define DIGESTS ((1ull << 40) - 87) /* a prime */
 #define PATIENCE_S 0.1
 #define LAG_S_MAX 2.0
 #define SKEW_S 2e-3      /* between ranks as they leave a ballot that blocks, from which they then count their times */
@@ -51,7 +52,7 @@ typedef struct {
     long marks, gateways;
     Gateway *gateway;
     long long published, reductions, have, calls, shown;
-    double proved, due_s, standing, standing_least;
+    double shown_step, proved, due_s, standing, standing_least;
     char stirred, called, cramped, eventful, asked;
 } Votes;
 
@@ -168,6 +169,16 @@ static PyObject *count(Votes *it, PyObject *in_step) {
     return PyFloat_FromDouble(words->value > -INFINITY ? words->value : NAN);
 }
 
+/* True for a new step. Frames and answers are matched by counting, so all ranks must publish at the same. */
+static PyObject *note_publish(Votes *it, PyObject *given) {
+    double step = PyFloat_AsDouble(given);
+    if (PyErr_Occurred()) return NULL;
+    if (step == it->shown_step) Py_RETURN_FALSE;
+    it->shown_step = step;
+    it->shown = (it->shown * 1000003ull + (uint64_t)(int64_t)step + 1) % DIGESTS;
+    Py_RETURN_TRUE;
+}
+
 static PyObject *close_batches(Votes *it, PyObject *unused) {
     for (Gateway *own = it->gateway; own < it->gateway + it->gateways; own++) own->now = own->chosen;
     Py_RETURN_NONE;
@@ -197,8 +208,8 @@ static void release(Votes *it) {
 }
 
 static PyMethodDef methods[] = {
-    METHOD(cast, METH_FASTCALL),       METHOD(close_batches, METH_NOARGS), METHOD(count, METH_O),
-    METHOD(take_batches, METH_NOARGS), METHOD(watch, METH_VARARGS),        {NULL},
+    METHOD(cast, METH_FASTCALL),  METHOD(close_batches, METH_NOARGS), METHOD(count, METH_O),
+    METHOD(note_publish, METH_O), METHOD(take_batches, METH_NOARGS),  METHOD(watch, METH_VARARGS), {NULL},
 };
 
 #define OWN(name, type) {"_" #name, type, offsetof(Votes, name)}
@@ -207,7 +218,7 @@ static PyMethodDef methods[] = {
 /* clang-format off */
 static PyMemberDef members[] = {
     OPEN(published, T_LONGLONG), OWN(reductions, T_LONGLONG), OWN(have, T_LONGLONG), OWN(calls, T_LONGLONG),
-    OWN(shown, T_LONGLONG), OWN(proved, T_DOUBLE), OWN(due_s, T_DOUBLE),
+    OWN(shown_step, T_DOUBLE), OWN(proved, T_DOUBLE), OWN(due_s, T_DOUBLE),
     OPEN(standing, T_DOUBLE), OPEN(standing_least, T_DOUBLE), OPEN(stirred, T_BOOL), OWN(called, T_BOOL),
     OPEN(cramped, T_BOOL), OPEN(eventful, T_BOOL), OPEN(asked, T_BOOL), {NULL},
 };

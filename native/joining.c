@@ -2,6 +2,8 @@
 #include "kernels.h"
 
 #define LOAN_BYTES_MIN 4096
+#define KEPT_BYTES_MAX (1 << 20)
+#define MISSES_MAX 4
 #define RECORDS_USUAL 128 /* for which there is room on the stack */
 
 typedef struct {
@@ -40,6 +42,26 @@ static bool are_within_limit(const Span *lists, size_t count) {
     return true;
 }
 
+/* As `merge_rows`. A region that holds a whole node brings the same lists until the next regrid, so the longest of the
+ * last few merges is kept, after its lists. */
+static int merge_rows_again(const Span *lists, size_t count, Output *out) {
+    static Output kept;
+    static size_t lists_size, misses;
+    size_t size = 0, start = out->size;
+    bool is_same = true;
+    for (const Span *it = lists; it < lists + count; size += it++->size)
+        is_same = is_same && size + it->size <= lists_size && !memcmp(kept.data + size, it->data, it->size);
+    if (is_same && size == lists_size) return misses = 0, output_add(out, kept.data + size, kept.size - size);
+    if (merge_rows(lists, count, out)) return -1;
+    if (size > KEPT_BYTES_MAX || (size < lists_size - lists_size / 8 && ++misses < MISSES_MAX)) return 0;
+    kept.size = lists_size = misses = 0;
+    for (const Span *it = lists; it < lists + count; it++)
+        if (output_add(&kept, it->data, it->size)) return -1;
+    if (output_add(&kept, out->data + start, out->size - start)) return -1;
+    lists_size = size;
+    return 0;
+}
+
 /* Adds the parts of one question. Tallies, rows and records each become one, and of equal parts one is kept.
  * On the way up, rows are merged only if that drops some. */
 static int condense(const Span *bodies, size_t count, Output *out, Loans *loans, bool is_last) {
@@ -70,7 +92,7 @@ static int condense(const Span *bodies, size_t count, Output *out, Loans *loans,
     bool merges = listed > 1 && (is_last || !are_within_limit(lists, listed));
     for (size_t at = 0; !status && !merges && at < listed; at++)
         status = output_add(out, lists[at].data, lists[at].size);
-    if (!status && merges) status = merge_rows(lists, listed, out);
+    if (!status && merges) status = (is_last ? merge_rows : merge_rows_again)(lists, listed, out);
     if (!status && records.size) status = merge_records((Span *)records.data, records.size / sizeof(Span), out);
     Py_XDECREF(records.owner);
     Py_XDECREF(rows.owner);
@@ -103,11 +125,15 @@ static int read_record(const Span *answers, size_t at, Record *record) {
     return head.size < sizeof head || head.size > answers->size - at ? malformed() : 0;
 }
 
+/* Most questions miss most ranks. Their records come in one order, so those that add nothing are easily left out. */
 static int list_records(const Span *answers, size_t count, Output *records) {
     Record record;
     for (const Span *it = answers; it < answers + count; it++)
-        for (size_t at = 0; at < it->size; at += record.head.size) {
+        for (size_t at = 0, place = 0; at < it->size; at += record.head.size, place += sizeof record) {
             if (read_record(it, at, &record)) return -1;
+            bool is_blank = record.head.holds == NOTHING && !record.head.area && !record.head.cost_s;
+            const Record *earlier = place < records->size ? (const Record *)(records->data + place) : NULL;
+            if (is_blank && earlier && earlier->head.number == record.head.number) continue;
             record.turn = records->size;
             if (output_add(records, &record, sizeof record)) return -1;
         }

@@ -103,7 +103,8 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str
             for pid in maps:
                 os.kill(pid, signal.SIGRTMIN + 4)
             if float(rate):
-                load = Load(1, float(seconds), warm_up_s=4, processes=1, rate=float(rate), exact=False)
+                load = Load(1, float(seconds), warm_up_s=4, rate=float(rate), exact=False)
+                load = replace(load, processes=1 + int(rate) // 600, clients=max(int(rate) // 10, 40))
                 load = replace(load, command_rate=COMMAND_RATE, reach=REACH)
                 load = replace(load, solver=case) if case == "stencil" else load
                 span = run_load(served.connection, load, folder / "load").header.measured

@@ -72,8 +72,8 @@ def main(place: str, seconds: str = "17", rate: str = "400") -> None:
     with scratch(None) as folder:
         build = ["cc", "-O2", "-shared", "-fPIC", "-I", sysconfig.get_path("include"), HERE / "sampler.c"]
         subprocess.run([*build, "-o", folder / "sampler.so"], check=True)
-        os.environ.update(SAMPLES=str(folder), SAMPLES_NS=str(PERIOD_NS), PYTHONPATH=str(HERE), SEALED="1")
-        os.environ.update(LIVESTEER_LANE="boundary")
+        os.environ.update(SAMPLES=str(folder), SAMPLES_NS=str(PERIOD_NS), SEALED="1", LIVESTEER_LANE="boundary")
+        os.environ["PYTHONPATH"] = os.pathsep.join([str(HERE), *os.environ.get("PYTHONPATH", "").split()])
         pid_file = folder / "run" / process_list.FOLDER / process_list.RANKS
         options = setting.solver(
             1, nodes=1, steps=0, pace_ms=570, witness=True, step_log=folder / "steps", pid_file=pid_file

@@ -1,11 +1,15 @@
 """A station wakes its agents once for the gateways' batches, and waits only for gateways that are sending any."""
 
 import asyncio
+import operator
+from functools import partial
+from random import Random
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
+from livesteer.gateway.boarding import RANKS, Boarding
 from livesteer.tree.convoy import Convoy
 from livesteer.wire import tree
 from livesteer.wire.link import frame
@@ -90,3 +94,41 @@ def test_where_steps_are_long_an_entry_waits_for_the_next_departure_but_not_for_
     loop.time.return_value = now + 0.9
     convoy.take_along(link, tree.Entries(0, [], True))
     assert (link.post.call_count, link.send.call_count) == (1, 1)
+
+
+@pytest.mark.parametrize("step_s", [0.15, 0.2, 0.29, 0.5, 2.0])
+async def test_gateways_whose_queries_come_in_bursts_wake_a_node_once_a_departure(station, monkeypatch, step_s):
+    convoy, loop, writes = station
+    convoy._children.current[0].vitals = tree.Vitals(step_s=step_s)
+    for ordinal, share in enumerate((1, 0.85, 0.9, 2, 1), 1):
+        loop.time.return_value += share * step_s
+        mark = tree.Mark(tree.BOUNDARY, ordinal, 0.0, 0, ordinal=ordinal)
+        convoy.hear(tree.Answers(0, 1, tree.BOUNDARY, (ordinal, ordinal), (ordinal, ordinal), b"", [], mark))
+    departures, began, timers, sent = convoy._tell.call_args.args[0], loop.time(), [], []
+
+    def call_at(at, *call):
+        timers.append((at, call))
+        return Mock()
+
+    def send(gateway, _, flights):
+        sent.extend(flights)
+        convoy.add(batch(gateway, 1))
+
+    with monkeypatch.context() as patch:
+        own = Mock(time=loop.time, call_at=call_at, call_soon=partial(call_at, 0))
+        patch.setattr(asyncio, "get_running_loop", lambda: own)
+        gateways = [Boarding(convoy._children.current[0], 1, Mock(), partial(send, it)) for it in range(3)]
+    for gateway in gateways:
+        gateway.follow(departures)
+    random, asked, woken, last_ms = Random(1), 0, 0, round(1e3 * departures.waits_s[-1])
+    for ms in range(last_ms + 30):
+        loop.time.return_value = began + ms / 1e3
+        if ms < last_ms - 2 and random.random() < 0.08:
+            asked += 1
+            random.choice(gateways).add(RANKS, Mock(bill=Mock(likely_bytes=1)))
+        for timer in [it for it in timers if it[0] <= loop.time()][:1]:  # So the batches come a millisecond apart.
+            timers.remove(timer)
+            operator.call(*timer[1])
+        woken += len(writes())
+    assert len(sent) == asked
+    assert woken <= len(departures.waits_s) + 2  # Nobody awaits a gateway's first batch.

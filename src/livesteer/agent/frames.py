@@ -193,7 +193,8 @@ class NodeFrames:
         """What the first rank here with something to tell clients says, or nothing."""
         if self.readers and (words := self.readers[0].ints)[control.SIZE] and words[control.PROTOCOL] != tree.PROTOCOL:
             return "its ranks and its agent run different releases of Livesteer; upgrade and restart the older"
-        return next(filter(None, [reader.problem() for reader in self.readers]), self._absence)
+        troubled = self.readers if self.most(control.TROUBLED) else []
+        return next(filter(None, [reader.problem() for reader in troubled]), self._absence)
 
     def frame(self, attempt: int, serial: int) -> NodeFrame | None:
         if attempt != self.attempt:

@@ -35,6 +35,7 @@ SINGLE_FRAME_UNTIL = 14
 STEP_S, RESERVED_UNTIL = 15, 16
 WORK_S = 17  # a step, less this rank's waits for the others
 # More integer words.
+TROUBLED = 21  # not 0 while the rank has a problem
 PAUSED = 22  # 1 more than the step at which the rank stands, or 0
 UNTIMED = 23  # `apply` is given no time
 PROTOCOL = 63  # This integer word keeps its place in every release.
@@ -87,6 +88,7 @@ class Control:
         data = text.encode(errors="replace")[: PROBLEM_BYTES - _PROBLEM.size]
         self._problem[_PROBLEM.size : _PROBLEM.size + len(data)] = data
         _PROBLEM.pack_into(self._problem, 0, len(data), crc32(data))
+        self.ints[TROUBLED] = len(data)
 
     def read_problem(self) -> str:
         """Nothing if there is none, or if it is being rewritten."""

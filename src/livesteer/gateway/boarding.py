@@ -39,6 +39,7 @@ class Boarding:
         self._timers: list[asyncio.Handle | None] = [None for _ in LANES]
         self._boundary = (0, 0)  # the attempt and ordinal of the next
         self._departures: list[float] = []
+        self._is_frequent = False  # True while departures are evenly spaced.
         self._awaited_at = 0.0  # the latest moment for which a batch for the ranks has been held
 
     @property
@@ -69,6 +70,7 @@ class Boarding:
                 self._window.follow(now, self._run_state.vitals.step_s, (departures.attempt, departures.ordinal - 1))
             self._boundary = boundary
             self._departures = times
+            self._is_frequent = departures.gap_s > 0
             if timer := self._timers[RANKS]:
                 timer.cancel()
                 self._time_batch(RANKS)
@@ -84,10 +86,14 @@ class Boarding:
         return gap_s if gap_s >= _GAP_S_MIN else 0.0
 
     def _boundary_due_at(self) -> float:
-        """The first departure that has not been used. With none, batches are spread over the step."""
+        """The first departure that has not been used. With none, batches are spread over the step.
+
+        Where they are frequent, one that has passed is lost. A batch that took it would wake every node by itself.
+        """
         sent_at, step_s = self._sent_at[RANKS], self._run_state.vitals.step_s
+        lost_until = self._loop.time() - _GAP_S_MIN if self._is_frequent else -math.inf
         for at in self._departures:
-            if at > sent_at + _GAP_S_MIN / 2:
+            if at > sent_at + _GAP_S_MIN / 2 and (at >= lost_until or at == self._awaited_at):
                 return at
         gap_s = min(max(step_s / _BOUNDARY_BATCHES, _SHARED_GAP_S), _GAP_S_MAX)
         return sent_at + max(gap_s, step_s / _BOUNDARY_BATCHES_MAX)

@@ -1,14 +1,14 @@
-"""Sends committed entries to the stations that want them, as soon as the log has them."""
+"""Sends committed entries to the children that want them, as soon as the log has them."""
 
 from __future__ import annotations
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
 from livesteer.gateway.recorder import Recorder
 from livesteer.model.errors import SteeringError
-from livesteer.station.feed import BATCH_BYTES, BATCH_MAX
+from livesteer.station.feed import BATCH_BYTES, BATCH_MAX, Feed
 from livesteer.wire import tree
 from livesteer.wire.link import Link
 
@@ -42,3 +42,20 @@ class LogFeed:
             for link in stations:
                 link.send(tree.Entries(after, entries))
             return
+
+
+class OwnFeed(Feed):
+    """A station's feed, for the agents of a run that has no stations. It is also its own link to the log's."""
+
+    closed = False
+
+    def __init__(self, source: LogFeed, take_along: Callable[[Link, tree.Entries], None]) -> None:
+        super().__init__(take_along)
+        self._source = source
+        self.add_source(cast(Link, self))
+
+    def send(self, message: tree.Want | tree.Entries) -> None:
+        if isinstance(message, tree.Want):
+            self._source.want(cast(Link, self), message.after)
+        else:
+            self.take(cast(Link, self), message)

@@ -19,7 +19,7 @@ from livesteer.gateway.caller import Caller, Respond
 from livesteer.gateway.commands import Commands
 from livesteer.gateway.confirmed import Confirmed
 from livesteer.gateway.errands import Errands
-from livesteer.gateway.feed import LogFeed
+from livesteer.gateway.feed import LogFeed, OwnFeed
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.history import read_history
 from livesteer.gateway.log_server import LogServer
@@ -84,6 +84,7 @@ class Gateway:
         self._tickets = Tickets(cluster, log, self.recorder)
         self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
         self._feed = LogFeed(log, self.recorder, self.spawn)
+        self._own_feed = OwnFeed(self._feed, self._convoy.take_along)
         self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder)
         self.past.copies.seed = self.seed
         self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self.past)
@@ -195,6 +196,8 @@ class Gateway:
         task.add_done_callback(self._tasks.discard)
 
     def roster_changed(self, child: Child) -> None:
+        if child.link.closed:
+            self._own_feed.forget(child.link)
         if not child.roster.attempt:
             child.link.send(self._settings)
         if renewed := self.run_state.take_rosters():
@@ -233,7 +236,7 @@ class Gateway:
         elif type(message) is tree.Departures:
             self.queries.boarding.follow(message)
         elif isinstance(message, tree.Want):
-            self._feed.want(child.link, message.after)
+            (self._feed if self.run_state.has_stations else self._own_feed).want(child.link, message.after)
         elif isinstance(message, Receipts):
             self.recorder.take(message)
         elif isinstance(message, tree.Lacking):

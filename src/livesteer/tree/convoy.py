@@ -19,7 +19,6 @@ _WAIT_STEPS, _WAIT_S_MAX = 0.05, 0.02
 _LATELY_STEPS = 2
 _ALONG_BYTES_MAX = 256  # A convoy may come after a quick node has voted, and a ballot carries only a few entries.
 _ALONG_BYTES_MAX_LONG = 1024  # It carries more where steps are long.
-_DEPARTURES_FEW = 3  # A timetable with more is evenly spaced.
 
 
 class Convoy:
@@ -40,9 +39,8 @@ class Convoy:
     def hear(self, answers: tree.Answers) -> None:
         now = self._loop.time()
         if answers.mark and (departures := self._timetable.hear(answers, answers.mark, now)):
-            waits_s = departures.waits_s
-            self._expected_at = now + min(waits_s, default=0.0)
-            self._gap_s = waits_s[1] - waits_s[0] if len(waits_s) > _DEPARTURES_FEW else 0.0
+            self._expected_at = now + min(departures.waits_s, default=0.0)
+            self._gap_s = departures.gap_s
             self._tell(departures)
 
     def add(self, batch: tree.Batch) -> None:
@@ -55,8 +53,9 @@ class Convoy:
         children.asked += len(children.current)
         self._timetable.note_sent(batch)
         if not self._awaited:
-            lately_s, wait_s = _LATELY_STEPS * self._step_s, self._wait_s
-            self._awaited = {gateway for gateway, at in self._heard_at.items() if 3 * wait_s < now - at < lately_s}
+            lately_s = _LATELY_STEPS * self._step_s
+            just_now_s = self._gap_s / 2 or 3 * self._wait_s  # A batch as new as that was for this same departure.
+            self._awaited = {gateway for gateway, at in self._heard_at.items() if just_now_s < now - at < lately_s}
         self._heard_at[batch.gateway] = now
         self._expected_at = max(self._expected_at, now + self._gap_s)
         self._awaited.discard(batch.gateway)

@@ -214,6 +214,11 @@ class Departures(Message):
     ordinal: int
     waits_s: list[float]
 
+    @property
+    def gap_s(self) -> float:
+        """Between departures, if there are so many that they are evenly spaced. Otherwise 0."""
+        return self.waits_s[1] - self.waits_s[0] if len(self.waits_s) > 3 else 0.0
+
 
 class Answers(Message, gc=False):
     """What some ranks have to say to a range of batches. They have missed any that they have not `answered`."""

@@ -55,7 +55,6 @@ _ACCOUNTS_AT = _TOPICS.size
 _LIKENESS_AT = _ACCOUNTS_AT + _ACCOUNTS.size
 _BALLOT_AT = _LIKENESS_AT + _LIKENESS.size
 
-_DIGESTS = (1 << 40) - 87  # a prime
 _HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
 _TAKE_AGAIN_S = 0.04
 _IN_STEP_SPAN_MAX = 4
@@ -73,7 +72,7 @@ class Voter(Votes):
     __slots__ = (
         *("_accounts", "_batches", "_cast_have", "_comm", "_commands", "_copy", "_gateways", "_ledger", "_likeness"),
         *("_longest", "_news", "_node", "_objects", "_relayed_at", "_request", "_sensor", "_short", "_short_votes"),
-        *("_shown_step", "_start", "_met_at", "_steps_left", "_take_at", "_words", "_writer"),
+        *("_start", "_met_at", "_steps_left", "_take_at", "_words", "_writer"),
         *("ballot", "compare_due", "parted", "settled", "under_way", "votes"),
     )
 
@@ -82,7 +81,6 @@ class Voter(Votes):
     stirred: bool  # this rank has news of commands
     eventful: bool  # the last ballot had news
     asked: bool  # the next boundary has questions to answer
-    _shown: int  # a digest of the steps that were published
     _called: bool  # the next ballot is to settle the accounts
 
     def __init__(
@@ -153,14 +151,6 @@ class Voter(Votes):
             shared = [node.ints[CALLS:], node.ints[WARY:], node.ints[PLACES:], node.outbox.ints[PLACE:]]
             shared += [node.board.voted, *[ring[LAST:] for ring in node.board.rings]]
         self.watch(self._sensor, (self._words, *own, *shared))
-
-    def note_publish(self, step: int) -> bool:
-        """True for a new step. Frames and answers are matched by counting, so all ranks must publish at the same."""
-        if step == self._shown_step:
-            return False
-        self._shown_step = step
-        self._shown = (self._shown * 1_000_003 + int(step) + 1) % _DIGESTS
-        return True
 
     def align(self) -> None:
         """At the last boundary: agree on the newest frame's serial. Collective."""
