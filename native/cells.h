@@ -1,4 +1,4 @@
-/* The functions of cells.c, for module.c. */
+/* The functions of cells.c, cell_index.c and cell_values.c, for module.c. */
 #include "kernels.h"
 
 #define CELL_FUNCTIONS(each)                                                                                           \

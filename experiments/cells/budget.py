@@ -1,7 +1,10 @@
-"""Whether indexing and locating stay within the budget: budget.py frames|boundary same|new|remeshed [CELLS].
+"""Whether indexing and locating stay within the budget: budget.py frames|boundary LOAD [CELLS].
 
 One rank holds the triangles and works for 100 ms a step, and its agent has a core to spare. A client asks for windows
 as fast as it is let, for 30 s after a quiet 8 s. Run it from the repository's root, with that on PYTHONPATH.
+
+LOAD is same, new, or remeshed, which has a new mesh every 50 steps. With refined, the client asks for means of such a
+mesh, and with moving, of one that is declared whenever steering is looking.
 """
 
 import os
@@ -33,9 +36,11 @@ def solve(log):
         while time.thread_time() < began + 0.1:
             pass
         steering.writing(depth)
-        if load == "remeshed" and step % 50 == 0:
+        if load in ("remeshed", "refined") and step % 50 == 0:
             mesh.set_topology(coordset, connectivity := np.roll(connectivity, 1, 0))
         steering.agree(1.0)
+        if load == "moving" and steering.looking:
+            mesh.set_topology(coordset, connectivity)
         steering.apply(step, step)
         steering.publish(step, step)
         print(time.time(), time.thread_time(), file=log)
@@ -51,15 +56,18 @@ def ask(folder):
         while (asked := time.time()) < began + 30:
             shift = random.uniform(0, 0.01) if load == "new" else 0
             try:
-                assert run["bay"].window("depth", (shift, shift, 0.99, 0.99)).value.min() == 1
+                if load in ("refined", "moving"):
+                    assert abs(run["bay"].mean("depth").area - 1) < 1e-9
+                else:
+                    assert run["bay"].window("depth", (shift, shift, 0.99, 0.99)).value.min() == 1
                 waits.append(time.time() - asked)
-            except livesteer.Overloaded:
+            except (livesteer.Overloaded, livesteer.Unavailable):
                 refused += 1
                 time.sleep(0.1)
-    ends = np.loadtxt(folder / "steps")[:, 0]
-    quiet, busy = (np.diff(ends[(ends > began + a) & (ends < began + b)]).mean() for a, b in ((-6, 0), (0, 30)))
+    ends, cpu = np.loadtxt(folder / "steps").T
+    quiet, busy = (np.diff(cpu[(ends > began + a) & (ends < began + b)]).mean() for a, b in ((-6, 0), (0, 30)))
     print(
-        f"{lane} {load}: steps {1e3 * quiet:.1f} ms quiet, {1e3 * busy:.1f} busy; {len(waits) / 30:.1f} windows a "
+        f"{lane} {load}: steps {1e3 * quiet:.1f} CPU ms quiet, {1e3 * busy:.1f} busy; {len(waits) / 30:.1f} replies a "
         f"second, {refused} refused; first {waits[0]:.2f} s, median {np.median(waits):.2f}, most {max(waits):.2f}"
     )
 

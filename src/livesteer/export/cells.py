@@ -52,13 +52,14 @@ def sampled(fields: Fields) -> tuple[dict[str, np.ndarray], np.ndarray, list[flo
     spacing = [(x1 - x0) / columns, (y1 - y0) / rows]
     grid = x0 + np.arange(0.5, columns) * spacing[0], y0 + np.arange(0.5, rows) * spacing[1], True
     located = mesh.topology.locate(*grid)
+    samples = located.samples()
     found = {name: it[located.rows] for name, it in mesh.on_cells.items()}
     if mesh.on_vertices:
         blend = mesh.topology.blend(located, *grid)
         found |= {name: blend.of(it) for name, it in mesh.on_vertices.items()}
     values = {name: np.zeros((rows, columns), it.dtype) for name, it in fields.values.items()}
     for name, raster in values.items():
-        raster.ravel()[located.samples] = found[name]
+        raster.ravel()[samples] = found[name]
     gaps = np.ones((rows, columns), bool)
-    gaps.ravel()[located.samples] = False
+    gaps.ravel()[samples] = False
     return values, gaps, [x0, y0], spacing

@@ -8,6 +8,7 @@ greatest y, and then x, wins. Only a firm claim proves that no other rank has a 
 
 from __future__ import annotations
 
+import math
 import struct
 import threading
 from collections.abc import Callable, Hashable
@@ -25,7 +26,8 @@ OVERLAP = "cells of the mesh overlap, so a point has two values; the solver must
 KEPT_BYTES, KEPT_BYTES_A_CELL = 16 << 20, 64  # Together they limit what is kept for questions that may come again.
 
 _ENTRY_BYTES = 1024
-_FAN, _FIRM, _NEAR = 8, 1, 2  # as in native/cells.c
+_ON_TRIAL_BYTES = 4 << 20  # Most questions never come again, and fresh pages cost about as much as their search.
+_FAN = 8  # as in native/cell_index.c
 REACH = 2.0**-38  # No cell claims a point that is further off than this share of the domain's largest coordinate.
 _BLOCK = 256  # Rows that share a bounding box, since solvers tend to keep neighbours together.
 
@@ -45,9 +47,17 @@ class Verdict(IntEnum):
 class Located(NamedTuple):
     """The samples that one rank's cells claim: first the firm ones, in rising order, and then the near ones."""
 
-    samples: np.ndarray  # their numbers
-    rows: np.ndarray  # their cells
-    firm: int
+    runs: np.ndarray  # uint32 (n, 2): the first number and the end of each run of firm ones
+    near: np.ndarray  # uint32: the numbers of the near ones
+    rows: np.ndarray  # int32: the cells of both
+
+    @property
+    def firm(self) -> int:
+        return len(self.rows) - len(self.near)
+
+    def samples(self) -> np.ndarray:
+        """The numbers of all."""
+        return np.concatenate([numbers_in(self.runs), self.near])
 
 
 class Blend(NamedTuple):
@@ -89,22 +99,39 @@ class Topology:
         self.made: dict[Hashable, Any] = {}  # what serves every question
         self._kept: dict[Hashable, tuple[Any, int]] = {}  # with each one's bytes, and the latest used last
         self._kept_bytes = 0
+        self._on_trial: dict[Hashable, int] = {}  # The bytes of those that have been asked for once, oldest first.
+        self._on_trial_bytes = 0
         self._lock = threading.Lock()
 
     def kept(self, key: tuple[Any, ...], make: Callable[[], Kept]) -> Kept:
-        """What `make` gives, or gave for an equal key not long ago."""
+        """What `make` gives, or gave for an equal key not long ago.
+
+        Unless it is soon asked for again, only its key is kept. If that comes again, it is made anew and stays.
+        """
         with self._lock:
             if found := self._kept.pop(key, None):
                 self._kept[key] = found
-                return found[0]
+                self._on_trial_bytes -= self._on_trial.pop(key, 0)
+                if found[0] is not None:
+                    return found[0]
+            while self._on_trial_bytes > _ON_TRIAL_BYTES:
+                self._on_trial_bytes -= self._on_trial.pop(oldest := next(iter(self._on_trial)))
+                self._keep(oldest, None)
         made = make()
-        size = _ENTRY_BYTES + _bytes_in((key, made))
         with self._lock:
-            self._kept_bytes += size - self._kept.get(key, (None, 0))[1]
-            self._kept[key] = made, size
-            while self._kept_bytes > KEPT_BYTES + KEPT_BYTES_A_CELL * len(self.connectivity):
-                self._kept_bytes -= self._kept.pop(next(iter(self._kept)))[1]
+            size = self._keep(key, made)
+            if not found and key not in self._on_trial:
+                self._on_trial[key] = size
+                self._on_trial_bytes += size
         return made
+
+    def _keep(self, key: Hashable, made: Any) -> int:
+        size = _ENTRY_BYTES + _bytes_in((key, made))
+        self._kept_bytes += size - self._kept.get(key, (None, 0))[1]
+        self._kept[key] = made, size
+        while self._kept_bytes > KEPT_BYTES + KEPT_BYTES_A_CELL * len(self.connectivity):
+            self._kept_bytes -= self._kept.pop(next(iter(self._kept)))[1]
+        return size
 
     def judge(self, verdict: Verdict) -> None:
         self.verdict = self.columns[-1][-1] = verdict
@@ -182,29 +209,27 @@ class Topology:
     def locate(self, xs: np.ndarray, ys: np.ndarray, is_grid: bool) -> Located:
         """The samples are each x with its y, or a grid, row by row, whose axes rise evenly. Raises BadRequest."""
         columns, reach = len(xs), REACH * self._scale
+        left = bottom = 0
         if is_grid:
             left, right = xs.searchsorted((self.bounds[0] - reach, self.bounds[2] + reach)).tolist()
             bottom, top = ys.searchsorted((self.bounds[1] - reach, self.bounds[3] + reach)).tolist()
             xs, ys = xs[left:right], ys[bottom:top]
         count = len(xs) * len(ys) if is_grid else len(xs)
-        rows, claims = np.empty(count, np.int32), np.zeros(count, np.uint8)
+        rows = np.empty(count + _FAN, np.int32)
         index = self._once("index", self._make_index) if count else None
-        if index and _native.locate(index, xs, ys, is_grid, rows, claims):
+        first = bottom * columns + left
+        if not (found := _native.locate(index, xs, ys, is_grid, first, columns, rows) if index else (0, b"", b"")):
             raise BadRequest(OVERLAP)
-        firm = (claims == _FIRM).nonzero()[0]
-        samples = firm if len(firm) == count else np.concatenate([firm, (claims == _NEAR).nonzero()[0]])
-        found = (rows if len(firm) == count else rows[samples]).astype(np.intp)
-        if is_grid:
-            if len(xs) < columns:
-                samples += samples // (len(xs) or 1) * (columns - len(xs))
-            samples += bottom * columns + left
-        return Located(samples, found, len(firm))
+        runs, near = [np.frombuffer(it, np.uint32).reshape(-1, 2) for it in found[1:]]
+        rows = rows[:count] if found[0] == count else np.concatenate([rows[: found[0]], near[:, 1].astype(np.int32)])
+        return Located(runs, near[:, 0], rows)
 
     def blend(self, located: Located, xs: np.ndarray, ys: np.ndarray, is_grid: bool) -> Blend:
         """For the samples that `locate` found among these."""
         corners = np.empty((len(located.rows), self.connectivity.shape[1]), np.int32)
         shares = np.empty((len(corners), corners.shape[1] - 1))
-        _native.share_corners(self.connectivity, self.coordset, *located[:2], xs, ys, is_grid, corners, shares)
+        runs = np.concatenate([located.runs, located.near[:, None] + np.arange(2, dtype=np.uint32)])
+        _native.share_corners(self.connectivity, self.coordset, runs, located.rows, xs, ys, is_grid, corners, shares)
         return Blend(corners, shares)
 
     def corner_means(self, values: np.ndarray, rows: np.ndarray | slice) -> np.ndarray:
@@ -229,14 +254,20 @@ class Topology:
         _native.key_cells(self.connectivity, self.coordset, square, bits, keys)
         keys.sort()
         keys &= np.uint64((1 << bits) - 1)
-        sketches = np.zeros((-(-len(keys) // _FAN), self.connectivity.shape[1], _FAN), np.int32)
+        sketches = _aligned_zeros((-(-len(keys) // _FAN), self.connectivity.shape[1], _FAN), np.int32)
         levels = [-(-len(sketches) // _FAN)]
         while levels[-1] > 1:
             levels.append(-(-levels[-1] // _FAN))
-        nodes = np.zeros((sum(levels), 4, _FAN), np.float32)
+        nodes = _aligned_zeros((sum(levels), 4, _FAN), np.float32)
         index = self.connectivity, self.coordset, square, self._scale, keys.astype(np.int32), sketches, nodes
         _native.index_cells(*index)
         return index
+
+
+def numbers_in(runs: np.ndarray) -> np.ndarray:
+    firsts, ends = runs.astype(np.int64).T
+    shifts = np.repeat(ends - (ends - firsts).cumsum(), ends - firsts)
+    return shifts + np.arange(len(shifts))
 
 
 def matches(positions: np.ndarray, wanted: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -255,6 +286,12 @@ def matches(positions: np.ndarray, wanted: np.ndarray) -> tuple[np.ndarray, np.n
 def _hashes(places: np.ndarray, bits: int) -> np.ndarray:
     x, y = places.real.view(np.uint64), places.imag.view(np.uint64)
     return ((x ^ (y << 32 | y >> 32)) * np.uint64(0x9E3779B97F4A7C15) >> (64 - bits)).view(np.int64)
+
+
+def _aligned_zeros(shape: tuple[int, ...], dtype: Any) -> np.ndarray:
+    """Its items have 4 bytes, and it starts a cache line, so that a leaf or a node takes two lines and not three."""
+    spare = np.zeros((count := math.prod(shape)) + 16, dtype)
+    return spare[-spare.ctypes.data % 64 // 4 :][:count].reshape(shape)
 
 
 def _bytes_in(it: Any) -> int:

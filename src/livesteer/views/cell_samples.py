@@ -24,7 +24,7 @@ from livesteer.model.region import Region
 from livesteer.model.remote import unfetched
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import read_field
-from livesteer.model.topology import OVERLAP, REACH, Located, Topology
+from livesteer.model.topology import OVERLAP, REACH, Located, Topology, numbers_in
 from livesteer.model.view import Plan, Result
 from livesteer.model.walls import margin_of
 from livesteer.views import formats, sampling, window
@@ -68,17 +68,13 @@ def _claims(part: CellsPart, places: Places) -> Claims:
 
 
 def _claim(topology: Topology, rank: int, places: Places) -> Claims:
-    samples, rows, firm = located = topology.locate(*positions(places))
+    runs, samples, rows = located = topology.locate(*positions(places))
     if not len(rows):
         return Claims(located, b"", np.empty(0, _NEAR))
-    own, runs = samples[:firm], np.empty((0, 2), np.uint32)
-    if firm:
-        breaks = (own[1:] - own[:-1] != 1).nonzero()[0] if own[-1] - own[0] >= firm else own[:0]
-        runs = np.empty((len(breaks) + 1, 2), np.uint32)
-        runs[0, 0], runs[1:, 0], runs[:-1, 1], runs[-1, 1] = own[0], own[breaks + 1], own[breaks] + 1, own[-1] + 1
-    near = np.empty(len(rows) - firm, _NEAR)
+    near = np.empty(len(samples), _NEAR)
     if len(near):
-        near["sample"], (near["x"], near["y"]) = samples[firm:], topology.centres(rows[firm:]).T
+        near["sample"] = samples
+        near["x"], near["y"] = topology.centres(rows[located.firm :]).T
     head = _HEAD.pack(rank, len(runs), len(near), rows[0])
     return Claims(located, head + topology.centres(rows[:1]).tobytes() + runs.tobytes() + near.tobytes(), near)
 
@@ -90,7 +86,8 @@ def _values(spec: ObjectSpec, part: CellsPart, places: Places, located: Located,
     def read(name: str) -> np.ndarray:
         values = unfetched(part.fields, name)
         if spec.fields[name].association != "vertex":
-            return values[located.rows]
+            is_packed = type(values) is np.ndarray and values.flags.c_contiguous  # Else `take` would copy it all.
+            return values.take(located.rows) if is_packed else values[located.rows]
         return topology.kept(("blend", *places), lambda: topology.blend(located, *positions(places))).of(values)
 
     return read_field(spec, source, read)
@@ -119,7 +116,7 @@ def picture(
     for part in formats.parts(partials, formats.CLAIMS):
         runs, near, found = _opened(part, kind, exponent)
         own = len(found) - len(near)
-        samples: Any = slice(*runs[0].tolist()) if len(runs) == 1 else _numbers_in(runs.astype(np.int64), own)
+        samples: Any = slice(*runs[0].tolist()) if len(runs) == 1 else numbers_in(runs)
         values[samples], missing[samples], firm = found[:own], False, firm + own
         if len(near):
             nears.append(near)
@@ -138,11 +135,6 @@ def picture(
             wins &= ~doubted[samples]
         values[samples[wins]], missing[samples[wins]] = np.concatenate(near_values)[order[wins]], False
     return Picture(values, missing if missing.any() else None, doubted)
-
-
-def _numbers_in(runs: np.ndarray, count: int) -> np.ndarray:
-    lengths = runs[:, 1] - runs[:, 0]
-    return np.repeat(runs[:, 1] - lengths.cumsum(), lengths) + np.arange(count)
 
 
 class _Sampling(PartsView):

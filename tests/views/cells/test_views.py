@@ -206,6 +206,22 @@ def test_what_is_kept_for_repeated_windows_is_bounded_and_holds_no_values(monkey
     np.testing.assert_array_equal(run.ask("window", field="heat", shape=[side, side])["value"], 2 * before)
 
 
+def test_what_is_asked_for_once_is_soon_dropped_and_what_comes_again_stays():
+    found, made = topology_of((0, 0, 1, 1), SQUARE, [[0, 1, 2]]), []
+
+    def ask(numbers):
+        for number in numbers:
+            [array] = found.kept((number,), lambda it=number: made.append(it) or (np.full(1 << 17, it),))
+            assert array[0] == number
+
+    ask([*range(8)] * 2)
+    ask(range(100, 200))
+    assert found._kept_bytes < 14 << 20
+    made.clear()
+    ask(range(8))
+    assert not made
+
+
 SQUARE = [[0, 0], [1, 0], [1, 1], [0, 1]]
 
 

@@ -41,13 +41,13 @@ def samplers_of(tracks: list[Track], objects: Objects, comm: Communicator) -> li
 def _winners(comm: Communicator, claims: Claims | None) -> np.ndarray:
     """Which of this rank's claims a window would show. Collective."""
     disputed = np.unique(gather_numbers(comm, claims.near["sample"] if claims else np.empty(0)))
-    samples, _, firm = claims.located if claims else (disputed[:0], None, 0)
+    samples = claims.located.samples() if claims else disputed[:0]
     rivals = np.flatnonzero(np.isin(samples, disputed))
     places, wins = disputed.searchsorted(samples[rivals]), np.ones(len(rivals), bool)
     for axis in "yx" if len(disputed) else "":
         votes, least = np.full(len(rivals), -np.inf), np.full(len(disputed), np.inf)
         if claims:
-            votes[rivals >= firm] = -claims.near[axis]
+            votes[rivals >= claims.located.firm] = -claims.near[axis]
         least[places[wins]] = votes[wins]
         comm.minimum(least)
         wins &= least[places] == votes
@@ -156,7 +156,7 @@ class Sampler:
         if (are_new := self._routes is None) and self._grid:
             self._routes = _native.route(self._window(), *self._shape, self._min_level, self._finest)
         elif are_new and self._claims:
-            samples = self._claims.located.samples[self._won].astype(np.int64)
+            samples = self._claims.located.samples()[self._won].astype(np.int64)
             self._routes = _native.route_points(samples, self._won, self._shape[1])
         groups = [(slice(0, None), elapsed)]
         if self._tracks[-1].account.time is None:  # At a track's first step no time has passed for it.
