@@ -4,11 +4,14 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 
 from experiments.promises.clients import LARGE, Record, checksum
 from experiments.promises.verdict import AT, INDEX, LOAD, USED_S, Verdict
+
+PLANTED_WAIT_S = 1.5
 
 
 def planted(real: Record) -> Iterator[tuple[str, str, Record]]:
@@ -47,10 +50,17 @@ def planted(real: Record) -> Iterator[tuple[str, str, Record]]:
         commands = {value: told} | {later["value"]: real.commands[later["value"]]} if log else {value: told}
         yield "commands", words, replace(real, log=log, commands=commands)
 
+    # The verdict rightly excuses a step in which a rank was hurt, so the wait goes where no such fault reaches it.
+    hurt = [(start, end) for what, start, end in real.faults if what.endswith("rank")]
+    calm = next(
+        row
+        for row, (since, until) in enumerate(pairwise(real.traces[1, 0][:, AT]), 1)
+        if all(until + PLANTED_WAIT_S < start or end < since for start, end in hurt)
+    )
     for part, words, cells, more in (
         ("ranks_hold", "different steps", np.s_[30, INDEX], 1),
         ("ranks_hold", "have it twice", np.s_[30, LOAD], value),
-        ("pace", "waited", np.s_[30:, AT], 1.5),
+        ("pace", "waited", np.s_[calm:, AT], PLANTED_WAIT_S),
         ("pace", "more than the budget", np.s_[:, USED_S], 0.02),
     ):
         trace = real.traces[1, 0].copy()
