@@ -1,6 +1,6 @@
 """Two of three log members are ended and started again during a partition, while four clients send commands.
 
-python -m experiments.log_cut_and_ended FOLDER SEED ROUNDS
+python -m experiments.log_cut_and_ended FOLDER SEED ROUNDS [CUT ...]
 
 Hosts are network namespaces. It fails unless a new gateway then finds every acked command once, where its ack said.
 """
@@ -60,7 +60,7 @@ async def main(hosts: Hosts, random: Random, rounds: int) -> None:
         hosts.launch(index)
     await hosts.whole()
     async with load(hosts) as progress:
-        for cut, offsets in random.sample(list(product(CUTS, combinations(range(3), 2))), rounds):
+        for cut, offsets in random.sample(list(product(sys.argv[4:] or CUTS, combinations(range(3), 2))), rounds):
             leader = await hosts.leader()
             victim = random.choice([leader, random.randrange(3)])
             ended = [(victim + offset) % 3 for offset in random.sample(offsets, 2)]

@@ -27,6 +27,32 @@ from livesteer.log import member, others
 others.Others.remove_the_gone = lambda *_: asyncio.sleep(0)
 member.main()
 """
+FIRST_AND_LAST_ARE_PARTED = """
+import asyncio, sys, aiohttp
+from livesteer.log import member
+
+request, index = aiohttp.ClientSession._request, int(sys.argv[2])
+far = member.load_cluster(sys.argv[1]).log.endpoints[2 - index]
+
+async def unless_cut(session, method, url, **options):
+    await asyncio.sleep(3600 * (index != 1 and url.startswith(far)))
+    return await request(session, method, url, **options)
+
+aiohttp.ClientSession._request = unless_cut
+member.main()
+"""
+
+
+@pytest.mark.parametrize(("how", "restarted"), [("end", (0, 1)), ("kill", (0, 2)), ("kill", (0, 1, 2))])
+async def test_the_log_reopens_though_two_members_cannot_hear_each_other(start, monkeypatch, how, restarted):
+    """Only the supervisors are parted here. experiments/log_cut_and_ended.py cuts their etcds' link too."""
+    monkeypatch.setattr("tests.log.members._MEMBER", FIRST_AND_LAST_ARE_PARTED)
+    members = start()
+    await steer(members, 3)
+    getattr(members, how)(*restarted)
+    members.start(*restarted)
+    await log_up_to(members, 5)
+    assert await count_commands(members) == 5
 
 
 @pytest.mark.parametrize("restarted", [(0,), (0, 1)])

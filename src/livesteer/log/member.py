@@ -42,7 +42,7 @@ from livesteer.log.member_copy import OwnCopy, Reading, Tags, Trials, to_the_end
 from livesteer.log.member_disk import Disk
 from livesteer.log.member_marks import SharedMarks, seal_of
 from livesteer.log.membership import ASK_S, ListedMember, Roll, Voice
-from livesteer.log.others import REPORT_PATH, Others
+from livesteer.log.others import RELAY_PATH, REPORT_PATH, Others, report_of
 from livesteer.log.places import Places
 from livesteer.log.records import Damaged
 from livesteer.log.store import cancel
@@ -310,11 +310,15 @@ class Member:
         self._disk.home.mkdir(mode=0o700, parents=True, exist_ok=True)
 
         async def answer(request: web.BaseRequest) -> web.Response:
-            if request.path == REPORT_PATH:
+            if request.path in (REPORT_PATH, RELAY_PATH):
                 with suppress(Unavailable):
                     self._learn(msgspec.json.decode(await request.read(), type=Places))
-                report = replace(self._report, places=Places.of(self._cluster))
-                response = web.Response(body=msgspec.json.encode(report))
+                report = self._report
+                places = Places.of(self._cluster)
+                if request.path == RELAY_PATH:
+                    report = await report_of(self._client.session, self._cluster, int(request.query["to"]))
+                    places = max(places, report.places, key=lambda it: it.version)
+                response = web.Response(body=msgspec.json.encode(replace(report, places=places)))
             else:
                 response = web.Response(status=503, text="this member is waiting for the others")
             response.force_close()  # a connection that is still shaking hands when the wait ends outlives it

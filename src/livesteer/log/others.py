@@ -1,4 +1,8 @@
-"""What a member hears of the others, and what it does about those that are gone."""
+"""What a member hears of the others, and what it does about those that are gone.
+
+A waiting member *relays* a question to a third, so one cut link hides nobody. It asks afresh each time, so a relayed
+report is as new as a direct one, and the rules of founding.py need not tell them apart.
+"""
 
 from __future__ import annotations
 
@@ -6,20 +10,51 @@ import asyncio
 import errno
 import logging
 from contextlib import suppress
+from functools import partial
 
 import aiohttp
 import msgspec
 
-from livesteer.log.founding import MemberReport
+from livesteer.log.etcd_client import connect
+from livesteer.log.founding import STOPPED, MemberReport
 from livesteer.log.membership import ASK_S, Voice
 from livesteer.log.places import Places
+from livesteer.log.store import cancel
 from livesteer.model.cluster import Cluster
 
 REPORT_PATH = "/livesteer/member"
+RELAY_PATH = "/livesteer/relay"
+RELAY_AFTER_S = 0.2  # for which a member is asked only directly
 REFUSING_S, SILENT_S = 3.0, 60.0  # after which the third of three members is taken to be gone
 _TRIES = 10
 
 logger = logging.getLogger(__name__)
+
+
+async def report_of(
+    session: aiohttp.ClientSession, cluster: Cluster, index: int, via: int | None = None
+) -> MemberReport:
+    """Asks member `index` once, directly or through member `via`. The question carries the members' addresses."""
+    endpoints = cluster.log.endpoints
+    url = endpoints[index] + REPORT_PATH if via is None else f"{endpoints[via]}{RELAY_PATH}?to={index}"
+    try:
+        async with asyncio.timeout(ASK_S), session.put(url, data=msgspec.json.encode(Places.of(cluster))) as answer:
+            if answer.status == 200:
+                return msgspec.json.decode(await answer.read(), type=MemberReport)
+            return MemberReport("running" if via is None else "unreachable")  # etcd itself has neither page.
+    except (aiohttp.ClientError, OSError) as error:
+        return MemberReport("unreachable", refuses=getattr(error, "errno", None) == errno.ECONNREFUSED)
+
+
+async def wait_only_for(cluster: Cluster, index: int) -> bool:
+    """Whether the log is closed for want of this member alone, and the others' disks are sound."""
+    async with connect(cluster).session as session:
+        asking = [report_of(session, cluster, it) for it in range(len(cluster.log.peers))]
+        reports = await asyncio.gather(*asking)
+    if reports.pop(index).state != "unreachable":
+        return False
+    stopped = [it for it in reports if it.state != "running"]
+    return bool(stopped) and all(it.disk == "sound" and it.places == Places.of(cluster) for it in stopped)
 
 
 class Others:
@@ -30,9 +65,12 @@ class Others:
         self._absent: dict[int, float] = {}  # since when, by member
         self._refusing: dict[int, tuple[str, float, float]] = {}  # a learner's id, its deadline, and how long it had
         self._start_s = REFUSING_S
+        self._relays: list[int] = []  # the members that were stopped when last asked
 
     async def reports(self) -> dict[int, MemberReport]:
-        return dict(zip(self.indices, await asyncio.gather(*map(self._ask, self.indices)), strict=True))
+        reports = dict(zip(self.indices, await asyncio.gather(*map(self._ask, self.indices)), strict=True))
+        self._relays = [index for index, report in reports.items() if report.state in STOPPED]
+        return reports
 
     async def watch(self) -> None:
         """For as long as this member votes."""
@@ -77,14 +115,21 @@ class Others:
         return has_ended
 
     async def _ask(self, index: int) -> MemberReport:
-        url, places = self._cluster.log.endpoints[index] + REPORT_PATH, msgspec.json.encode(Places.of(self._cluster))
+        """By whichever way answers first. Only the direct question can show that the member's port refuses."""
+        deadline = self._now() + ASK_S
+        ask = partial(report_of, self._session, self._cluster, index)
+        ways = [direct := asyncio.create_task(ask())]
         try:
-            async with asyncio.timeout(ASK_S), self._session.put(url, data=places) as answer:
-                if answer.status != 200:  # etcd itself, which has no such page
-                    return MemberReport("running")
-                return msgspec.json.decode(await answer.read(), type=MemberReport)
-        except (aiohttp.ClientError, OSError) as error:
-            return MemberReport("unreachable", refuses=getattr(error, "errno", None) == errno.ECONNREFUSED)
+            await asyncio.wait(ways, timeout=RELAY_AFTER_S)
+            if not direct.done() or direct.result().state == "unreachable":
+                ways += [asyncio.create_task(ask(via)) for via in self._relays if via != index]
+            with suppress(TimeoutError):
+                for way in asyncio.as_completed(ways, timeout=deadline - self._now()):
+                    if (report := await way).state != "unreachable":
+                        return report
+            return await direct
+        finally:
+            await cancel(*ways)
 
     async def _answers(self, peer: str) -> bool:
         """Within a few tries, since a learner is started again once it has its snapshot."""
