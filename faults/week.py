@@ -94,9 +94,9 @@ class Week(Stage):
         with self.connect(timeout=RECOVERY_S) as run:
             trial.grid = Grid(tuple(run[self.MESH].spec.domain), tuple(run[self.MESH].spec.cells))
 
-    def start_role(self, kind: str, host: str) -> None:
+    def start_role(self, kind: str, host: str, *options: str) -> None:
         has_disk = self.setting.gateways > 1 and kind in ("log", "gateway", "spare")
-        argv = [*LIVESTEER, kind, "--supervise", *["--data", self.site.disk(host)] * has_disk]
+        argv = [*LIVESTEER, kind, "--supervise", *options, *["--data", self.site.disk(host)] * has_disk]
         self._roles.append((kind, self.site.start(host, kind, argv)))
 
     def await_attempt(self) -> None:
@@ -207,6 +207,15 @@ def replace_a_live_gateway_by_hand(week: Week) -> None:
         week.await_end_of(host, "gateway")
 
 
+def hand_a_live_gateway_over(week: Week) -> None:
+    """The new host loads its roles first."""
+    site = week.site
+    (new,) = site.new_hosts("z", 1)
+    with week.fault("handed over", "gateway", host := min(site.hosts("gateway"))):
+        week.start_role("spare", new, "--replace", host, "--address", site.addresses[new])
+        week.await_end_of(host, "gateway")
+
+
 def kill_a_rank(week: Week) -> None:
     with week.death("a rank killed"):
         os.kill(week.rank(1), signal.SIGKILL)
@@ -239,8 +248,9 @@ TROUBLES: list[list[Trouble]] = [  # of the first jobs; the even ones have three
         cut_off_a_node_that_returns,
         cut_off_a_gateway_that_returns,
         replace_a_live_gateway_by_hand,
+        hand_a_live_gateway_over,
     ],
-    [lose_the_first_node, cut_off_a_node_that_returns, replace_a_live_gateway_by_hand],
+    [lose_the_first_node, cut_off_a_node_that_returns, replace_a_live_gateway_by_hand, hand_a_live_gateway_over],
 ]
 
 

@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 import livesteer
+from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
 from tests.rank.log.test_closings_resumes_and_replays import Job, connect, patiently, replayed
 from tests.support import wait_until
@@ -64,6 +65,30 @@ def test_a_run_moves_between_hosts_stores_and_folders_with_every_command(site):
         options, resume = ("--resume", "--from", "backup"), f"step{step + 15}"
     start(site, 1, "--resume")
     assert Job(site, "last", last=130, resume=resume).state()["level"] == replayed(site, last=130)["level"] == 4130
+
+
+@pytest.mark.parametrize("killed", [(0, 1), (0,)])
+def test_one_command_reopens_a_log_whose_killed_members_wait_for_a_lost_one(site, killed):
+    """Bug 38: those two can't show that neither disk has gone back, so they need a person's word."""
+    site.init("--budget", 0.5, "--gateway-hosts", "127.0.0.1,127.0.0.2,127.0.0.3")
+    roles = start_roles(site)
+    job = Job(site, "first", last=10**6, checkpoints=[5], pauses=[10, 30])
+    job.reach(10)
+    with connect(site) as run:
+        add(job, 10, run, 1000.0)
+    wait_until(lambda: all("is a voter" in site.output(f"log{it}") for it in range(3)), 120.0)
+    site.kill(job.process, roles[2], roles[5], *(roles[at + it] for it in killed for at in (0, 3)))
+    for kind in ("log", "gateway"):
+        shutil.rmtree(next(site.folder.glob(f"runs/*/{kind}2")))
+        for index in killed:
+            site.role(kind, "--index", index, name=f"{kind}{index}-again")
+    wait_until(lambda: "waits for a quorum" in site.output("log0-again"), 120.0)
+
+    site.must("livesteer", "backup", "backup", "--dir", site.folder)
+    assert WholeLog.read(site.home / "backup")._state.head == 1
+    spare = ["livesteer", "spare", "--dir", site.folder, "--replace", "127.0.0.3"]
+    site.start("spare", *spare, env={"LIVESTEER_NODE": "127.0.0.4"})
+    assert Job(site, "second", last=50, resume="step5").state()["level"] == 1050
 
 
 @pytest.mark.parametrize("gateways", [1, 3])

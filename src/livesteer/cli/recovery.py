@@ -37,12 +37,7 @@ def replace(folder: Path, old: str, new: str, address: str | None) -> None:
     If OLD_HOST is a node whose agent can't be heard, NEW_HOST takes its place in the next attempt.
     """
     cluster = load_cluster(folder)
-    node = cluster.find_node(old)
-    is_heard = bool(node) and node in _nodes_heard(folder)
-    if is_heard and len(topology.slots_on(cluster, old)) == 1:
-        raise UsageError(f"{old} has only an agent, which still answers; end that first")
-    click.get_current_context().with_resource(Claims()).folder(folder)
-    slots = asyncio.run(topology.replace_host(folder, old, new, not is_heard, address))
+    slots = _replace(folder, cluster, old, new, address)
     if any(same_host(it, new) for it in cluster.layout.spares):
         lines = [f"{new} has taken the place of {old}. Unless `livesteer spare` is running there, start:"]
     else:
@@ -55,6 +50,16 @@ def replace(folder: Path, old: str, new: str, address: str | None) -> None:
     click.echo("\n".join(lines))
 
 
+def _replace(folder: Path, cluster: Cluster, old: str, new: str, address: str | None) -> list[tuple[str, int]]:
+    node = cluster.find_node(old)
+    is_heard = bool(node) and node in _nodes_heard(folder)
+    if is_heard and len(topology.slots_on(cluster, old)) == 1:
+        raise UsageError(f"{old} has only an agent, which still answers; end that first")
+    with Claims() as claims:
+        claims.folder(folder)
+        return asyncio.run(topology.replace_host(folder, old, new, not is_heard, address, by_hand=True))
+
+
 def _nodes_heard(folder: Path) -> list[str]:
     from livesteer.client import connect
 
@@ -65,19 +70,28 @@ def _nodes_heard(folder: Path) -> list[str]:
 
 @role_commands.role_command
 @role_commands.gateway_options
-def spare(folder: Path, supervise: bool, linger: float, **given: Any) -> None:
-    """Wait until this host replaces another, and then run its roles, supervised."""
+@click.option("--replace", "old", metavar="OLD_HOST", callback=options.one_host, help="Take its place now.")
+@click.option("--address", callback=options.one_host, help="With --replace: this host's, if its name won't reach it.")
+def spare(folder: Path, supervise: bool, linger: float, old: str | None, address: str | None, **given: Any) -> None:
+    """Wait until this host replaces another, and then run its roles, supervised.
+
+    With --replace, any host will do. It loads its roles before the old ones end, so service pauses only briefly.
+    """
     host, cluster = role_commands.this_node(), load_cluster(folder)
-    if not (any(same_host(it, host) for it in cluster.layout.spares) or topology.slots_on(cluster, host)):
+    if address and not old:
+        raise UsageError("--address needs --replace")
+    if not (old or any(same_host(it, host) for it in cluster.layout.spares) or topology.slots_on(cluster, host)):
         raise UsageError(f"{host} is not a spare of this run; give `livesteer init` --spares, or set LIVESTEER_NODE")
     system.prepare()
     for number in roles.END_SIGNALS:
         signal.signal(number, lambda *_: sys.exit())
     for kind in topology.KINDS:
         roles.preload(kind)
-    if not topology.slots_on(cluster, host):
-        cluster = asyncio.run(_stand_by(folder, cluster, host, given["listen"]))
-    role_commands.run_roles(topology.slots_on(cluster, host), folder, True, linger, **given)
+    slots = _replace(folder, cluster, old, host, address) if old else topology.slots_on(cluster, host)
+    if not (old or slots):
+        slots = topology.slots_on(asyncio.run(_stand_by(folder, cluster, host, given["listen"])), host)
+    if slots:  # A node that replaces another node gains no role.
+        role_commands.run_roles(slots, folder, True, linger, **given)
 
 
 async def _stand_by(folder: Path, cluster: Cluster, host: str, listen: str | None) -> Cluster:

@@ -2,7 +2,8 @@
 
 1. The new topology is logged, so two replacements can't both take one version, and none is lost.
 2. A lone gateway can't log its own loss. Its replacement is written to the folder, and its successor logs that.
-3. A role whose slot has moved ends, so a host that was only cut off does no harm when it returns.
+3. Nor can a log that waits for the lost member. That replacement gives up a disk, so only a person may ask for it.
+4. A role whose slot has moved ends, so a host that was only cut off does no harm when it returns.
 
 journal/topology.md gives the reasons.
 """
@@ -103,13 +104,14 @@ def _ports_on(cluster: Cluster, host: str) -> list[int]:
 
 
 async def replace_host(
-    folder: Path, old: str, new: str, with_node: bool, address: str | None = None
+    folder: Path, old: str, new: str, with_node: bool, address: str | None = None, by_hand: bool = False
 ) -> list[tuple[str, int]]:
     """Returns the slots that are to be started on `new`. The caller holds the folder's lock."""
     cluster = load_cluster(folder)
     is_lone = len(cluster.gateways) == 1 and ("gateway", 0) in slots_on(cluster, old)
     deadline = asyncio.get_running_loop().time() + LOGGING_S
     before = slots_on(cluster, new)
+    member = dict(slots_on(cluster, old)).get("log")
     planned, trouble = None, "none answers"
     while True:
         gateway = await calls.swap_with_a_gateway(cluster)
@@ -117,8 +119,9 @@ async def replace_host(
             break
         if asyncio.get_running_loop().time() > deadline:
             raise Unavailable(
-                f"no gateway has logged the replacement ({trouble}). If most of the log's hosts are lost, move the run "
-                "with `livesteer backup` and `livesteer init --resume --from`"
+                f"no gateway has logged the replacement ({trouble}). If the log's other members run and wait for one "
+                "that is lost for good, give its host to `livesteer replace`. If most of their hosts are lost, move "
+                "the run with `livesteer backup` and `livesteer init --resume --from`"
             )
         planned = plan_replacement(cluster, old, new, with_node, address)
         try:
@@ -126,17 +129,25 @@ async def replace_host(
                 await calls.call(cluster, gateway, tree.Move(planned), LOGGING_S / 4)
         except OSError as error:
             trouble = str(error) or "it took too long"
-        if is_lone and cluster.layout.version < planned.layout.version:
+        is_stuck = is_lone or (by_hand and cluster.topology != planned and await _log_waits_for(cluster, member))
+        if is_stuck and cluster.layout.version < planned.layout.version:
             # A version is left out, since a gateway that is only cut off may yet log an earlier request for that one.
             cluster.adopt(
                 planned := replace(planned, layout=replace(planned.layout, version=planned.layout.version + 1))
             )
-            await asyncio.gather(*(calls.swap(cluster, it, 0.5) for it in cluster.all_stations))
+            parents = [*cluster.all_stations, *(place.tree for place in cluster.gateways)]
+            await asyncio.gather(*(calls.swap(cluster, it, 0.5) for it in parents))
         if cluster.topology == planned:
             break
         await asyncio.sleep(0.1)
     update_folder(folder, cluster.topology)
     return [slot for slot in slots_on(cluster, new) if slot not in before]
+
+
+async def _log_waits_for(cluster: Cluster, member: int | None) -> bool:
+    from livesteer.log import others
+
+    return member is not None and await others.wait_only_for(cluster, member)
 
 
 def match_folder(folder: Path, cluster: Cluster, keeps_on: bool) -> None:
