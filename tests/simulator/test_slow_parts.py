@@ -128,6 +128,28 @@ def test_a_slow_part_is_named_left_and_returned_to(part, load, fault, lane):
             assert path == sorted(set(path), reverse=True)  # It leaves once, and then only goes up its own order.
 
 
+@pytest.mark.parametrize(("part", "load"), [("station1", Site.cells), ("gateway1", Site.crowds)])
+def test_a_throttled_link_stays_named_and_unused_though_it_is_quick_once_idle(part, load):
+    """These replies are tiny, so a short cut stands in for the large ones that fill the link at first.
+
+    A client times its gateway only while its requests wait, as these do for the boundary.
+    """
+    with running(lane="boundary") as site:
+        calm_s, before, rates = site.p99_s(5), load(site), site.world.network.rates
+        ways = [way for other in site.world.names for way in ((part, other), (other, part))]
+        rates |= dict.fromkeys(ways, 500e3)
+        site.world.scheduler.later(1.0, site.world.cut(part))
+        site.p99_s(5)
+        assert site.named() == [{part}] * 3
+        site.p99_s(3)
+        for _ in range(30):
+            assert site.p99_s(1) <= 3 * calm_s
+            assert not load(site)[part] and site.named() == [{part}] * 3
+        rates.clear()
+        site.world.run(25)
+        assert load(site) == before and not any(site.named())
+
+
 @pytest.mark.parametrize("fault", [pauses, distance])
 def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
     with running(20) as site:

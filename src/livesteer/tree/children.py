@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue, newest
 from livesteer.model.cluster import Cluster
-from livesteer.tree.delays import Loss, Stamper
+from livesteer.tree.delays import Loss, Rate, Stamper
 from livesteer.tree.pulse import Pulse
 from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
@@ -120,6 +120,7 @@ class Children:
         self._strangers: dict[Link, float] = {}
         self._joined = 0
         self._losses: dict[str, Loss] = {}  # by child
+        self._rates: dict[str, Rate] = {}  # by station. Nobody can avoid a node's own link.
         self._orphaned = orphaned
         self._above_s = above_s
         self._mismatched: dict[str, float] = {}  # when each last dialled
@@ -221,7 +222,8 @@ class Children:
             earlier.link.close()
         self._joined += 1
         child = self.by_name[hello.name] = Child(link, hello.name, self._joined, self._onward_s)
-        child.stamper.go_on_from(self._losses.setdefault(child.name, child.stamper.loss))
+        rate = None if child.name in self._cluster.nodes else self._rates.setdefault(child.name, Rate())
+        child.stamper.go_on_from(self._losses.setdefault(child.name, child.stamper.loss), rate)
         self._mismatched.pop(hello.name, None)
         if hello.protocol != tree.PROTOCOL:
             self._mismatched[hello.name] = link.heard_at

@@ -4,6 +4,7 @@ A parent's Stamp rides a write that is going down anyway, and the child's Timing
 adds the time for which it kept the stamp, so the parent gets a round trip by its own clock alone.
 
 Loss delays a few messages by a timeout and leaves the rest alone, so few stamps meet it. The kernel counts it instead.
+A throttled link is quick again once everybody has left it. So a station's link that has stalled is tested with ballast.
 """
 
 from __future__ import annotations
@@ -25,6 +26,10 @@ _BUSY_BYTES = 1 << 20  # in a span. Such a link queues its own traffic, so only 
 _TCP_INFO = struct.Struct("100xI52xI56xI")  # Linux's tcpi_total_retrans, tcpi_data_segs_out and tcpi_dsack_dups
 _RESEND_S = 0.2  # TCP's least timeout. It is the p99 of a link that loses over _LOSSY of its packets.
 _LOSSY, _LOSS_SEGMENTS = 0.02, 200
+_BALLAST = bytes(64 << 10)
+_BALLAST_TRIPS = 6  # TCP's slow start takes so many round trips to carry it both ways.
+_STALL_S, _NARROW_S = 0.2, 0.025  # A longer round trip starts the tests, and a shorter test ends them.
+_REST_TIMES, _REST_S_MAX = 10, 15.0  # After a slow test, the link is left alone for so many times as long.
 
 
 class Lasting:
@@ -78,6 +83,47 @@ class Loss:
             self._share += (share - self._share) * -math.expm1(-sent / _LOSS_SEGMENTS)
 
 
+class Rate:
+    """How long a link takes to carry the ballast, by the quicker of the last two tests. It outlives connections."""
+
+    def __init__(self) -> None:
+        self.delay_s = self._last_s = 0.0
+        self._quickest_trip_s = self._due_at = math.inf
+        self._sent: tuple[float, int] | None = None  # when the ballast left, and the link's traffic by then
+
+    def note_trip(self, now: float, trip_s: float) -> None:
+        self._quickest_trip_s = min(self._quickest_trip_s, max(trip_s, 0.0))
+        if trip_s > _STALL_S and self._due_at == math.inf and not self._sent:
+            self._due_at = now
+
+    def follow(self, now: float) -> None:
+        """The child has a new connection. A stall may have broken its last, if it had one."""
+        if self._sent:
+            self.end_test(now)
+        elif self._quickest_trip_s < math.inf:
+            self.note_trip(now, math.inf)
+
+    def ballast(self, now: float, traffic_bytes: int) -> bytes:
+        if now < self._due_at:
+            return b""
+        self._sent = now, traffic_bytes
+        self._due_at = math.inf
+        return _BALLAST
+
+    def end_test(self, now: float, trip_s: float = math.inf, traffic_bytes: int = 0) -> None:
+        """The ballast is back, or its connection has ended. It bears only its share of a time that others used too."""
+        if not self._sent:
+            return
+        (sent_at, before), self._sent = self._sent, None
+        share = 2 * len(_BALLAST) / max(traffic_bytes - before, 2 * len(_BALLAST))
+        took_s = max((min(trip_s, now - sent_at) - _BALLAST_TRIPS * self._quickest_trip_s) * share, 0.0)
+        took_s *= took_s > _NARROW_S
+        self.delay_s = min(took_s, self._last_s)
+        self._last_s = took_s
+        if took_s:
+            self._due_at = now + min(_REST_TIMES * self.delay_s, _REST_S_MAX)
+
+
 class Stamper:
     """A parent's end of a link. `lag_s` gives what the parent itself adds to a query."""
 
@@ -86,24 +132,47 @@ class Stamper:
         self.cell = tree.Cell()
         self._link, self._lag_s = link, lag_s
         self.loss = Loss(link)
+        self._rate: Rate | None = None
+        self._answered_at = link.heard_at
         link.rider = self._stamp
         link.rider_at = link.heard_at + STAMP_S
 
-    def go_on_from(self, loss: Loss) -> None:
-        """`loss` is that of the same child's earlier links."""
+    def go_on_from(self, loss: Loss, rate: Rate | None = None) -> None:
+        """These are of the same child's earlier links. With no `rate`, the link gets no ballast."""
         loss.follow(self._link)
-        self.loss, self.trip = loss, Lasting(loss.delay_s(self._link.heard_at))
+        if rate:
+            rate.follow(self._link.heard_at)
+        self.loss, self._rate = loss, rate
+        self.trip = Lasting(self._hidden_s(self._link.heard_at))
 
     def take(self, timings: tree.Timings) -> None:
-        link = self._link
-        trip_s = link.heard_at - timings.stamp + self.loss.delay_s(link.heard_at)
-        self.trip.add(link.heard_at, trip_s, link.received_bytes + link.sent_bytes)
-        self.work.add(link.heard_at, timings.work_s)
+        now = self._answered_at = self._link.heard_at
+        if self._rate and timings.ballast:
+            self._rate.end_test(now, now - timings.stamp, self._traffic_bytes)
+        self._add_trip(now, now - timings.stamp)
+        self.work.add(now, timings.work_s)
         self.cell = timings.cell or self.cell
+
+    @property
+    def _traffic_bytes(self) -> int:
+        return self._link.received_bytes + self._link.sent_bytes
+
+    def _hidden_s(self, now: float) -> float:
+        """What the link adds to a query, but not to a stamp."""
+        return self.loss.delay_s(now) + (self._rate.delay_s if self._rate else 0.0)
+
+    def _add_trip(self, now: float, trip_s: float) -> None:
+        self.trip.add(now, trip_s + self._hidden_s(now), self._traffic_bytes)
+        if self._rate:
+            self._rate.note_trip(now, trip_s)
 
     def _stamp(self, now: float) -> tree.Stamp:
         self._link.rider_at = now + STAMP_S
-        return tree.Stamp(now, self.trip.value, self._lag_s())
+        if not self._rate:
+            return tree.Stamp(now, self.trip.value, self._lag_s())
+        if (unanswered_s := now - self._answered_at) > _SPAN_S:  # The answers may be behind seconds of replies.
+            self._add_trip(now, unanswered_s)
+        return tree.Stamp(now, self.trip.value, self._lag_s(), self._rate.ballast(now, self._traffic_bytes))
 
 
 def answer(link: Link, stamp: tree.Stamp, timings: Callable[[float], tree.Timings]) -> None:
@@ -112,8 +181,10 @@ def answer(link: Link, stamp: tree.Stamp, timings: Callable[[float], tree.Timing
 
     def rider(now: float) -> tree.Timings:
         link.rider_at = math.inf
-        return timings(now + ahead_s)
+        answered = timings(now + ahead_s)
+        answered.ballast = stamp.ballast
+        return answered
 
-    if link.rider_at == math.inf:
+    if link.rider_at == math.inf or stamp.ballast:
         link.rider = rider
         link.rider_at = -math.inf

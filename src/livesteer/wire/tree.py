@@ -60,6 +60,7 @@ class Stamp(Message):
     at: float
     link_s: float  # a round trip on this link, which the child's own pauses lengthen too
     lag_s: float  # what the parent adds to that
+    ballast: bytes = b""  # The child sends this back, which tests the link's rate.
 
 
 class NodeTimes(Struct, frozen=True, array_like=True, gc=False):
@@ -80,6 +81,7 @@ class Timings(Message):
     stamp: float  # the Stamp's time, plus how long the child has kept it
     work_s: float = 0.0  # an agent's: its slowest rank's step, less the waits for other ranks
     cell: Cell | None = None  # a station's, now and then
+    ballast: bytes = b""
 
 
 class Death(Struct, frozen=True, array_like=True):
