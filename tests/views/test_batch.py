@@ -74,6 +74,21 @@ def test_ranks_that_have_nothing_or_the_same_add_nothing_to_a_nodes_answer():
     assert len(batch.join([one] * 32)) == len(one) < 7 * 32
 
 
+def test_a_layout_is_joined_alike_whichever_others_were_joined_before():
+    cases = []
+    for seed in range(3):
+        mesh = Mesh(seed)
+        parts = mesh.deal(4)
+        for limit in (1, 2, 3, 5):
+            question = packed(mesh.spec, [asked := planned(mesh.spec, "layout", limit=limit)])
+            ranks = [batch.answer(question, {mesh.spec.key: it}.get) for it in on_nodes(mesh.spec, parts, 4)]
+            cases += [(mesh.spec, asked, some) for some in (ranks, ranks[:3], ranks[1:])]
+    for at in np.random.default_rng(1).integers(len(cases), size=150).repeat(2):
+        spec, asked, ranks = cases[at]
+        joined, apart = (batch.split(it)[0] for it in ([batch.join(ranks)], ranks))
+        np.testing.assert_equal(batch.finish(spec, *asked, joined, False), batch.finish(spec, *asked, apart, False))
+
+
 def test_answers_are_written_in_place_if_they_fit():
     mesh = Mesh(1)
     questions, pieces = packed(mesh.spec, one_of_each(mesh)), on_nodes(mesh.spec, mesh.deal(2), 1)[0]

@@ -229,7 +229,9 @@ def test_no_time_passes_and_nothing_is_counted_while_the_clock_is_stopped(run, p
         run.now += 1.0
         table[cores.ELSEWHERE] += 0.5
         table[cores.QUERIES] += 0.5
+        run.steering._publisher.lending_s += 0.5
         run.steering.stop_clock()
         run.steering.start_clock()
     assert sum(it.elapsed_s for it in periods) == pytest.approx(300 * 0.025, rel=0.06)
     assert not any(it.spent.agents > 1e-9 for it in periods)
+    assert sum(it.spent.upkeep for it in periods) < 0.5

@@ -262,6 +262,7 @@ class Boundary:
         self._words[BALLOTS] += 1
 
     def start_clock(self) -> None:
+        self._forget_outside_time()
         self._sensor.start()
 
     def catch_up(self) -> None:
