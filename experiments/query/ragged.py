@@ -50,5 +50,5 @@ def trial(case: str) -> str:
 
 
 if __name__ == "__main__":
-    with Pool(4) as pool:
+    with Pool(5) as pool:
         print(*pool.map(trial, sys.argv[1:] or CASES, 1), sep="\n")

@@ -34,7 +34,8 @@ class Uplink:
     Waking costs a node more than anything else that an idle agent does, so a child speaks in answer to its parent's
     beats, and its one timer, for when silence would run out, is put back before it fires. A parent that falls silent is
     left, as one that resets is. If its successor falls silent too, the fault is probably load, or ours, so the wait
-    doubles and a slow network doesn't cause endless reconnections.
+    doubles and a slow network doesn't cause endless reconnections. One beat before silence runs out, the others are
+    dialled, and one is taken if it answers while the first has still not spoken.
 
     A parent says what it and the link add to a round trip. If that is slow, the others are tried in turn, ever more
     rarely, and one that is much better is taken. Each such move doubles the wait before the first is tried again.
@@ -67,7 +68,7 @@ class Uplink:
         self._changed = asyncio.Event()
         self._at, self._striped = 0, striped
         self._catalogue: Catalogue | None = None
-        self._troubled = self._orphaned = False
+        self._orphaned = self._unheard = self._in_doubt = False
         self._unheard_at: float | None = None
         self._patience = 1
         self._silenced_at = -_CALM_S
@@ -99,6 +100,10 @@ class Uplink:
         if self.link:
             self.link.close()
 
+    @property
+    def _troubled(self) -> bool:
+        return self._orphaned or self._unheard or self._in_doubt
+
     async def _keep(self) -> None:
         count, turn, failures = len(self._addresses), 0, 0
         while True:
@@ -114,7 +119,7 @@ class Uplink:
                     await self._compare()
                 if (left_s := again_at - self._loop.time()) > 0:
                     await asyncio.sleep(left_s)
-            elif not await self._try(turn % count):
+            elif not await self._try(turn % count, lambda *_: self._troubled):
                 turn, failures = turn + 1, failures + 1
                 # Once a few have failed, nothing may be started yet; don't have every node dial every station.
                 if failures >= min(count, 3):
@@ -155,9 +160,7 @@ class Uplink:
         if is_lone and (not self._seeking or self._seeking.done()):
             self._seeking = self._loop.create_task(topology.swap_with_a_gateway(self._cluster))
 
-    async def _try(
-        self, at: int, is_worth: Callable[[float, float], bool] = lambda *_: True, measure: bool = False
-    ) -> bool:
+    async def _try(self, at: int, is_worth: Callable[[float, float], bool], measure: bool = False) -> bool:
         """A frozen parent's kernel still accepts connections, so the link counts only once it has been answered.
 
         `is_worth` is given that parent's lag and the present one's. To `measure` the first takes a few seconds.
@@ -188,7 +191,7 @@ class Uplink:
                 answered.set_exception(ConnectionResetError())
                 answered.exception()
 
-        if self.link and self._orphaned and at == self._at:
+        if self.link and (self._orphaned or self._in_doubt) and at == self._at:
             return False
         self.dials += 1
         self._seek_lone_station()
@@ -208,11 +211,14 @@ class Uplink:
         return link is not None and link is self.link
 
     def _adopt(self, link: Link, at: int) -> None:
-        if self.link:
+        if self.link and self._in_doubt:
+            self._leave_silent(self.link)
+        elif self.link:
             self.link.close()
         logger.info("%s is linked to %s", self._name, self._addresses[at])
         link.on_message, link.on_close = self._receive, self._closed
-        self.link, self._at, self._troubled, self._unheard_at = link, at, False, None
+        self.link, self._at, self._unheard_at = link, at, None
+        self._orphaned = self._unheard = self._in_doubt = False
         self._catalogue, self._adopted_at = None, self._loop.time()
         self._check(link, self._adopted_at)
         if self._striped:
@@ -228,6 +234,7 @@ class Uplink:
 
     def _receive(self, link: Link, message: Any) -> None:
         kind, now = type(message), link.heard_at
+        self._in_doubt = False
         if kind is tree.Beat:
             self._take_beat(message, now)
         elif kind is tree.Stamp:
@@ -248,7 +255,7 @@ class Uplink:
         if not beat.unheard or since is None or now - since > 2 * heartbeat_s * self._patience:
             since = self._unheard_at = now if beat.unheard else None
         self._orphaned = beat.orphaned and len(self._addresses) > 1
-        self._troubled = self._orphaned or (since is not None and now - since > 0.75 * heartbeat_s * self._patience)
+        self._unheard = since is not None and now - since > 0.75 * heartbeat_s * self._patience
         if self._troubled:
             self._changed.set()
 
@@ -256,15 +263,25 @@ class Uplink:
         now, cluster = self._loop.time(), self._cluster
         if now - self._silenced_at > _CALM_S * self._patience:
             self._patience = 1
-        left_s = link.heard_at + cluster.silence_s * self._patience - now
+        doubt_s = cluster.silence_s - min(cluster.heartbeat_s, cluster.silence_s / 3)
+        may_doubt = len(self._addresses) > 1 and not self._in_doubt
+        left_s = link.heard_at + (doubt_s if may_doubt else cluster.silence_s) * self._patience - now
         if now - due_at > cluster.heartbeat_s / 2:  # it was this process that was held up: listen a little longer
             left_s = max(left_s, min(now - due_at, 2 * cluster.heartbeat_s))
         if left_s > 0.002:
             self._due_at = now + left_s
             self._watch = self._loop.call_later(left_s, self._check, link, self._due_at)
-            return
+        elif may_doubt:
+            self._in_doubt = True
+            self._changed.set()
+            self._check(link, now)
+        else:
+            self._leave_silent(link)
+
+    def _leave_silent(self, link: Link) -> None:
+        now = self._loop.time()
         logger.warning("%s leaves a parent that has fallen silent", self._name)
-        if now - self._silenced_at < 2 * cluster.silence_s * self._patience:
+        if now - self._silenced_at < 2 * self._cluster.silence_s * self._patience:
             self._patience = min(2 * self._patience, _PATIENCE_MAX)
         self._silenced_at = now
         link.close()
