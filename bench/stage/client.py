@@ -106,9 +106,9 @@ class Client:
         seconds = step.seconds or FAULT_LEAD_S + FAULT_GAP_S * len(self.script.faults()) + 3
         phase = driver.steady(step.load, seconds, begin)
         caused = [(self.follower.cut(at), what) for at, what in self.reports.faults() if at > phase.span[0]]
-        phase.row["episodes"] = episodes(
-            *without_bare_turns(phase.record, self.reports.steps(), self.follower), caused, FAULT_LEAD_S - 1
-        )
+        cut_off = {str(it): self.script.ranks_on(it.host) for it in self.script.faults() if it.role == "agent"}
+        record, steps = without_bare_turns(phase.record, self.reports.steps(), self.follower)
+        phase.row["episodes"] = episodes(record, steps, caused, FAULT_LEAD_S - 1, cut_off)
         return phase
 
 
@@ -128,4 +128,6 @@ def _print(row: dict[str, Any]) -> None:
             f"{it['failed']} failed of {it['queries']}; slowest query {it['query_ms']}, ack {it['ack_ms']}, "
             f"confirmation {it['confirm_ms']} ms {it['error']}"
         )
+        if it["needed_it"]:
+            print(f"            and {it['needed_it']} that needed that node, for up to {it['needed_it_ms']} ms")
     print(end="", flush=True)

@@ -4,20 +4,29 @@ from __future__ import annotations
 
 import math
 from collections import Counter
+from collections.abc import Mapping
 from typing import Any
 
+import numpy as np
+
+from bench.answers import Patches, patch_boxes
 from bench.record import Asked, Record
+from bench.stage.script import FREEZE_S
 from bench.waits import Steps, percentile
+from bench.workload import sample_points
 
 SLOW_FACTOR, SLOW_MARGIN_S = 2.0, 0.05  # over the p99 before the first fault
 EPISODE_S = 5.0
 UNEXPLAINED = "no fault of the script's"
 
 
-def episodes(record: Record, steps: Steps, caused: list[tuple[float, str]], calm_s: float) -> list[dict[str, Any]]:
+def episodes(
+    record: Record, steps: Steps, caused: list[tuple[float, str]], calm_s: float, cut_off: Mapping[str, range]
+) -> list[dict[str, Any]]:
     """A row for each fault, and for each other spell of slow or failed queries. The first `calm_s` had no fault.
 
-    Service is back when the last slow or failed query has ended.
+    Service is back when the last slow or failed query has ended. `cut_off` has the ranks that a fault leaves with no
+    way to them. Queries that need those meanwhile are counted apart.
     """
     begin, end = record.header.measured
     asked = sorted((it for it in record.asked if it.due >= begin), key=lambda it: it.due)
@@ -38,6 +47,11 @@ def episodes(record: Record, steps: Steps, caused: list[tuple[float, str]], calm
         inside, hit, orders = (
             [it for it in some if at - early_s <= it.due < until - early_s] for some in (asked, bad, record.ordered)
         )
+        own = []
+        if cause in cut_off:
+            boxes = _held_by(record, cut_off[cause], at)
+            own = [it for it in hit if it.due < at + FREEZE_S and _needs(it, boxes)]
+            hit = [it for it in hit if it not in own]
         failed = [it for it in hit if wait_s(it) == math.inf]
         errors = Counter(it.status.replace("ok", "stale") for it in failed)
         rows.append(
@@ -48,6 +62,8 @@ def episodes(record: Record, steps: Steps, caused: list[tuple[float, str]], calm
                 "queries": len(inside),
                 "slow": len(hit) - len(failed),
                 "failed": len(failed),
+                "needed_it": len(own),
+                "needed_it_ms": _longest_ms([it.done - it.due for it in own]),
                 "error": " ".join(f"{count} {status}" for status, count in errors.most_common(2)),
                 "query_ms": _longest_ms([it.done - it.due for it in inside if it.status == "ok"]),
                 "ack_ms": _longest_ms([(it.acked or math.inf) - it.due for it in orders]),
@@ -55,6 +71,27 @@ def episodes(record: Record, steps: Steps, caused: list[tuple[float, str]], calm
             }
         )
     return rows
+
+
+def _held_by(record: Record, ranks: range, at: float) -> np.ndarray:
+    """The boxes that layouts from about that time gave to those ranks. Others are unknown, and so excuse no query."""
+    layouts = [it.answer for it in record.answered if isinstance(it.answer, Patches) and abs(it.done - at) < EPISODE_S]
+    keys = [np.frombuffer(it.keys, np.uint64)[np.isin(np.frombuffer(it.ranks, np.uint16), ranks)] for it in layouts]
+    level, lo, hi = patch_boxes(np.unique(np.concatenate([np.empty(0, np.uint64), *keys])))
+    low, high = np.reshape(record.header.grid.domain, (2, 2))
+    cell = (high - low) / record.header.grid.cells / 2.0 ** level[:, None]
+    return np.hstack([low + lo * cell, low + hi * cell])
+
+
+def _needs(asked: Asked, boxes: np.ndarray) -> bool:
+    question = asked.question
+    x0, y0, x1, y1 = question.box
+    if question.kind in ("line", "probe"):
+        x0, y0 = x1, y1 = sample_points(question)
+    elif question.whole:
+        return True
+    left, bottom, right, top = boxes.T[:, :, None]
+    return bool(((left <= x1) & (x0 < right) & (bottom <= y1) & (y0 < top)).any())
 
 
 def _longest_ms(waits: list[float]) -> float | None:

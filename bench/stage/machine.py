@@ -67,13 +67,13 @@ class Machine:
     def _start_ranks(self, cores: list[int]) -> list[int]:
         """Returns the cores for this machine's other roles."""
         script, setting, nodes = self.script, self._run.setting, self.script.cluster.nodes
-        first, end = (-(-script.ranks * (nodes.index(self.host) + more) // len(nodes)) for more in (0, 1))
-        pin = cores[: len(cores) - (setting.placement == "spare")][: end - first]
+        ranks = script.ranks_on(self.host)
+        pin = cores[: len(cores) - (setting.placement == "spare")][: len(ranks)]
         if not pin:
             raise ValueError(f"{self.host} has one core, so none to spare; use the cases that share cores")
-        self._ranks_per_core = (end - first) / len(pin)
+        self._ranks_per_core = len(ranks) / len(pin)
         port = script.port + FIRST_RANK_PORT
-        place = {"ranks": script.ranks, "first_rank": first, "local_ranks": end - first, "pin": tuple(pin)}
+        place = {"ranks": script.ranks, "first_rank": ranks[0], "local_ranks": len(ranks), "pin": tuple(pin)}
         links = {"coordinator": f"{nodes[0]}:{port - 1}", "listen": self.host, "base_port": port}
         run = {"steps": 0, "witness": True, "step_log": self._data / "steps"}
         own = "{}:{}".format(*script.follower), str(setting.pad_ms)

@@ -140,6 +140,10 @@ class Script:
             roles["bare gateway"] = [0, len(nodes), self.bare_gateway, "-"]
         return {role: list(map(str, words)) for role, words in roles.items()}
 
+    def ranks_on(self, node: str) -> range:
+        nodes = self.cluster.nodes
+        return range(*(-(-self.ranks * (nodes.index(node) + more) // len(nodes)) for more in (0, 1)))
+
     def role_hosts(self) -> dict[str, list[str]]:
         cluster = self.cluster
         return {

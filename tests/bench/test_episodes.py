@@ -1,0 +1,29 @@
+"""When service counts as back after a fault."""
+
+import numpy as np
+
+from bench.answers import Patches, patch_keys
+from bench.record import Asked, Header, Record
+from bench.stage.episodes import episodes
+from bench.waits import Steps
+from bench.workload import Grid, Load, Question
+
+LEFT, RIGHT = (0.1, 0.1, 0.4, 0.4), (0.6, 0.1, 0.9, 0.4)
+
+
+def after_a_fault(cut_off, *slow):
+    """Rank 0 holds the left half and rank 1 the right. The fault comes at 5 s. `slow` are (box, due, done)."""
+    halves = Patches(2, patch_keys([1, 1], [0, 0, 8, 0], [8, 16, 16, 16]).tobytes(), np.uint16([0, 1]).tobytes())
+    asked = [Asked(0, Question("layout", "", (0, 0, 1, 1)), 1.0, 1.0, 1.1, step=1, answer=halves)]
+    asked += [Asked(0, Question("max", "age", box), due, due, done, step=1) for box, due, done in slow]
+    record = Record(Header(Load(0, 20, warm_up_s=0), Grid((0, 0, 1, 1), (8, 8)), 0.0), asked=asked)
+    [row] = episodes(record, Steps.seen(record), [(5.0, "fault")], 4.0, cut_off)
+    return row["back_s"], row["slow"], row["needed_it"]
+
+
+def test_only_queries_that_need_a_lost_agent_while_it_is_away_are_counted_apart():
+    right = {"fault": range(1, 2)}
+    assert after_a_fault({}, (RIGHT, 5.5, 8.5)) == (3.5, 1, 0)
+    assert after_a_fault(right, (RIGHT, 5.5, 8.5)) == (0, 0, 1)
+    assert after_a_fault(right, (RIGHT, 5.5, 8.5), (LEFT, 5.5, 7.0)) == (2, 1, 1)
+    assert after_a_fault(right, (RIGHT, 8.5, 9.5)) == (4.5, 1, 0)
