@@ -214,3 +214,41 @@ def test_at_long_steps_a_confirmed_command_is_shown_by_the_frame_of_its_own_step
         world.run(0.075 * turn)
         step = outcome(world, user.send()).step
         assert answered(world, user.ask()).reply.step == step
+
+
+def test_an_agent_leaves_a_frozen_station_for_one_that_answers_before_it_counts_as_silent(boot):
+    world = boot()
+    uplink = world.roles["agent0"]._uplink
+    world.freeze("station0")
+    world.run(0.01)
+    frozen = uplink.link
+    world.run(frozen.heard_at + world.cluster.silence_s - 0.1 - world.now)
+    assert uplink.link not in (None, frozen)
+
+
+def test_an_agent_stays_with_a_station_that_speaks_before_another_answers(boot):
+    world = boot()
+    uplink = world.roles["agent0"]._uplink
+    thaws = [world.freeze(name) for name in ("station0", "station1")]
+    world.run(0.01)
+    first, dials = uplink.link, uplink.dials
+    world.run(first.heard_at + world.cluster.silence_s - 0.1 - world.now)
+    for thaw in thaws:
+        thaw()
+        world.run(0.05)
+    world.run(1)
+    assert uplink.link is first and uplink.dials == dials + 1
+
+
+@pytest.mark.parametrize("earlier", [3, 7, 11, 15])
+def test_a_query_that_has_waited_over_half_its_time_for_a_frozen_agent_is_answered_at_a_new_step(boot, earlier):
+    world = boot(step_s=0.15, lane="boundary", stations=1)
+    user = world.user("ann").ready()
+    for _ in range(earlier):
+        answered(world, user.ask("sum"))
+    board = world.roles["agent1"]._ranks.board
+    asked, staged = user.ask("sum", timeout_s=4), board.staged()
+    world.until(lambda: board.staged() != staged, "the batch has not reached the node")
+    hold_up(world, "agent1", 0, 2.5)
+    assert answered(world, asked).reply.complete
+    assert asked.finished - asked.began > 2.5 and asked.reply.step >= world.job.step - 2

@@ -260,16 +260,19 @@ class Flights:
         """Whether something has held it up until its step is old, and there is time and room for another trip."""
         run_state, took_s = self._run_state, now - tally.sent_at
         work_s = sum([it.cost_s for item in flight.items if (it := tally.answers[item.number])])
-        if flight.tries or took_s < max(_STALE_S, run_state.vitals.step_s) + 3 * max(work_s, flight.work_s):
+        usual_s = max(_STALE_S, run_state.vitals.step_s) + 3 * max(work_s, flight.work_s)
+        if flight.tries or took_s < usual_s:
             return False
         admission, mark = self._admission, tally.mark
         if not mark or run_state.vitals.ended or run_state.stuck or flight.path or admission.is_short:
             return False
-        if now + took_s >= flight.deadline or not flight.bill.job.timed:
+        was_stranded = not flight.bill.is_open  # It met a fault, so its next trip should be as quick as usual.
+        again_s = min(took_s, 2 * usual_s) if was_stranded else took_s
+        if now + again_s >= flight.deadline or not flight.bill.job.timed:
             return False
-        if tally.serial > 0:
-            return not admission.lines.size
-        return admission.boundary_window.is_worth_asking_again((tally.attempt, mark.ordinal), now)
+        if not admission.lines.size and (tally.serial > 0 or (was_stranded and run_state.step > mark.step + 1)):
+            return True
+        return tally.serial < 0 and admission.boundary_window.is_worth_asking_again((tally.attempt, mark.ordinal), now)
 
     def _settle(self, flight: Flight, tally: Tally, now: float) -> None:
         try:
