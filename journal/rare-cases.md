@@ -67,8 +67,7 @@ or a published lent array. It is the same array, and kept steps are left with a 
 are copied. Stock commands call it too. A function set as `water.on_edit` is given the arguments of each `edit` first. It may bring the array up to date. If it raises for a stock write outside a group, that is rejected on all ranks.
 
 `checkpoint()` records commands, schedules, parameters and [tracks](../docs/how-to/history.md#tracks). Take it after `publish` or `close()`, together with the solver's state.
-Call it on all ranks at the same step, and save rank 0's. Once a client has defined a track, the ranks meet in it. If only some call it, the first such call may wait 10 s, or 60 s if all have called it before, and checkpoints lack the tracks.
-With a communicator of your own, that first call can end the job instead.
+Call it on all ranks at the same step, and save rank 0's.
 
 If a solver can't pass `last`, `close()` applies the waiting commands and returns their effects. Bring the layouts up to date before it, and
 write the results and [the last checkpoint](../docs/how-to/resuming.md#repeating-a-closing) after it. After a `with` block, call it again for the effects. The last step is then not kept, so clients may get an earlier one, or the error `ended`.
