@@ -123,7 +123,6 @@ class Voter(Votes):
         self._cast_have = self._batches = -1  # as in that copy
         self._relayed_at = 0
         self._take_at = 0.0
-        self._shown_step = -inf
 
         # For a solver with no reduction.
         self.under_way = False  # a ballot has been cast and not counted
