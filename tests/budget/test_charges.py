@@ -8,10 +8,13 @@ import numpy as np
 import pytest
 
 import livesteer
+import livesteer.rank.steering  # It is loaded on first use, which would be after the clocks have been replaced.
 from livesteer.budget import clock, cores
-from livesteer.budget.controller import TARGET, UNSEEN_S
+from livesteer.budget.controller import RECENT_S, TARGET, UNSEEN_S
 from livesteer.frames import board
+from livesteer.frames.arena import Arena
 from livesteer.frames.board import Board
+from livesteer.frames.control import SLOTS
 from tests.rank.boundary.test_quiet import Run
 
 LIBRARY = str(Path(livesteer.__file__).parent)
@@ -113,3 +116,23 @@ def test_the_charge_stays_within_the_budget_once_steering_is_at_its_target(marsh
     marsh.agent_s = (target - alone + 0.003) * STEP_S
     _, charged, kept = marsh.measure()
     assert charged < 0.05 and kept < 0.1  # The ranks answer instead.
+
+
+@pytest.mark.parametrize("call", ["empty", "edit"])
+def test_getting_pages_is_charged_in_full(marsh, monkeypatch, call):
+    def commit(*given, plain=Arena.commit):
+        marsh.cpu_s += 0.02
+        return plain(*given)
+
+    marsh.board.floats[board.WATCHED_UNTIL] = np.inf
+    _, usual, _ = marsh.measure(steps=400)
+    marsh.steering._boundary._writer.pool._pins[:] = np.full(SLOTS, np.inf).data
+    with monkeypatch.context() as slow:
+        slow.setattr(Arena, "commit", commit)
+        slow.setattr("livesteer.frames.pool.PINNED_MAX", SLOTS)
+        if call == "empty":
+            marsh.steering.empty((PATCHES, 4, 4))
+        else:
+            marsh.water.edit("bed", [0])
+    _, charged, _ = marsh.measure(steps=15)
+    assert RECENT_S * (charged - usual) == pytest.approx(0.02, rel=0.3)

@@ -21,7 +21,7 @@ from livesteer.rank.publishing.showing import Showing
 class Editor:
     def __init__(self, pool: Pool, owners: dict[str, Fielded], showings: dict[str, Showing]) -> None:
         self._pool, self._owners, self._showings = pool, owners, showings
-        self.spent_s = 0.0  # on copies
+        self.spent_s = 0.0  # on copies, and on pages for them
 
     def withdraw(self, edited: Fielded, field: str, values: Any, rows: Any) -> None:
         """Other fields in the same memory change too."""
@@ -45,7 +45,7 @@ class Editor:
                     owner.unchanged.discard(name)
 
     def _free(self, named: list[Buffer], values: Any, rows: np.ndarray | None) -> None:
-        pool, started, allocating_s = self._pool, thread_time(), self._pool.allocating_s
+        pool, started = self._pool, thread_time()
         for showing in self._showings.values():
             showing.stop_watching(named, values, rows)
         for buffer in named:
@@ -55,7 +55,7 @@ class Editor:
                 for showing in self._showings.values():
                     showing.stop_watching(named, values, None)
                 pool.leave_to_frames(buffer)
-        self.spent_s += thread_time() - started - (pool.allocating_s - allocating_s)
+        self.spent_s += thread_time() - started
 
 
 def _as_rows(rows: Any) -> np.ndarray | None:

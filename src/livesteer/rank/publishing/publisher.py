@@ -65,15 +65,17 @@ class Publisher:
         return self._writer.sharers if self._writer else 1.0
 
     def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
-        if self._pool and not self._pool.forked:
-            began_at = monotonic()
+        if (pool := self._pool) and not pool.forked:
+            began_at, allocating_s = monotonic(), pool.allocating_s
             try:
-                return self._pool.lend(shape, dtype, in_place)
+                return pool.lend(shape, dtype, in_place)
             except OSError as error:
-                with self._pool:
+                with pool:
                     self._lack_room(error)
             finally:
-                self.lending_s += spent_s if (spent_s := monotonic() - began_at) < QUICK_S_MAX else QUICK_S_MAX
+                if (spent_s := monotonic() - began_at) > QUICK_S_MAX:
+                    spent_s = max(pool.allocating_s - allocating_s, QUICK_S_MAX)
+                self.lending_s += spent_s
         array = np.empty(shape, dtype)
         if in_place and self._pool:
             self._pool.stand_ins[id(array)] = array
