@@ -8,11 +8,13 @@ from __future__ import annotations
 
 import asyncio
 import math
+import random
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from statistics import fmean
 from typing import Any
 
 import msgspec
@@ -31,7 +33,8 @@ from bench.workload import STORM_RATE, Load
 
 BACKLOG_S = 300.0
 LONG_TURN_S = 1.0  # A gather's buffers take a while to fill, and a delay to travel along a chain of halo exchanges.
-PLANTED_SHARE = 0.02
+PLANTED_SHARE, FETCH_SHARE = 0.02, 0.1  # of a step
+STATUS_EVERY_S = 2.0
 CONTROLS = ("control", "planted")
 GATHERING = ("gather", "gathers", "whole-gather")
 # How each differs from the standard load. NAME:RATE gives any of them another rate of queries.
@@ -52,6 +55,8 @@ LOADS: dict[str, dict[str, Any]] = {
     "whole-gather": {},  # beside one gather, however long it takes
     "history": {},  # beside a record of 1,000 gauges at every tenth step, and five tracks of 500x500
     "history-apart": {},  # the same, with a record for each gauge
+    "fetch": {},  # In turns, the solver blocks for a tenth of each step at which its arrays are asked for.
+    "views": {},  # beside the solver's own view of nearly the whole domain, four at a time
     "tenfold": {"clients": 400, "rate": 8000},
     "gathers": {"clients": 400, "rate": 8000},
     "costly": {"mix": "costly", "rate": 1500},
@@ -112,9 +117,10 @@ class Driver:
         turn_s = LONG_TURN_S if kind in GATHERING or load.solver == "stencil" else TURN_S
         plan = Plan.fitted(load.seed, load.warm_up_s + load.duration_s, step_s, turn_s)
         planted_s = (kind == "planted") * PLANTED_SHARE * step_s / self.ranks_per_core
+        fetch_s = (kind == "fetch") * FETCH_SHARE * step_s
         # A query that just misses a turn's last boundary waits through a bare turn, and gateways' clocks don't stop.
         load = msgspec.structs.replace(load, timeout_s=load.timeout_s + (plan.length + 1) * step_s)
-        plan = plan._replace(control=kind in CONTROLS, planted_s=planted_s)
+        plan = plan._replace(control=kind in CONTROLS, planted_s=planted_s, fetch_s=fetch_s)
 
         def begin() -> None:
             with livesteer.connect(self.connection, timeout=BACKLOG_S) as run:
@@ -168,10 +174,10 @@ class Driver:
                 span.append(await clock.until(header.measured[0]))
                 watched = (span[0], span[0] + load.duration_s)
                 watching = asyncio.create_task(asyncio.to_thread(watch or (lambda _: None), watched))
-                await _stir(kind, run, gatherer, clock, *header.measured)
+                reading = asyncio.create_task(_mean_status(run, clock, *header.measured))
+                kept.update(await _stir(kind, run, gatherer, clock, *header.measured))
                 span.append(await clock.until(header.measured[1]))
-                with suppress(livesteer.SteeringError):
-                    status.update(msgspec.to_builtins(await run.status(timeout=2), enc_hook=repr))
+                status.update(await reading)
                 await watching
 
         folder = self.folder / f"load{self.sent}"
@@ -222,7 +228,36 @@ def wait_until_whole(connection: Path) -> None:
         time.sleep(0.1)
 
 
-async def _stir(kind: str, run: Any, gatherer: Gatherer, clock: LoadClock, begin: float, end: float) -> None:
+async def _mean_status(run: Any, clock: LoadClock, begin: float, end: float) -> dict[str, Any]:
+    """The last, with the mean shares of the span's second half. In the first they still show what came before it."""
+    seen = []
+    for moment in np.arange(end, (begin + end) / 2, -STATUS_EVERY_S)[::-1]:
+        await clock.until(moment)
+        with suppress(livesteer.SteeringError):
+            seen.append(msgspec.to_builtins(await run.status(timeout=STATUS_EVERY_S), enc_hook=repr))
+    status = seen[-1] if seen else {}
+    if shares := [it["shares"] for it in seen if it.get("shares")]:
+        status["shares"] = {kind: fmean([it[kind] for it in shares]) for kind in shares[-1]}
+    return status
+
+
+async def _ask_dear_views(water: Any, clock: LoadClock, end: float) -> int:
+    """Returns how many were answered."""
+    (x0, y0, x1, y1), answered = water.spec.domain, 0
+    while (left_s := end - clock.now()) > 0:
+        await clock.running()
+        try:
+            await water.volume(region=(x0 + random.uniform(0, 0.01) * (x1 - x0), y0, x1, y1), timeout=left_s + 1)
+            answered += 1
+        except livesteer.SteeringError:
+            await asyncio.sleep(0.1)
+    return answered
+
+
+async def _stir(kind: str, run: Any, gatherer: Gatherer, clock: LoadClock, begin: float, end: float) -> dict[str, int]:
+    """Returns any figures of its own."""
+    if kind == "views":
+        return {"dear_views": sum(await asyncio.gather(*[_ask_dear_views(run["water"], clock, end) for _ in range(4)]))}
     if kind == "whole-gather":
         await gatherer.attempt(run["water"])
     elif kind in GATHERING:
@@ -231,6 +266,7 @@ async def _stir(kind: str, run: Any, gatherer: Gatherer, clock: LoadClock, begin
         for moment in np.linspace(begin, end, 4, endpoint=False)[1:]:
             await clock.until(moment)
             await run["water"].upheaval(fraction=0.15, regrids=3)
+    return {}
 
 
 def in_ms(waits: list[float], share: float) -> float | None:

@@ -8,6 +8,7 @@ It changes Saltmarsh from outside, so that earlier releases of it can be timed i
 from __future__ import annotations
 
 import sys
+import time
 from typing import Any
 
 from bench.sweeps import Sweeps
@@ -19,10 +20,17 @@ def take_turns(follower: str, sweeps: Sweeps) -> None:
 
     class Turning(steered.Steered):
         def declare(self, model: Any) -> None:
+            self._taker, self._fetched_step = TurnTaker(follower, model.comm, sweeps), -1
             super().declare(model)
             self._plan = self._steering.parameters("turns", **plan_params())
-            self._taker = TurnTaker(follower, model.comm, sweeps)
             self._agree = self.agree
+
+        def _water_field(self, name: str) -> Any:
+            if (step := self._model.step) != self._fetched_step:
+                self._fetched_step = step
+                if fetch_s := self._taker.fetch_s(step):
+                    time.sleep(fetch_s)
+            return self._model.patches.fields[name]
 
         def apply_and_publish(self, *given: Any, **named: Any) -> None:
             model = self._model

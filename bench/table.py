@@ -82,6 +82,9 @@ def misses(row: Row, peer: Row | None) -> Iterator[str]:
         yield f"the control does not read {row.get('planted', 0):g}"
     if kind not in CONTROLS and "added" in row and row["added"] + row["within"] > ADDED_MAX:
         yield "added time is over 5%" if row["added"] > ADDED_MAX else "added time's interval passes 5%"
+    shares = row.get("status", {}).get("shares")
+    if shares and kind not in CONTROLS and "added" in row and abs(100 * sum(shares.values()) - row["added"]) > 1:
+        yield "status is over a point out"
     served_min = SERVED_MIN_BY_LOAD.get(kind, 0 if kind in OVERLOADS and kind != "gather" else SERVED_MIN)
     if row.get("served") is not None and row["served"] < served_min:
         yield f"served under {served_min:g}%"

@@ -37,6 +37,7 @@ class Plan(NamedTuple):
     length: int = TURN_STEPS_MIN  # of a turn, or one more
     control: bool = False  # the steered turns are bare too
     planted_s: float = 0.0  # of CPU time that each rank wastes at each boundary of those
+    fetch_s: float = 0.0  # for which a rank blocks at a step whose arrays are asked for, as in a copy from a device
 
     @classmethod
     def fitted(cls, seed: int, seconds: float, step_s: float, turn_s: float = TURN_S) -> Plan:
@@ -86,6 +87,9 @@ class TurnTaker:
         self._order: Iterator[bool] = iter(())
         self._in_steered_turn = True
         self._bare_s = self._switched_at = 0.0
+
+    def fetch_s(self, step: int) -> float:
+        return self._plan.fetch_s * (step <= self._last_step)
 
     def passed(self, step: int, params: Mapping[str, Any], steering: Any = None) -> None:
         """`params` are the solver's `turns`. The budget of `steering` earns nothing in bare turns."""

@@ -8,7 +8,9 @@ admitted and the new rate; then the savings in percent, the steps between answer
 
 import os
 
-if (path := os.environ.get("PERIODS")) and "0" in (os.environ.get("PMI_RANK"), os.environ.get("OMPI_COMM_WORLD_RANK")):
+RANK = os.environ.get("PMI_RANK") or os.environ.get("OMPI_COMM_WORLD_RANK")
+
+if (path := os.environ.get("PERIODS")) and RANK == "0":
     from livesteer.budget.rhythm import Rhythm
 
     def settle(rhythm, reading, controller, plain=Rhythm.settle, file=open(path, "a", buffering=1)):  # noqa: SIM115
@@ -20,3 +22,6 @@ if (path := os.environ.get("PERIODS")) and "0" in (os.environ.get("PMI_RANK"), o
             print(*[round(1e3 * it) for it in figures], rhythm.answer_steps, int(reading.signals.short), file=file)
 
     Rhythm.settle = settle
+
+if os.environ.get("STEP_PARTS") and RANK:
+    import experiments.periods.step_parts  # noqa: F401
