@@ -22,7 +22,7 @@ About 100 odd or bad calls got a right answer or a clear refusal, except that `.
 | Fault | Cause | Now |
 |---|---|---|
 | After any resume, restart or branch, a paused run took no command, not even `proceed` | In later attempts a command waits for the step after the one that its sender saw. Pauses had been tested only in first attempts | A step counts as seen while the run stands in it |
-| A client's track ended a job whose first checkpoint came on rank 0 alone | The ranks met in `checkpoint()` | With MPI's messages they first find out, within 10 s, whether all have come. A second round makes that verdict common. Other communicators can't time out, and keep the fault |
+| A client's track ended a job whose first checkpoint came on rank 0 alone | The ranks met in `checkpoint()` | With MPI's messages they first find out, within 10 s, whether all have come. A second round makes that verdict common. Other communicators can't time out. Since then the ranks [no longer meet there](tracks.md#checkpoints) |
 | At 3.5 ms steps, one gauge and one alarm had gaps from 15 s on, and saved almost nothing by it. Soon only 3 new gaps began in 1,400 steps, so nearly all must have been left out | A step that was left out still took a turn, so the pace kept falling | It takes none. At 2.2 ms about half are served. Admission counts the turn, where it had put 5 µs on a gauge that took 150 |
 | A large track blinded an alarm | All orders left out the same steps | The dearer kind yields first |
 | A branch that skipped a track, or a resume from before it, served the other attempt's values | Gateways' copies were found by name alone | A copy must lie on the way to the living attempt |

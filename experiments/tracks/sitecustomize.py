@@ -9,7 +9,6 @@ floor.c, compiled as a shared library.
 
 import ctypes
 import os
-import sys
 from collections import defaultdict
 from time import thread_time
 
@@ -105,5 +104,5 @@ def sum_up(ranks_per_node=12, cores_per_node=3):
 
 if __name__ == "__main__":
     sum_up()
-elif "STAGES" in os.environ and any("saltmarsh" in it for it in sys.orig_argv):
+elif "STAGES" in os.environ:
     instrument()

@@ -18,6 +18,9 @@ Expected by the model that built the call, and shown by another under MPI. The j
 **Why the last stays.** Nothing tells those ranks from ones that are still writing their own files, and a timeout would end a correct job in the middle of its save.
 Meeting only while a fate is open would make the hang rare, and so let it pass the author's own trials.
 
+[Tracks' way out](../tracks.md#checkpoints), a file from each rank, doesn't carry over. A track may say that steps are missing, but a command's outcome may not be lost, and a resume never runs a
+checkpoint's commands again. Deciding each fate before `apply` returns is the very reduction that vouching spares. No client can bring the hang about: it comes at the solver's first lone checkpoint.
+
 **A wrong turn.** The first fix settled fates in the last step's batch. That comes before the ranks compare `last`, so it brought bug 529 back in five of nine runs under a stream of writes.
 
 **Tests.** `tests/rank/boundary/test_parting.py` and `tests/races/test_vouched_writes.py`.
