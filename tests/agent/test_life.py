@@ -10,31 +10,17 @@ import pytest
 
 from livesteer.agent.frames import NodeFrames
 from livesteer.agent.processes import count_running, rank_state
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 
 CONTAINER = ["unshare", "--pid", "--fork", "--kill-child", *["--map-root-user"] * bool(os.geteuid())]
-RANK = """
-import os, pathlib, sys
-from tests.frames.scene import Scene
-
-scene = Scene(pathlib.Path(sys.argv[1]))
-scene.frames.scan = lambda: None  # the agent is another process
-scene.water["bed"] = scene.filled(1.0)
-for _ in range(5):
-    scene.advance()
-    scene.water.edit("bed")
-if os.fork():  # the child outlives the rank
-    print(flush=True)
-sys.stdin.read()
-"""
 
 
 @pytest.mark.parametrize("around", [[], CONTAINER], ids=["beside", "in a container"])
 def test_a_rank_is_seen_to_work_stop_and_die(tmp_path, around):
     if subprocess.run([*around, "true"]).returncode:
         pytest.skip("this user may not make namespaces")
-    argv = [*around, sys.executable, "-c", RANK, tmp_path]
-    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=__file__.split("/tests/")[0]) as job:
+    argv = [*around, sys.executable, "-m", "tests.programs.forking_rank", tmp_path]
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=ROOT) as job:
         assert job.stdout.readline()
         rank = psutil.Process(job.pid).children()[0] if around else psutil.Process(job.pid)
         try:

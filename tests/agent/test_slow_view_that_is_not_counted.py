@@ -6,33 +6,8 @@ import time
 import pytest
 
 from livesteer import Overloaded, aio
-from tests.agent.test_slow_view_that_fails import VIEW
-from tests.support import wait_until
-from tests.support.still_solver import start_solver
-
-MODEL = 'mesh("water", (0, 0, 8, 8), (8, 8), {{"h": "m"}}, levels=2, nested={}).view("fit", "slow_fit:Fit")'
-FICKLE_VIEW = """
-import time
-from pathlib import Path
-
-import livesteer
-
-
-class Fit(livesteer.View):
-    params = {"mark": livesteer.Param("")}
-
-    def evaluate(self, pieces, args):
-        if args["mark"]:
-            Path(args["mark"]).touch()
-            until = time.thread_time() + 0.2
-            while time.thread_time() < until:
-                pass
-            Path(args["mark"]).with_suffix(".ended").touch()
-        return 1
-
-    def merge(self, partials, args):
-        return sum(partials)
-"""
+from tests.support import SOLVERS, wait_until
+from tests.support.still_solver import start_file
 
 
 def warm_up(run):
@@ -44,9 +19,8 @@ def warm_up(run):
 
 @pytest.mark.parametrize("nested", [False, True])
 def test_a_repeated_slow_view_is_refused(start_cluster, tmp_path, monkeypatch, nested):
-    (tmp_path / "slow_fit.py").write_text(VIEW)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-    with start_solver(start_cluster, tmp_path, MODEL.format(nested), budget=0.005).connect(timeout=60) as run:
+    monkeypatch.setenv("PYTHONPATH", str(SOLVERS), prepend=":")
+    with start_file(start_cluster, "fitted.py", "Fit", nested, budget=0.005).connect(timeout=60) as run:
         warm_up(run)
         with pytest.raises(Overloaded):
             for guess in range(12):
@@ -54,9 +28,8 @@ def test_a_repeated_slow_view_is_refused(start_cluster, tmp_path, monkeypatch, n
 
 
 def test_slow_calls_of_a_cheap_view_are_refused_though_each_client_leaves(start_cluster, tmp_path, monkeypatch):
-    (tmp_path / "slow_fit.py").write_text(FICKLE_VIEW)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
-    cluster = start_solver(start_cluster, tmp_path, MODEL.format(False), budget=0.05, settings={"shared_cores": True})
+    monkeypatch.setenv("PYTHONPATH", str(SOLVERS), prepend=":")
+    cluster = start_file(start_cluster, "fitted.py", "FickleFit", False, budget=0.05, settings={"shared_cores": True})
 
     async def ask_and_leave(mark):
         async with aio.connect(cluster.folder, timeout=60) as run:

@@ -12,30 +12,7 @@ import pytest
 
 from livesteer import Overloaded
 from livesteer.launch import LocalCluster
-
-_PROGRAM = """
-import itertools
-import time
-
-import numpy as np
-from mpi4py import MPI
-
-import livesteer
-
-comm = MPI.COMM_WORLD
-steering = livesteer.attach(comm)
-breach = steering.parameters("breach", inflow=livesteer.Param(1.0))
-water = steering.mesh("water", domain=(0, 0, 64, 32), cells=(64, 32), fields={"bed": "m"})
-low = np.array([[32 * comm.rank, 0]])
-water.set_layout(level=np.zeros(1, int), lo=low, hi=low + 32)
-bed = np.zeros((1, 32, 32))
-water["bed"] = lambda: bed
-for step in itertools.count(1):
-    time.sleep(0.25)
-    steering.agree(1.0)
-    steering.apply(step, float(step))
-    steering.publish(step, float(step))
-"""
+from tests.support import SOLVERS
 
 
 @pytest.mark.parametrize("side", [pytest.param(120, id="113KiB"), pytest.param(136, id="145KiB")])
@@ -43,7 +20,7 @@ def test_an_acked_cancel_is_not_held_up_by_uploads(
     start_cluster: Callable[..., LocalCluster], tmp_path: Path, side: int
 ) -> None:
     """The uploads come to 9 MB. Another client then cancels an action, long before it is due."""
-    (program := tmp_path / "tiled_solver.py").write_text(_PROGRAM)
+    program = SOLVERS / "tiled_bed.py"
     cluster = start_cluster(nodes=2, ranks=2, mpi=True, budget=0.05, command=[sys.executable, program])
     with cluster.connect() as uploader, cluster.connect() as run:
         assert uploader["water"].scatter("bed", np.zeros((side, side)), region=(0, 0, 4, 8)).wait().status == "applied"
@@ -68,15 +45,8 @@ def test_only_a_few_very_large_arrays_are_acked_ahead_and_closing_applies_them(
     start_cluster: Callable[..., LocalCluster], tmp_path: Path
 ) -> None:
     """The solver waits for a file, so that nothing applies, and then closes."""
-    ending = f"""
-    while step == 8 and not os.path.exists({str(go := tmp_path / "go")!r}):
-        time.sleep(0.02)
-    if step == 8:
-        break
-steering.close()
-"""
-    (program := tmp_path / "tiled_solver.py").write_text("import os" + _PROGRAM + ending)
-    cluster = start_cluster(nodes=2, ranks=2, mpi=True, budget=1.0, command=[sys.executable, program])
+    program, go = SOLVERS / "tiled_bed.py", tmp_path / "go"
+    cluster = start_cluster(nodes=2, ranks=2, mpi=True, budget=1.0, command=[sys.executable, program, go])
     with cluster.connect() as uploader, cluster.connect() as run:
         while run.status().step < 8:
             time.sleep(0.05)

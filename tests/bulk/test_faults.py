@@ -19,7 +19,7 @@ from livesteer.client.places import locate
 from livesteer.launch import LocalCluster
 from livesteer.wire import bulk
 from tests.bulk.helpers import CHURN, TIMEOUT_S, assert_whole, descriptors, pinned, readers
-from tests.support import wait_until
+from tests.support import PROGRAMS, wait_until
 
 LARGE = ["--patches", "2600", "--patch-size", "64", "--one-field", *CHURN]
 SLOWLY = {"streams": 2, "chunk_bytes": 1 << 16}
@@ -205,22 +205,11 @@ def test_a_reader_that_stalls_loses_its_step_and_is_told(cluster, monkeypatch):
             list(stream)
 
 
-FROZEN = """
-import os, signal, sys, livesteer
-from livesteer.client.bulk.zarr_store import ZarrSink
-write = ZarrSink.write
-def write_and_freeze(self, *args):
-    ZarrSink.write = write
-    write(self, *args)
-    os.kill(os.getpid(), signal.SIGSTOP)
-ZarrSink.write = write_and_freeze
-livesteer.connect(sys.argv[1], timeout=60)["water"].gather("age", out=sys.argv[2], timeout=3, streams=1)
-"""
-
-
 def test_a_frozen_client_loses_its_pin_and_leaves_nothing_that_opens(cluster, tmp_path):
     out = tmp_path / "age.zarr"
-    with subprocess.Popen([sys.executable, "-c", FROZEN, cluster.connection, out], stderr=subprocess.PIPE) as client:
+    with subprocess.Popen(
+        [sys.executable, PROGRAMS / "frozen_gather.py", cluster.connection, out], stderr=subprocess.PIPE
+    ) as client:
         try:
             (scratch,) = wait_until(lambda: list(tmp_path.glob("age.zarr.unfinished-*/store/value/c.0*")))
             wait_until(lambda: not pinned(cluster))

@@ -24,6 +24,7 @@ from livesteer.bulk import open_gather
 from livesteer.launch import LocalCluster
 from livesteer.wire import bulk, secure
 from tests.bulk.helpers import CHURN, TIMEOUT_S, area_share, assert_whole, corners
+from tests.support import PROGRAMS
 
 TRIANGLE = {"type": "Polygon", "coordinates": [[[500, 500], [9000, 1000], [4000, 7000], [500, 500]]]}
 
@@ -126,23 +127,9 @@ def test_a_file_that_appears_during_a_gather_is_kept(run, tmp_path, name):
     assert list(tmp_path.iterdir()) == [out] and out.read_text() == "another's"
 
 
-TERMINATED = """
-import os, signal
-from livesteer.client.bulk.zarr_store import ZarrSink
-from livesteer.cli import main
-
-def write(*_):
-    ZarrSink.write = lambda *_: None
-    os.kill(os.getpid(), signal.SIGTERM)
-
-ZarrSink.write = write
-ZarrSink.finish = lambda _: None
-main()
-"""
-
-
 def test_a_terminated_gather_leaves_nothing(cluster, tmp_path):
-    argv = [sys.executable, "-c", TERMINATED, "gather", "water", "age", "--streams", "1", "--dir", cluster.folder]
+    words = "gather", "water", "age", "--streams", "1", "--dir", cluster.folder
+    argv = [sys.executable, PROGRAMS / "terminated_gather.py", *words]
     done = subprocess.run([*argv, "--timeout", str(TIMEOUT_S)], cwd=tmp_path, capture_output=True, text=True)
     assert "Aborted" in done.stderr and list(tmp_path.iterdir()) == []
 

@@ -10,19 +10,12 @@ from urllib.parse import urlparse
 
 import pytest
 
-from tests.support.still_solver import start_solver
-
-PATCHES = """
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(256, 32768), fields={"h": "m"})
-lo = np.array([(0, y) for y in range(0, 32768, 64)])
-water.set_layout(level=[0] * len(lo), lo=lo, hi=lo + (256, 64))
-water["h"] = lambda array=np.zeros((len(lo), 64, 256)): array
-"""
+from tests.support.still_solver import start_file
 
 
 @pytest.mark.parametrize("others", [2, 1])
 def test_a_gather_is_no_older_than_the_last_answer_on_its_connection(start_cluster, tmp_path, others):
-    cluster = start_solver(start_cluster, tmp_path, PATCHES)
+    cluster = start_file(start_cluster, "long_strip.py")
     url, headers = urlparse(cluster.urls[0]), {"Authorization": f"Bearer {cluster.token}"}
     with ExitStack() as stack:
         run, streams = stack.enter_context(cluster.connect(timeout=60)), []

@@ -16,30 +16,19 @@ from livesteer.model.spec import Field, ObjectSpec
 from livesteer.wire import bulk
 from tests.bulk.helpers import TIMEOUT_S
 from tests.export.meshes import random_mesh
+from tests.support import SOLVERS
 
 SHAPE = (2100, 2000)
-SOLVER = f"""
-import itertools, time, livesteer, numpy as np
-from livesteer import Field
-
-steering = livesteer.attach()
-fields = dict(f=Field(static=True), less=Field(derive="numpy:negative", inputs=("f",)))
-fields["broken"] = Field(derive="numpy:sum", inputs=("f",))
-plate = steering.mesh("plate", domain=(0, 0, 1, 1), cells={SHAPE[::-1]}, ghosts=1, fields=fields)
-plate.set_layout(0, (0, 0), {SHAPE[::-1]})
-f = np.pad(np.arange(np.prod({SHAPE}), dtype=float).reshape({SHAPE}), 1, constant_values=-1)
-plate["f"] = lambda: f
-for step in itertools.count():
-    steering.agree(1.0)
-    steering.apply(step)
-    steering.publish(step, step)
-    time.sleep(0.05)
-"""
 
 
 @pytest.fixture(scope="module")
 def plate(tmp_path_factory):
-    cluster = LocalCluster(tmp_path_factory.mktemp("run"), nodes=1, ranks=1, command=[sys.executable, "-c", SOLVER])
+    cluster = LocalCluster(
+        tmp_path_factory.mktemp("run"),
+        nodes=1,
+        ranks=1,
+        command=[sys.executable, SOLVERS / "one_large_patch.py", *SHAPE],
+    )
     with cluster, livesteer.connect(cluster.connection, timeout=TIMEOUT_S) as run:
         run.set_budget(1)
         yield run["plate"]

@@ -8,19 +8,13 @@ import signal
 import pytest
 
 from tests.support.deployment import until
-from tests.support.still_solver import shell, start_solver
-
-LARGE = """
-import os
-mesh("water", (0, 0, 1, 1), (4096, 2048), {"level": "m"})["level"][...] = 1
-steering.parameters("job", pid=Param(os.getpid()), drag=Param(1.0))
-"""
+from tests.support.still_solver import shell, start_file
 
 
 @pytest.mark.parametrize("verb", ["gather", "query"])
 def test_the_shell_reads_a_last_kept_step_that_lacks_a_command(start_cluster, tmp_path, verb):
     """The field is too large to be copied at every step."""
-    cluster = start_solver(start_cluster, tmp_path, LARGE, budget=0.05)
+    cluster = start_file(start_cluster, "large_field.py", budget=0.05)
     with cluster.connect(timeout=120) as run:
         pid = run["job"].values().value["pid"]
         run["water"].gather("level", region=(0, 0, 0.1, 0.1))

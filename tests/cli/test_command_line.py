@@ -18,6 +18,7 @@ from livesteer.launch import LocalCluster
 from livesteer.model.entries import Outcome
 from livesteer.wire import api
 from tests.front.fake import serving_in_thread
+from tests.support import SOLVERS
 
 
 @pytest.fixture
@@ -171,26 +172,11 @@ def test_a_token_from_issue_to_revocation(served, shell):
     assert "no token has" in shell("token", "revoke", "cy", status=2)
 
 
-SOLVER = """
-import itertools, time, livesteer
-from livesteer import Param
-
-steering = livesteer.attach()
-solver = steering.parameters("solver", sweeps=Param(1), timeout=Param(5.0), limiter=Param(True), every=Param(2))
-
-@solver.command
-def relax(target, label: str = "none", limiter: bool = True, timeout: float = 3.0): ...
-
-for step in itertools.count():
-    steering.apply(step)
-    steering.publish(step, step)
-    time.sleep(0.01)
-"""
-
-
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("run"), nodes=1, ranks=1, command=[sys.executable, "-c", SOLVER]) as it:
+    with LocalCluster(
+        tmp_path_factory.mktemp("run"), nodes=1, ranks=1, command=[sys.executable, SOLVERS / "option_names.py"]
+    ) as it:
         yield it.folder
 
 

@@ -11,7 +11,8 @@ import urllib.request
 import numpy as np
 import pytest
 
-from tests.support.still_solver import start_solver
+from tests.support import SOLVERS
+from tests.support.still_solver import start_file
 
 
 def http(cluster, route, method="GET"):
@@ -27,15 +28,7 @@ def http(cluster, route, method="GET"):
 
 @pytest.mark.parametrize("pause_s", [0.5, 15])
 def test_a_subscription_outlasts_a_solver_that_stops_to_write(start_cluster, tmp_path, pause_s):
-    declarations = f"""
-        mesh("water", (0, 0, 3, 2), (3000, 2000), {{"level": "m"}})  # too large to copy at every step
-        steering.parameters("job").command(lambda target: None, name="checkpoint", effects=("checkpoint",))
-
-        def advance(step, effects):
-            if "checkpoint" in effects:
-                time.sleep({pause_s})
-    """
-    with start_solver(start_cluster, tmp_path, declarations, budget=0.05).connect(timeout=60) as run:
+    with start_file(start_cluster, "slow_checkpoint.py", pause_s, budget=0.05).connect(timeout=60) as run:
         while run.status().lane != "boundary":
             run["water"].probe("level", (1, 1))
         updates = run["water"].subscribe("probe", "level", (1, 1), every=5, timeout=10)
@@ -59,18 +52,7 @@ def test_step_min_waits_for_its_step_after_a_resume(start_cluster, passes_seen):
 
 @pytest.mark.parametrize("label", ["final", "2027"])
 def test_an_http_repeat_gets_the_first_answer_after_its_object_has_gone(start_cluster, tmp_path, label):
-    declarations = """
-        steering.parameters("job")
-
-        @mesh("nest", (0, 0, 8, 8), (8, 8), {"level": "m"}).command(effects=("retire",))
-        def retire(target, label: str):
-            pass
-
-        def advance(step, effects):
-            if "retire" in effects:
-                steering.delete("nest")
-    """
-    cluster = start_solver(start_cluster, tmp_path, declarations)
+    cluster = start_file(start_cluster, "retiring_nest.py")
     route = f"objects/nest/commands/retire?client=script&seq=1&wait=1&timeout=60&label={label}"
     first = http(cluster, route, "POST")
     assert first["outcome"]["status"] == "applied"
@@ -82,19 +64,7 @@ def test_an_http_repeat_gets_the_first_answer_after_its_object_has_gone(start_cl
 
 @pytest.mark.parametrize("side", [100, 200])
 def test_a_solver_may_write_to_an_array_that_a_command_gave_it(start_cluster, tmp_path, side):
-    declarations = """
-        rain = np.zeros((1, 1))
-
-        @steering.parameters("weather").command
-        def storm(target, rates: np.ndarray):
-            global rain
-            rain = rates
-
-        def advance(step, effects):
-            global rain
-            rain *= 0.99  # the storm dies away
-    """
-    cluster = start_solver(start_cluster, tmp_path, declarations)
+    cluster = start_file(start_cluster, "dying_storm.py")
     with cluster.connect(timeout=60) as run:
         run["weather"].storm(np.ones((side, side)))
         while cluster.simulation_running() and not run.status().applied:
@@ -105,27 +75,9 @@ def test_a_solver_may_write_to_an_array_that_a_command_gave_it(start_cluster, tm
     assert cluster.simulation_running()
 
 
-RESUMING = """
-import itertools, pathlib, sys, time
-import livesteer
-
-saved = pathlib.Path(sys.argv[1])
-resumed = saved.exists()
-steering = livesteer.attach(resume=saved.read_bytes() if resumed else None)
-steering.parameters("breach", inflow=livesteer.Param(1.0))
-for step in itertools.count(2 if resumed else 1):
-    time.sleep(0.2 if resumed else 0.002)  # so that catching up takes minutes, as it does for a real model
-    steering.agree(1.0)
-    steering.apply(step, float(step))
-    steering.publish(step, float(step))
-    if step == 1:
-        saved.write_bytes(steering.checkpoint())
-"""
-
-
 @pytest.mark.parametrize("steered", [False, True])
 def test_a_client_that_sent_no_command_can_watch_a_resumed_run_catch_up(start_cluster, tmp_path, steered):
-    command = [sys.executable, "-c", RESUMING, tmp_path / "checkpoint"]
+    command = [sys.executable, SOLVERS / "slow_catch_up.py", tmp_path / "checkpoint"]
     cluster = start_cluster(command=command, nodes=1, ranks=1, budget=0.5)
     with cluster.connect(timeout=60) as watcher, cluster.connect(timeout=60) as other:
         breach = watcher["breach"]

@@ -9,24 +9,17 @@ import numpy as np
 import pytest
 
 from livesteer import BadRequest
-from tests.support.still_solver import start_solver
+from tests.support.still_solver import start_file
 
 netcdf, xarray = pytest.importorskip("netCDF4"), pytest.importorskip("xarray")
 
 ROWS = np.arange(16.0).reshape(4, 4)
 CENTRES = np.arange(4) + 0.5
-DECLARATIONS = """
-mesh("sea", (0, 0, 4, 4), (4, 4), {"bed": "m"}, unit="m")
-mesh("map", (0, 0, 4, 4), (4, 4), {"bed": "m"}, crs="EPSG:32631")
-gauges = steering.points("gauges", domain=(0, 0, 4, 4), fields={"bed": "m"})
-gauges.set_rows(ids=np.array([101, 102]), positions=np.array([[1.0, 1.0], [2.0, 2.0]]))
-gauges["bed"] = lambda array=np.zeros(2): array
-"""
 
 
 @pytest.fixture
 def run(start_cluster, tmp_path) -> Iterator[Any]:
-    with start_solver(start_cluster, tmp_path, DECLARATIONS).connect(timeout=60) as run:
+    with start_file(start_cluster, "three_beds.py").connect(timeout=60) as run:
         yield run
 
 

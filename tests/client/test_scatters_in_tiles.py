@@ -5,17 +5,9 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
-from tests.support.still_solver import start_solver
+from tests.support.still_solver import start_file, start_solver
 
 xarray = pytest.importorskip("xarray")
-
-DECLARATIONS = """
-mesh("sea", (-5, 50, 5, 51), (50, 5), {"bed": "m"})
-levels = {"levels": 2, "ratio": 3, "nested": True}
-nested = steering.mesh("nested", domain=(-5, 50, 5, 51), cells=(50, 5), fields={"bed": "m"}, **levels)
-nested.set_layout(level=[0, 1], lo=[(0, 0), (75, 0)], hi=[(50, 5), (150, 15)])
-nested["bed"] = lambda array=[np.zeros((5, 50)), np.zeros((15, 75))]: array
-"""
 
 
 @pytest.mark.parametrize("kind", ["f4", "f8"])
@@ -23,7 +15,7 @@ def test_cuts_through_the_cells_centres_leave_no_seam(start_cluster, tmp_path, k
     x, y = (-4.95 + 0.1 * np.arange(100)).round(2).astype(kind), (50.05 + 0.1 * np.arange(10)).astype(kind)
     survey = xarray.DataArray(np.arange(1.0, 1001).reshape(10, 100), {"y": y, "x": x}, ("y", "x"))
     tiles = [survey[rows, at : at + 5] for at in range(0, 100, 5) for rows in (slice(3), slice(3, None))]
-    with start_solver(start_cluster, tmp_path, DECLARATIONS).connect(timeout=60) as run:
+    with start_file(start_cluster, "plain_and_nested.py").connect(timeout=60) as run:
         for name, shape in ("sea", (5, 50)), ("nested", (15, 150)):
             mesh = run[name]
             mesh.scatter("bed", survey, resample="sample").wait()
@@ -37,7 +29,7 @@ def test_cuts_through_the_cells_centres_leave_no_seam(start_cluster, tmp_path, k
 
 def test_an_edge_that_only_comes_near_a_centre_stays_where_it_is(start_cluster, tmp_path):
     survey = xarray.DataArray(np.ones((2, 2)), {"y": [50.25, 50.75], "x": [0.601, 1.601]}, ("y", "x"))
-    with start_solver(start_cluster, tmp_path, DECLARATIONS).connect(timeout=60) as run:
+    with start_file(start_cluster, "plain_and_nested.py").connect(timeout=60) as run:
         run["sea"].scatter("bed", survey).wait()
         assert np.flatnonzero(run["sea"].window("bed", shape=(5, 50)).value[0]).tolist() == list(range(26, 36))
 
@@ -51,7 +43,7 @@ def test_a_centre_between_two_elements_takes_the_second_though_coordinates_have_
     x = ((numbers + 0.5 * (per_unit > 5)) / per_unit).astype("f4")
     survey = xarray.DataArray([numbers, numbers], {"y": [50.25, 50.75], "x": x}, ("y", "x"))
     expected = cells - 24 if per_unit == 5 else (2 * cells - 49) * per_unit // 10
-    with start_solver(start_cluster, tmp_path, DECLARATIONS).connect(timeout=60) as run:
+    with start_file(start_cluster, "plain_and_nested.py").connect(timeout=60) as run:
         run["sea"].scatter("bed", survey, resample="sample").wait()
         assert run["sea"].window("bed", shape=(5, 50)).value[0].tolist() == expected.tolist()
 

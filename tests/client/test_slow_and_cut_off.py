@@ -14,6 +14,7 @@ from livesteer.client import blocking
 from livesteer.client.bulk.remote import Remote
 from livesteer.wire import api, bulk
 from tests.front.fake import serving, serving_in_thread, until
+from tests.support import SOLVERS
 
 
 async def test_a_slow_subscriber_gets_the_last_step_though_the_gateway_has_gone(tmp_path):
@@ -51,24 +52,9 @@ def test_a_list_takes_its_objects_from_one_look_within_its_timeout(tmp_path, mon
         assert len(asked) <= 1 and sum(asked) <= 0.3
 
 
-SOLVER = """
-import itertools, time, livesteer, numpy as np
-
-steering = livesteer.attach()
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"rain": "mm"})
-water.set_layout(0, (0, 0), (4, 4))
-water["rain"] = lambda array=np.zeros((4, 4)): array
-for step in itertools.count():
-    steering.agree(1.0)
-    steering.apply(step)
-    steering.publish(step, step)
-    time.sleep(0.05)
-"""
-
-
 async def test_an_upload_leaves_a_gateway_that_pauses(start_cluster, monkeypatch):
     monkeypatch.setattr("livesteer.wire.blobs.PATIENCE_S", 600.0)
-    cluster = start_cluster(gateways=3, nodes=1, ranks=1, command=[sys.executable, "-c", SOLVER])
+    cluster = start_cluster(gateways=3, nodes=1, ranks=1, command=[sys.executable, SOLVERS / "small_rain.py"])
     async with livesteer.aio.connect(cluster.connection, timeout=60) as run:
         opened, paused = Remote._open, []
         ports = [it.public for it in cluster.cluster.gateways]
@@ -88,7 +74,7 @@ async def test_an_upload_leaves_a_gateway_that_pauses(start_cluster, monkeypatch
 
 
 def test_a_gather_that_lacks_a_node_is_pinned_again_through_another_gateway(start_cluster, monkeypatch):
-    cluster = start_cluster(gateways=3, nodes=1, ranks=1, command=[sys.executable, "-c", SOLVER])
+    cluster = start_cluster(gateways=3, nodes=1, ranks=1, command=[sys.executable, SOLVERS / "small_rain.py"])
     receive, cut_off = bulk.receive, [api.Gap("node1", [1], "its link is down")]
 
     def lacking_once(stream):

@@ -7,7 +7,7 @@ import asyncio
 import aiohttp
 import pytest
 
-from tests.support.still_solver import start_solver
+from tests.support.still_solver import start_file, start_solver
 
 
 @pytest.mark.parametrize("name", ["level.nc", "level.tif"])
@@ -24,20 +24,9 @@ def test_a_replaced_file_has_the_new_steps_statistics(start_cluster, tmp_path, n
                 assert file.stats()[0].max == level
 
 
-NEST = """
-mesh("nest", (0, 0, 8, 8), (8, 8), {{"level": "m"}})
-steering.parameters("job").command(lambda target: None, name="move", effects=("move",))
-
-def advance(step, effects):
-    if "move" in effects:
-        steering.delete("nest")
-        mesh("nest", (0, 0, 8, 8), (8, 8), {{"level": {unit!r}}})["level"][...] = 5
-"""
-
-
 @pytest.mark.parametrize("unit", ["ft", "m"])
 def test_a_websocket_subscription_ends_when_its_object_is_declared_in_another_way(start_cluster, tmp_path, unit):
-    cluster = start_solver(start_cluster, tmp_path, NEST.format(unit=unit))
+    cluster = start_file(start_cluster, "nest_in_another_unit.py", unit)
 
     async def follow(run):
         async with aiohttp.ClientSession() as session, session.ws_connect(f"{cluster.urls[0]}/api/ws") as socket:

@@ -11,41 +11,13 @@ import aiohttp
 import pytest
 
 import livesteer.aio
-from tests.support import wait_until
-from tests.support.still_solver import start_solver
-
-SOLVER = """
-import os
-import resource
-import sys
-import time
-
-import numpy as np
-
-import livesteer
-
-steering = livesteer.attach()
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(1024, 1024), fields={"level": "m"})
-for step in range(1, 10**9):
-    time.sleep(0.02)
-    last = os.path.exists(sys.argv[1])
-    if last and sys.argv[2] == "True":  # which refuses room as a full tmpfs does, and needs no root
-        resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
-    side = 1024 if last else 64
-    water.set_layout(0, (0, 0), (side, side))
-    water["level"] = lambda array=np.full((side, side), float(step)): array
-    steering.agree(1.0)
-    steering.apply(step, step)
-    steering.publish(step, step)
-    if last:
-        break
-steering.close()
-"""
+from tests.support import SOLVERS, wait_until
+from tests.support.still_solver import start_file
 
 
 @pytest.mark.parametrize("full", [True, False])
 def test_a_subscription_ends(start_cluster, tmp_path, full):
-    (program := tmp_path / "solver.py").write_text(SOLVER)
+    program = SOLVERS / "swelling_end.py"
     cluster = start_cluster(command=[sys.executable, str(program), str(tmp_path / "end"), str(full)], nodes=1, ranks=1)
 
     async def ends() -> bool:
@@ -67,20 +39,7 @@ def test_a_subscription_ends(start_cluster, tmp_path, full):
 
 
 def test_a_websocket_subscription_ends_if_no_step_as_new_as_its_last_was_kept(start_cluster, tmp_path):
-    declarations = f"""
-        import os
-        water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2000, 2000), fields={{"level": "m"}})
-        water.set_layout(0, (0, 0), (2000, 2000))
-        level = np.zeros((2000, 2000))
-        water["level"] = lambda: level
-
-        def advance(step, effects):
-            level[...] = step
-            if os.path.exists({str(tmp_path / "end")!r}):
-                steering.close()
-                raise SystemExit
-    """
-    cluster = start_solver(start_cluster, tmp_path, declarations, budget=0.05)
+    cluster = start_file(start_cluster, "sudden_close.py", tmp_path / "end", budget=0.05)
     connection = json.loads((cluster.folder / "connection.json").read_text())
     asked = {"object": "water", "view": "probe", "args": {"field": "level", "at": [0.5, 0.5]}, "timeout_s": 1}
 
@@ -102,7 +61,7 @@ def test_a_websocket_subscription_ends_if_no_step_as_new_as_its_last_was_kept(st
 
 
 def test_a_websocket_subscription_to_an_ended_run_outlasts_a_silent_node(start_cluster, tmp_path):
-    (program := tmp_path / "solver.py").write_text(SOLVER)
+    program = SOLVERS / "swelling_end.py"
     cluster = start_cluster(command=[sys.executable, str(program), str(tmp_path / "end"), "False"], nodes=1, ranks=1)
     (tmp_path / "end").touch()
     cluster.wait_simulation(60)

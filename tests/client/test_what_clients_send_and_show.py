@@ -12,36 +12,16 @@ import numpy as np
 import pytest
 
 import livesteer
+from tests.support import SOLVERS
 from tests.support.deployment import deployment, until
-
-SOLVER = """
-import time
-import numpy as np
-import livesteer
-steering = livesteer.attach()
-sea = steering.mesh("sea", domain=(0, 0, 8, 8), cells=(8, 8), fields={"column": "", "level": "m"})
-sea.set_layout(level=0, lo=(0, 0), hi=(8, 8))
-sea["column"] = lambda array=np.tile(np.arange(8.0), (8, 1)): array
-sea["level"] = lambda array=np.zeros((8, 8)): array
-breach = steering.parameters("breach", inflow=livesteer.Param(1.0, "m3/s"), wind=livesteer.Param(1.0, "m/s"))
-@breach.command
-def one_line(target, deck: str = "dt=1 5"):
-    pass
-@breach.command
-def two_lines(target, deck: str = "dt=1\\n5"):
-    pass
-for step in range(1, 10**6):
-    time.sleep(0.01)
-    steering.apply(step)
-    steering.publish(step, float(step))
-"""
 
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory) -> Iterator[Any]:
     with deployment(tmp_path_factory.mktemp("clients")) as site:
-        (site.home / "solver.py").write_text(SOLVER)
-        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "solver.py")
+        job = site.start(
+            "run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, SOLVERS / "sea_and_decks.py"
+        )
         until(lambda: "is ready" in site.output("run"), "the run")
         yield site
         site.end(job)

@@ -11,33 +11,15 @@ import numpy as np
 import pytest
 
 from livesteer import SteeringError
-from tests.support.still_solver import shell, start_solver
-
-WATER = """
-water = mesh("water", (0, 0, 9000, 6000), (300, 200), dict.fromkeys("abc", "m"), crs="EPSG:27700")
-for name in "abc":
-    water[name][...] = np.random.default_rng(1).random((200, 300))
-"""
-THREE_FILES = """
-import asyncio, sys
-import livesteer.aio
-
-async def main(target, folder, how):
-    async with livesteer.aio.connect(target, timeout=60) as run:
-        for turn in range(20):
-            gathers = [run["water"].gather(name, out=f"{folder}/{name}{turn}.nc") for name in "abc"]
-            for waiting in [asyncio.gather(*gathers)] if how == "together" else gathers:
-                await waiting
-
-asyncio.run(main(*sys.argv[1:]))
-"""
+from tests.support import PROGRAMS
+from tests.support.still_solver import shell, start_file, start_solver
 
 
 @pytest.mark.parametrize("how", ["in turn", "together"])
 def test_gathers_to_netcdf_can_run_together(start_cluster, tmp_path, how):
     xarray = pytest.importorskip("xarray")
-    cluster = start_solver(start_cluster, tmp_path, WATER)
-    command = [sys.executable, "-c", THREE_FILES, cluster.folder, tmp_path, how]
+    cluster = start_file(start_cluster, "random_fields.py")
+    command = [sys.executable, PROGRAMS / "three_gathers.py", cluster.folder, tmp_path, how]
     client = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert client.returncode == 0, client.stderr
     for name in "abc":
@@ -48,13 +30,7 @@ def test_gathers_to_netcdf_can_run_together(start_cluster, tmp_path, how):
 @pytest.mark.parametrize("second", ["other.zarr", "a.zarr"])
 def test_a_gather_in_a_store_never_gives_another_steps_values(start_cluster, tmp_path, second):
     pytest.importorskip("zarr")
-    declarations = """
-        water = mesh("water", (0, 0, 8, 8), (8, 8), {"age": ""})
-
-        def advance(step, effects):
-            water["age"][...] = step
-    """
-    with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
+    with start_file(start_cluster, "ageing.py").connect(timeout=60) as run:
         water = run["water"]
         before = water.gather("age", out=tmp_path / "a.zarr")
         next(it for it in water.subscribe("max", "age") if it.step > before.step)
@@ -66,7 +42,7 @@ def test_a_gather_in_a_store_never_gives_another_steps_values(start_cluster, tmp
 @pytest.mark.parametrize("viewed", [False, True])
 def test_a_replaced_geotiff_shows_only_the_new_step(start_cluster, tmp_path, viewed):
     rasterio, path = pytest.importorskip("rasterio"), tmp_path / "a.tif"
-    with start_solver(start_cluster, tmp_path, WATER).connect(timeout=60) as run:
+    with start_file(start_cluster, "random_fields.py").connect(timeout=60) as run:
         run["water"].gather("a", out=path)
         if viewed:  # what a GIS leaves beside a raster: pyramids in a.tif.ovr, and statistics in a.tif.aux.xml
             with rasterio.Env(TIFF_USE_OVR=True), rasterio.open(path, "r+") as file:
@@ -84,7 +60,7 @@ def test_a_replaced_geotiff_shows_only_the_new_step(start_cluster, tmp_path, vie
 @pytest.mark.parametrize("name", ["a.nc", "a.npz"])
 def test_a_reply_that_cannot_be_saved_leaves_the_earlier_file(start_cluster, tmp_path, name):
     pytest.importorskip("netCDF4")
-    cluster, path = start_solver(start_cluster, tmp_path, WATER), tmp_path / name
+    cluster, path = start_file(start_cluster, "random_fields.py"), tmp_path / name
     words = "query", "water", "window", "a", "--out", path
     assert shell(cluster, *words).returncode == 0
     earlier = path.read_bytes()

@@ -17,22 +17,8 @@ import pytest
 import livesteer
 from livesteer.frames.folder import NodeFolder
 from livesteer.launch.claims import Claims
+from tests.support import SOLVERS
 from tests.support.deployment import SOLVER, deployment, until
-
-ONE_STEP = """
-import os, time
-import livesteer
-
-steering = livesteer.attach()
-steering.parameters("gate", opening=livesteer.Param(0.0))
-while not os.path.exists("go"):
-    time.sleep(0.01)
-steering.agree(1.0)
-steering.apply(1, 1.0)
-steering.publish(1, 1.0)
-open("stepped", "w").close()
-time.sleep(600)
-"""
 
 
 def test_objects_are_listed_though_shared_memory_was_emptied_just_before_the_first_step(tmp_path):
@@ -40,7 +26,7 @@ def test_objects_are_listed_though_shared_memory_was_emptied_just_before_the_fir
     with deployment(tmp_path) as site:
         site.init()
         *_, agent = site.roles()
-        site.start("solver", sys.executable, "-c", ONE_STEP, env={"LIVESTEER_DIR": str(site.folder)})
+        site.start("solver", sys.executable, SOLVERS / "one_step.py", env={"LIVESTEER_DIR": str(site.folder)})
         until(lambda: "/board-" in Path(f"/proc/{agent.pid}/maps").read_text(), "the agent to find the rank")
         agent.send_signal(signal.SIGSTOP)
         for folder in site.shm.iterdir():

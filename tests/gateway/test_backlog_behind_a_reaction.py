@@ -3,20 +3,11 @@
 import asyncio
 
 from livesteer import aio
-from tests.support.still_solver import start_solver
-
-MODEL = """
-steering.parameters("grid", effects=("regrid",), levels=Param(1))
-steering.react("regrid", lambda: None)
-
-
-def advance(step, effects):
-    time.sleep(0.08)
-"""
+from tests.support.still_solver import start_file
 
 
 def test_a_burst_leaves_no_backlog_of_hundreds_of_steps(start_cluster, tmp_path):
-    cluster = start_solver(start_cluster, tmp_path, MODEL, budget=1)
+    cluster = start_file(start_cluster, "reacting.py", budget=1)
 
     async def count_acks():
         async with aio.connect(cluster.folder, timeout=5) as run:

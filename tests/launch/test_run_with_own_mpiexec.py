@@ -11,19 +11,9 @@ from contextlib import suppress
 
 import pytest
 
+from tests.support import SOLVERS
 from tests.support.deployment import Deployment, deployment, until
 
-RANK = """
-import os, pathlib, signal, time
-stop = []
-signal.signal(signal.SIGTERM, lambda *_: stop.append(True))
-signal.signal(signal.SIGUSR2, lambda *_: pathlib.Path(f"warned-{os.getpid()}").touch())
-pathlib.Path(f"ready-{os.getpid()}").touch()
-while not stop:
-    time.sleep(0.01)
-time.sleep(6)
-pathlib.Path(f"saved-{os.getpid()}").touch()
-"""
 OPEN_MPI = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1"}
 OPEN_MPI["PRTE_MCA_hwloc_default_binding_policy"] = "none"
 
@@ -31,7 +21,6 @@ OPEN_MPI["PRTE_MCA_hwloc_default_binding_policy"] = "none"
 @pytest.fixture
 def site(tmp_path) -> Iterator[Deployment]:
     with deployment(tmp_path) as site:
-        (site.home / "rank.py").write_text(RANK)
         yield site
 
 
@@ -40,7 +29,9 @@ def count(site: Deployment, what: str) -> int:
 
 
 def start(site: Deployment, *words: object):
-    job = site.start("run", "livesteer", "run", "--dir", site.folder, *words, sys.executable, "rank.py", env=OPEN_MPI)
+    job = site.start(
+        "run", "livesteer", "run", "--dir", site.folder, *words, sys.executable, SOLVERS / "slow_saver.py", env=OPEN_MPI
+    )
     until(lambda: count(site, "ready") == 2, "the ranks")
     return job
 

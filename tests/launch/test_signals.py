@@ -16,22 +16,10 @@ import pytest
 from livesteer.launch import LocalCluster, family
 from tests.launch.programs.saver import LINES
 from tests.launch.support import SAVED, SAVER, STRAY_S, Job, job_in, signal_all
+from tests.support import SOLVERS
 from tests.support.deployment import until
 
 WAITS = "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:]))"
-STOPS_WITH_ANY = """
-import pathlib, signal, sys, time
-from mpi4py import MPI
-home, told = pathlib.Path(sys.argv[1]), []
-signal.signal(signal.SIGTERM, lambda *_: told.append(1))
-(home / f"ready{MPI.COMM_WORLD.rank}").touch()
-while not MPI.COMM_WORLD.allreduce(len(told)):
-    time.sleep(0.01)
-time.sleep(1.0)
-signal.signal(signal.SIGTERM, signal.SIG_DFL)
-while not (home / "release").exists():
-    time.sleep(0.01)
-"""
 
 # Each row is the words before the solver, the solver's own, and the number of ranks.
 STARTS = {
@@ -194,7 +182,7 @@ def test_a_killed_launchers_solver_is_told_once(job):
 def test_no_rank_is_told_so_late_that_it_is_already_exiting(tmp_path, monkeypatch):
     """Python drops its handlers before mpi4py finalizes, and mpiexec kills a job whose rank dies in between."""
     with LocalCluster(tmp_path / "run", nodes=1, ranks=2, saltmarsh=None) as cluster:
-        cluster.start_command([sys.executable, "-c", STOPS_WITH_ANY, tmp_path], ranks=2)
+        cluster.start_command([sys.executable, SOLVERS / "stops_with_any.py", tmp_path], ranks=2)
         until(lambda: len(list(tmp_path.glob("ready*"))) == 2, "the ranks")
         ancestors = family.ancestors
         monkeypatch.setattr(family, "ancestors", lambda rank: time.sleep(1.5) or ancestors(rank))

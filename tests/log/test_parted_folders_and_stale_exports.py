@@ -10,6 +10,7 @@ import pytest
 
 import livesteer
 from livesteer.log import read_script
+from tests.support import SOLVERS
 from tests.support.deployment import SOLVER, deployment, free_ports, until
 
 
@@ -53,20 +54,10 @@ def test_the_log_that_run_names_after_a_demo_on_etcd_is_up_to_date(site):
     where = "--dir", site.folder, "--shm-dir", site.shm
     small = "--gateways", 3, "--ranks", 1, "--nodes", 1, "--duration", 0.1
     site.must("livesteer", "demo", *where, *small, "--", "--steps", 1)
-    script = site.home / "later.py"
-    script.write_text(LATER)
+    script = SOLVERS / "brief.py"
     said = site.must("livesteer", "run", *where, "--resume", "--", SOLVER[0], script)
     log = Path(re.findall(r"The command log is (.*)", said)[0])
     assert read_script(log).attempt == 2
-
-
-LATER = """
-import livesteer
-steering = livesteer.attach()
-steering.apply(1)
-steering.publish(1, 1.0)
-steering.close()
-"""
 
 
 def test_a_gateway_refuses_a_parted_copy_until_the_operator_gives_its_commands_up(site):

@@ -18,33 +18,10 @@ from livesteer.model.cluster import FILE_NAME, Cluster
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import Unavailable, UsageError
 from tests.log.helpers import all_entries, command, fill
+from tests.support import PROGRAMS
 
 CLUSTER = Cluster("run", "secret", [], [], [])
 STORED = Path(__file__).parent / "format1.sqlite"
-
-WRITER = """
-import asyncio, itertools, resource, signal, sys
-from livesteer.log import Submission, open_log
-from livesteer.model.cluster import Cluster
-from livesteer.model.errors import Unavailable
-
-async def main():
-    log = await open_log(Cluster("run", "", [], [], []), sys.argv[1])
-    _, unlimited = resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (200_000, unlimited))  # writes fail from here on, as on a full disk
-    failures = 0
-    for seq in itertools.count(1):
-        while True:
-            try:
-                print(await log.submit(Submission("a", 0, seq, b"%d" % seq, b"%d" % seq + bytes(5000))), flush=True)
-                break
-            except Unavailable:
-                print("full", flush=True)
-                failures += 1
-                if failures == 5:
-                    resource.setrlimit(resource.RLIMIT_FSIZE, (unlimited, unlimited))
-asyncio.run(main())
-"""
 
 
 @pytest.fixture
@@ -66,7 +43,9 @@ async def test_files_are_private_and_can_be_replayed_while_in_use(log, tmp_path)
 
 
 async def test_a_full_disk_and_a_kill_lose_no_ack(tmp_path):
-    with subprocess.Popen([sys.executable, "-c", WRITER, tmp_path], stdout=subprocess.PIPE, text=True) as writer:
+    with subprocess.Popen(
+        [sys.executable, PROGRAMS / "filling_log.py", tmp_path], stdout=subprocess.PIPE, text=True
+    ) as writer:
         lines = [writer.stdout.readline().strip() for _ in range(150)]
         writer.kill()
     assert lines.count("full") == 5

@@ -11,6 +11,7 @@ from typing import TypeVar
 T = TypeVar("T")
 ROOT = Path(__file__).parents[2]
 SOLVERS = ROOT / "tests" / "solvers"
+PROGRAMS = ROOT / "tests" / "programs"
 
 
 def new_key() -> dict[str, str]:

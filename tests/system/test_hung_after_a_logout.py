@@ -6,28 +6,12 @@ import sys
 import pytest
 
 import livesteer
-from tests.support import wait_until
-
-SOLVER = """
-import os, time, numpy as np, livesteer
-from mpi4py import MPI
-comm, step = MPI.COMM_WORLD, 0
-steering = livesteer.attach(comm)
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(64 * comm.size, 64), fields={"step": ""})
-water.set_layout(0, (64 * comm.rank, 0), (64 * comm.rank + 64, 64))
-while steering.agree(1.0):
-    time.sleep(0.02)
-    water["step"] = lambda array=np.full((64, 64), float(step := step + 1)): array
-    steering.apply(step)
-    steering.publish(step, step)
-    while os.path.exists(os.environ["LIVESTEER_DIR"] + "/hang"):
-        time.sleep(0.02)
-"""
+from tests.support import SOLVERS, wait_until
 
 
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_the_last_step_can_be_read_and_the_run_goes_on(start_cluster, nodes):
-    cluster = start_cluster(nodes=nodes, ranks=2, mpi=True, command=[sys.executable, "-c", SOLVER])
+    cluster = start_cluster(nodes=nodes, ranks=2, mpi=True, command=[sys.executable, SOLVERS / "hanging_ranks.py"])
     with cluster.connect(timeout=60) as run:
         water = run["water"]
 

@@ -11,35 +11,16 @@ import numpy as np
 import pytest
 
 import livesteer
+from tests.support import SOLVERS
 from tests.support.deployment import ROOT, deployment, until
 
 xarray = pytest.importorskip("xarray")
-
-SOLVER = """
-import time
-from typing import Annotated
-import numpy as np
-import livesteer
-steering = livesteer.attach()
-soil = steering.mesh("soil", domain=(0, 0, 0, 4, 4, 4), cells=(4, 4, 4), unit="m", fields={"heat": "K"})
-soil.set_layout(level=0, lo=(0, 0, 0), hi=(4, 4, 4))
-heat = np.zeros((4, 4, 4))
-soil["heat"] = lambda: heat
-@soil.command
-def flow(target, velocity: Annotated[livesteer.Point, livesteer.Param(unit="m/s")]):
-    pass
-for step in range(1, 10**6):
-    time.sleep(0.01)
-    steering.apply(step)
-    steering.publish(step, float(step))
-"""
 
 
 @pytest.fixture(scope="module")
 def soil(tmp_path_factory) -> Iterator[Any]:
     with deployment(tmp_path_factory.mktemp("arguments")) as site:
-        (site.home / "solver.py").write_text(SOLVER)
-        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "solver.py")
+        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, SOLVERS / "soil.py")
         until(lambda: "is ready" in site.output("run"), "the run")
         with site.connect() as run:
             yield run["soil"]

@@ -13,38 +13,17 @@ from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 from tests.rank.objects.test_values import steered  # noqa: F401
+from tests.support import SOLVERS
 from tests.support.deployment import deployment, earlier_release, until
-
-PARTICLES = """
-import json, pathlib, sys, time
-import numpy as np
-import livesteer
-
-last, replay = int(sys.argv[1]), sys.argv[2:]
-steering = livesteer.attach(replay=replay[0] if replay else None)
-dust = steering.points("dust", domain=(0, 0, 1, 1), fields={"charge": "C"})
-dust.set_rows(ids=[1, 2, 1], positions=[(0.05, 0.5), (0.9, 0.5), (1.05, 0.5)], ghost=np.array([False, False, True]))
-charge = np.zeros(3)
-dust["charge"] = (lambda: charge) if hasattr(dust, "bound") else charge  # The first release took no functions.
-step = 0
-while step < last if last else not pathlib.Path("stop").exists():
-    time.sleep(0 if last else 0.01)
-    step += 1
-    steering.apply(step)
-    steering.publish(step, step)
-steering.close()
-print(json.dumps({"step": step, "charge": charge.tolist()}))
-"""
 
 
 def test_a_log_of_format_1_replays_and_resumes_to_the_state_that_its_run_ended_in(tmp_path):
     with deployment(tmp_path) as site:
         program, folder = earlier_release(site.home), {"LIVESTEER_DIR": str(site.folder)}
         site.init(program=program)
-        (site.home / "particles.py").write_text(PARTICLES)
         roles = [site.role(kind, program=program) for kind in ("gateway", "station", "agent")]
         env = folder | {"PYTHONPATH": str(site.home / "earlier" / "src")}
-        solver = site.start("solver", sys.executable, "particles.py", 0, env=env)
+        solver = site.start("solver", sys.executable, SOLVERS / "periodic_image.py", 0, env=env)
         until(lambda: "running" in site.call(program, "status", "--dir", site.folder)[1], "its kernels", 400)
         write = ("dust", "set", "charge", 1, "region=0,0,0.5,1")
         site.must(program, "command", "--dir", site.folder, "--timeout", 100, *write)
@@ -55,10 +34,10 @@ def test_a_log_of_format_1_replays_and_resumes_to_the_state_that_its_run_ended_i
         assert ran["charge"] == [1, 0, 0]
 
         site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
-        site.start("replay", sys.executable, "particles.py", ran["step"], "commands.sqlite").wait(120)
+        site.start("replay", sys.executable, SOLVERS / "periodic_image.py", ran["step"], "commands.sqlite").wait(120)
         assert site.summary("replay") == ran
         site.roles()
-        site.start("again", sys.executable, "particles.py", ran["step"], env=folder).wait(120)
+        site.start("again", sys.executable, SOLVERS / "periodic_image.py", ran["step"], env=folder).wait(120)
         assert site.summary("again") == ran
 
 

@@ -6,29 +6,9 @@ import sys
 
 import pytest
 
+from tests.support import SOLVERS
 from tests.support.deployment import deployment, earlier_release, until
-from tests.upgrades.test_ghost_rules import PARTICLES
 from tests.upgrades.test_upgrade_from_format_2 import release, running  # noqa: F401
-
-EFFECT = """
-import json, pathlib, sys, time
-import livesteer
-
-replay = sys.argv[1:]
-steering = livesteer.attach(replay=replay[0] if replay else None)
-mesh = steering.parameters("mesh", effects=["regrid"], tolerance=livesteer.Param(1.0))
-step = regrids = 0
-while step < int(replay[1]) if replay else not pathlib.Path("last").exists():
-    time.sleep(0 if replay else 0.01)
-    step += 1
-    regrids += "regrid" in steering.apply(step)
-    steering.publish(step, step)
-pathlib.Path("output").touch()
-while not pathlib.Path("stop").exists():
-    time.sleep(0.01)
-steering.close()
-print(json.dumps({"step": step, "regrids": regrids, "tolerance": mesh["tolerance"]}))
-"""
 
 
 def test_a_resume_keeps_the_outcome_of_a_format_1_write_that_touched_nothing(tmp_path):
@@ -36,10 +16,9 @@ def test_a_resume_keeps_the_outcome_of_a_format_1_write_that_touched_nothing(tmp
     with deployment(tmp_path) as site:
         program, folder = earlier_release(site.home), {"LIVESTEER_DIR": str(site.folder)}
         site.init(program=program)
-        (site.home / "particles.py").write_text(PARTICLES)
         roles = [site.role(kind, program=program) for kind in ("gateway", "station", "agent")]
         env = folder | {"PYTHONPATH": str(site.home / "earlier" / "src")}
-        solver = site.start("solver", sys.executable, "particles.py", 0, env=env)
+        solver = site.start("solver", sys.executable, SOLVERS / "periodic_image.py", 0, env=env)
         until(lambda: "running" in site.call(program, "status", "--dir", site.folder)[1], "its kernels", 400)
         write = ("dust", "set", "charge", 1, "region=0.3,0,0.6,1")
         site.must(program, "command", "--dir", site.folder, "--timeout", 100, *write)
@@ -49,7 +28,7 @@ def test_a_resume_keeps_the_outcome_of_a_format_1_write_that_touched_nothing(tmp
 
         site.must("livesteer", "token", "adopt", "--dir", site.folder)
         site.roles()
-        site.start("again", sys.executable, "particles.py", site.summary()["step"], env=folder).wait(120)
+        site.start("again", sys.executable, SOLVERS / "periodic_image.py", site.summary()["step"], env=folder).wait(120)
         assert site.summary("again") == site.summary()
         history = site.must("livesteer", "history", "--dir", site.folder, "--timeout", 60)
         assert "applied" in history, history
@@ -65,8 +44,7 @@ UNMARKED = pytest.mark.xfail(
 def test_a_replay_gives_no_step_the_effects_of_closing(tmp_path, release, ran_under):  # noqa: F811
     env = release if ran_under == "that" else {}
     with deployment(tmp_path) as site:
-        (site.home / "model.py").write_text(EFFECT)
-        job = site.start("solver", *running(site, "--", sys.executable, "model.py"), env=env)
+        job = site.start("solver", *running(site, "--", sys.executable, SOLVERS / "counted_regrids.py"), env=env)
         where = ("--dir", site.folder, "--timeout", 60)
         until(lambda: "running" in site.call("livesteer", "status", *where, env=env)[1], "the run to start")
         (site.home / "last").touch()
@@ -77,5 +55,5 @@ def test_a_replay_gives_no_step_the_effects_of_closing(tmp_path, release, ran_un
 
         ran = site.summary()
         site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
-        site.start("replay", sys.executable, "model.py", "commands.sqlite", ran["step"]).wait(120)
+        site.start("replay", sys.executable, SOLVERS / "counted_regrids.py", "commands.sqlite", ran["step"]).wait(120)
         assert site.summary("replay") == ran

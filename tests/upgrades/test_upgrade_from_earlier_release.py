@@ -16,7 +16,7 @@ from typing import Any
 import pytest
 
 import livesteer
-from tests.support import wait_until
+from tests.support import SOLVERS, wait_until
 from tests.support.deployment import Deployment, deployment, earlier_release, until
 
 
@@ -113,37 +113,14 @@ def test_a_new_token_works_once_it_is_copied_to_a_gateway_with_its_own_folder(si
     assert not can_connect(site.home / "ada.json")
 
 
-PARTICLES = """
-import json, pathlib, sys, time
-import numpy as np
-import livesteer
-
-image_x, replay = float(sys.argv[1]), sys.argv[2:]
-steering = livesteer.attach(replay=replay[0] if replay else None)
-dust = steering.points("dust", domain=(0, 0, 1, 1), fields={"charge": "C"})
-dust.set_rows(ids=[1, 2, 1], positions=[(0.05, 0.5), (0.9, 0.5), (image_x, 0.5)], ghost=np.array([False, False, True]))
-charge = np.zeros(3)
-dust["charge"] = (lambda: charge) if hasattr(dust, "bound") else charge  # The first release took no functions.
-step, pushed = 0, 0.0
-while step < int(replay[1]) if replay else not pathlib.Path("stop").exists():
-    time.sleep(0 if replay else 0.01)
-    step, pushed = step + 1, pushed + charge[2]  # point 2 feels the image of point 1
-    steering.apply(step)
-    steering.publish(step, step)
-steering.close()
-print(json.dumps({"step": step, "pushed": pushed}))
-"""
-
-
 @pytest.mark.parametrize("image_x", [1.05, 0.05])
 def test_an_earlier_log_replays_to_the_state_that_its_run_ended_in(site, image_x):
     """The ghost is a periodic image, or in the other case a plain copy."""
     program = earlier_release(site.home)
     site.init(program=program)
-    (site.home / "particles.py").write_text(PARTICLES)
     roles = [site.role(kind, program=program) for kind in ("gateway", "station", "agent")]
     env = {"PYTHONPATH": str(site.home / "earlier" / "src"), "LIVESTEER_DIR": str(site.folder)}
-    solver = site.start("solver", sys.executable, "particles.py", image_x, env=env)
+    solver = site.start("solver", sys.executable, SOLVERS / "pushed_by_a_ghost.py", image_x, env=env)
     until(lambda: "running" in site.call(program, "status", "--dir", site.folder)[1], "its kernels to compile", 400)
     write = ("dust", "set", "charge", 1, "region=0,0,0.5,1")
     site.must(program, "command", "--dir", site.folder, "--timeout", 100, *write)
@@ -154,5 +131,7 @@ def test_an_earlier_log_replays_to_the_state_that_its_run_ended_in(site, image_x
 
     ran = site.summary()
     site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
-    replay = site.start("replay", sys.executable, "particles.py", image_x, "commands.sqlite", ran["step"])
+    replay = site.start(
+        "replay", sys.executable, SOLVERS / "pushed_by_a_ghost.py", image_x, "commands.sqlite", ran["step"]
+    )
     assert replay.wait(120) or site.summary("replay") == ran

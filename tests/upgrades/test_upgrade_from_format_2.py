@@ -12,31 +12,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from tests.support import SOLVERS
 from tests.support.deployment import ROOT, SOLVER, Deployment, deployment, free_ports, until
-
-MODEL = """
-import json, pathlib, sys, time
-import numpy as np
-import livesteer
-
-replay = sys.argv[1:]
-steering = livesteer.attach(replay=replay[0] if replay else None)
-total = np.zeros(1)
-
-@steering.parameters("rain").command
-def fall(target, millimetres: np.ndarray):
-    millimetres /= 1000
-    total[0] += millimetres.sum()
-
-step = 0
-while step < int(replay[1]) if replay else not pathlib.Path("stop").exists():
-    time.sleep(0 if replay else 0.01)
-    step += 1
-    steering.apply(step)
-    steering.publish(step, step)
-steering.close()
-print(json.dumps({"step": step, "total": total[0]}))
-"""
 
 
 @pytest.fixture(scope="module")
@@ -59,9 +36,8 @@ def running(site: Deployment, *words: object) -> tuple[object, ...]:
 def test_a_command_with_an_array_replays_as_it_ran(tmp_path: Path, release, size):
     """That release gave a handler a large array read-only, so the command failed and the run went on without it."""
     with deployment(tmp_path) as site:
-        (site.home / "model.py").write_text(MODEL)
         np.save(site.home / "rain.npy", np.ones(size))
-        job = site.start("solver", *running(site, "--", sys.executable, "model.py"), env=release)
+        job = site.start("solver", *running(site, "--", sys.executable, SOLVERS / "rain_gauge.py"), env=release)
         where = ("--dir", site.folder, "--timeout", 60)
         until(lambda: "running" in site.call("livesteer", "status", *where, env=release)[1], "the run to start")
         _, said = site.call("livesteer", "command", *where, "rain", "fall", "@rain.npy", env=release)
@@ -72,7 +48,7 @@ def test_a_command_with_an_array_replays_as_it_ran(tmp_path: Path, release, size
 
         ran = site.summary()
         site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
-        replay = site.start("replay", sys.executable, "model.py", "commands.sqlite", ran["step"])
+        replay = site.start("replay", sys.executable, SOLVERS / "rain_gauge.py", "commands.sqlite", ran["step"])
         assert replay.wait(120) or site.summary("replay") == ran
 
 

@@ -7,7 +7,7 @@ import contextlib
 import pytest
 
 from livesteer import BadRequest
-from tests.support.still_solver import start_solver
+from tests.support.still_solver import start_file, start_solver
 
 
 def polygon(x0, y0, x1, y1, crs=None):
@@ -24,24 +24,7 @@ def polygon(x0, y0, x1, y1, crs=None):
     ],
 )
 def test_a_solver_is_never_given_degrees_as_its_own_coordinates(start_cluster, tmp_path, send):
-    declarations = """
-        water = mesh("water", (600e3, 300e3, 610e3, 310e3), (10, 10), {"zone": ""}, crs="EPSG:27700")
-        job = steering.parameters("job", zone=Param([0, 0, 1, 1], type="region"))
-
-        def note(target, region: livesteer.Region):
-            job["zone"] = region
-
-        water.command(note)
-        job.command(note)
-
-        def advance(step, effects):
-            if not job["zone"].crs:  # a region that still named its system would do too
-                centres = (np.arange(10) + 0.5) * 1000
-                water["zone"][0] = job["zone"].contains(600e3 + centres, 300e3 + centres[:, None])
-            else:
-                water["zone"][0] = 1
-    """
-    with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
+    with start_file(start_cluster, "zoned.py").connect(timeout=60) as run:
         try:
             outcome = send(run, polygon(0.5, 52.3, 1.5, 52.9, "EPSG:4326")).wait()  # which holds the whole mesh
         except BadRequest:

@@ -7,40 +7,13 @@ import time
 
 import pytest
 
+from tests.support import SOLVERS
 from tests.support.deployment import until
-
-SOLVER = """
-import sys
-import time
-
-import numpy as np
-
-import livesteer
-
-steering = livesteer.attach()
-parts = [steering.mesh(name, domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": "m"}) for name in ("sea", "river")]
-levels = [np.zeros((4, 4)), np.zeros((4, 4))]
-for part, level in zip(parts, levels):
-    part.set_layout([0], [(0, 0)], [(4, 4)])
-    part["level"] = lambda level=level: level
-
-for step in range(1, 10**6):
-    for at, part in enumerate(parts):
-        time.sleep(0.005)
-        levels[at] = levels[at] + 1
-        steering.agree(1.0)
-        if (at == 0 and sys.argv[1] == "once") or sys.argv[1] == "each":
-            looking = steering.looking
-        if looking:
-            part["level"] = lambda array=levels[at]: array
-    steering.apply(step, float(step))
-    steering.publish(step, float(step))
-"""
 
 
 @pytest.mark.parametrize("asks", ["each", "once"])
 def test_confirmed_writes_reach_the_part_that_was_computed_first(start_cluster, tmp_path, asks):
-    (program := tmp_path / "solver.py").write_text(SOLVER)
+    program = SOLVERS / "two_agrees.py"
     cluster = start_cluster(command=[sys.executable, str(program), asks], nodes=1)
     with cluster.connect(timeout=60) as run:
         until(lambda: run.status().step > 20, "twenty steps")

@@ -13,7 +13,7 @@ import pytest
 
 from livesteer import BadRequest
 from tests.support import new_key
-from tests.support.still_solver import shell, start_solver
+from tests.support.still_solver import shell, start_file, start_solver
 
 JOB = """
 job = steering.parameters("job", label=Param("base"), seed=Param(1), dt=Param(1.0, "s"), **{"wind.drag": Param(1.0)})
@@ -98,16 +98,7 @@ _SET = {"object": "nest", "command": "set", "args": {"field": "level", "value": 
     ],
 )
 def test_an_http_command_for_one_incarnation_never_reaches_the_next(start_cluster, tmp_path, route, body):
-    declarations = """
-        mesh("nest", (0, 0, 8, 8), (8, 8), {"level": "m"})
-        steering.parameters("job").command(lambda target: None, name="move", effects=("move",))
-
-        def advance(step, effects):
-            if "move" in effects:
-                steering.delete("nest")
-                mesh("nest", (8, 0, 16, 8), (8, 8), {"level": "m"})
-    """
-    cluster = start_solver(start_cluster, tmp_path, declarations)
+    cluster = start_file(start_cluster, "moving_nest.py")
     with cluster.connect(timeout=60) as run:
         first = run["nest"].spec.incarnation
         run["job"].move().wait()

@@ -4,43 +4,8 @@ from __future__ import annotations
 
 import pytest
 
-from tests.embed.support import config, run
+from tests.embed.support import HERE, config, run
 
-SOLVER = """
-#include <livesteer.h>
-#include <sys/mman.h>
-#include <unistd.h>
-
-enum { CELLS = 64 * 64, BYTES = CELLS * sizeof(double) };
-static double *depth;
-
-static int64_t bind_depth(void *data) { return livesteer_bind("pond", "depth", LIVESTEER_FLOAT64, depth, CELLS); }
-
-static int64_t drain(void *data) {
-    if (depth && !livesteer_delete("pond") && !mprotect(depth, BYTES, PROT_NONE)) depth = NULL; /* as good as freed */
-    return 1;
-}
-
-static int64_t drain_and_fail(void *data) { return drain(data), livesteer_fail("the sluice is stuck"); }
-
-static int64_t only_fail(void *data) { return livesteer_fail("the sluice is stuck"); }
-
-int main(void) {
-    double domain[] = {0, 0, 1, 1};
-    int cells[] = {64, 64}, lo[] = {0, 0}, level = 0;
-    depth = mmap(NULL, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (livesteer_attach(NULL, NULL, 0, NULL) || livesteer_parameters("job", "turns = 0.0", 0, NULL, NULL) ||
-        livesteer_parameters("sluice", "opening = 0.0", 0, NULL, "effects = ['drain']") ||
-        livesteer_mesh("pond", 2, domain, cells, 1, NULL, 0, "depth = 'm'", NULL) ||
-        livesteer_set_layout("pond", 1, 2, &level, lo, cells) ||
-        livesteer_binder("pond", bind_depth, NULL) ||
-        livesteer_command("job", "drain_and_fail", NULL, NULL, drain_and_fail, NULL, NULL) ||
-        livesteer_command("job", "only_fail", NULL, NULL, only_fail, NULL, NULL) ||
-        livesteer_react("drain", 9, drain, NULL))
-        return 1;
-    for (int step = 1; !livesteer_apply(step, step) && !livesteer_publish(step, step); step++) usleep(10000);
-}
-"""
 RESTS = {
     "handler": [("job", "drain_and_fail", {})],
     "reaction": [("sluice", "set", {"opening": 1}), ("job", "only_fail", {})],
@@ -50,8 +15,7 @@ RESTS = {
 
 @pytest.mark.parametrize("deleter", RESTS)
 def test_the_solver_goes_on(start_cluster, tmp_path, deleter):
-    (tmp_path / "solver.c").write_text(SOLVER)
-    run("cc", *config("--cflags"), "solver.c", *config("--libs"), "-o", "solver", cwd=tmp_path)
+    run("cc", *config("--cflags"), HERE / "draining.c", *config("--libs"), "-o", "solver", cwd=tmp_path)
     cluster = start_cluster(nodes=1, budget=0.5, command=[str(tmp_path / "solver")])
     with cluster.connect(timeout=60) as client:
         ended = client.command_all([("pond", "add", {"field": "depth", "value": 1}), *RESTS[deleter]]).wait()

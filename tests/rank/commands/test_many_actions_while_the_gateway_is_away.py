@@ -7,44 +7,15 @@ import sys
 from contextlib import suppress
 
 import livesteer
-from tests.support import wait_until
+from tests.support import SOLVERS, wait_until
 from tests.support.deployment import deployment, until
-
-SOLVER = """
-import time
-from pathlib import Path
-
-import livesteer
-
-steering = livesteer.attach()
-tally = steering.parameters("tally", level=livesteer.Param(0.0))
-
-
-@tally.command
-def note(target):
-    pass
-
-
-step = 0
-while True:
-    time.sleep(0.4)  # long steps let many commands wait
-    while Path("pause").exists():
-        Path("paused").touch()
-        time.sleep(0.01)
-    step += 10**6 if Path("leap").exists() else 1
-    steering.agree(1.0)
-    steering.apply(step, float(step))
-    steering.publish(step, float(step))
-    if step > 2 * 10**7:
-        Path("past").touch()
-"""
 
 
 def test_a_long_step_takes_hundreds_of_schedules_after_as_many_other_commands(tmp_path):
     with deployment(tmp_path) as site:
         site.init("--budget", "1")
         site.roles()
-        site.start("solver", sys.executable, "-c", SOLVER, env={"LIVESTEER_DIR": str(site.folder)})
+        site.start("solver", sys.executable, SOLVERS / "leaping.py", env={"LIVESTEER_DIR": str(site.folder)})
         with site.connect(timeout=60) as run:
             for _ in range(10):  # so that both kinds have a price
                 run["tally"].set(level=1.0)
@@ -62,7 +33,7 @@ def test_the_history_shows_that_each_has_run(tmp_path):
     with deployment(tmp_path) as site:
         site.init("--budget", "1")
         gateway, *_ = site.roles()
-        site.start("solver", sys.executable, "-c", SOLVER, env={"LIVESTEER_DIR": str(site.folder)})
+        site.start("solver", sys.executable, SOLVERS / "leaping.py", env={"LIVESTEER_DIR": str(site.folder)})
         with site.connect(timeout=120) as run:
             [run.schedule("tally", "note", {}, at_step=10**6) for _ in range(1000)][-1].wait()
             (tmp_path / "pause").touch()

@@ -3,7 +3,6 @@
 import platform
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -14,6 +13,7 @@ from livesteer.model.entries import Command, Script
 from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from tests.rank.log.test_ledger import chained
+from tests.support import ROOT
 
 
 def scene(folder, *writes, elsewhere=()):
@@ -65,18 +65,6 @@ def test_a_write_that_misses_this_rank_does_not_fail_with_the_others(tmp_path):
     assert [rings.read(0, index).fate for index in range(1, 5)] == ["missed", "failed"] * 2
 
 
-_TRAPPING = """
-import ctypes, pathlib, sys, numpy as np
-from tests.rank.commands.test_writes import advance, scene
-steering, meshes = scene(pathlib.Path(sys.argv[1]), ("water", "add", "a", 1e308), ("water", "add", "a", 1e308))
-cells, libm = meshes["water"]["a"], ctypes.CDLL("libm.so.6")
-cells[0, 0, 0] = np.nan
-libm.feenableexcept(traps := 1 | 4 | 8)  # invalid, division by zero and overflow
-advance(steering)
-assert libm.fedisableexcept(traps) == traps and np.isnan(cells).sum() == 1 and cells[0, 1, 1] == np.finfo(float).max
-"""
-
-
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="other processors need not trap")
 def test_a_write_does_not_end_a_solver_that_traps_floating_point_errors(tmp_path):
-    subprocess.run([sys.executable, "-c", _TRAPPING, tmp_path], check=True, cwd=Path(__file__).parents[3], timeout=60)
+    subprocess.run([sys.executable, "-m", "tests.programs.trapping", tmp_path], check=True, cwd=ROOT, timeout=60)

@@ -10,42 +10,8 @@ from contextlib import suppress
 import pytest
 
 import livesteer
+from tests.support import SOLVERS
 from tests.support.deployment import deployment, until
-
-_PROGRAM = """
-import itertools, json, os, pathlib, time
-
-import numpy as np
-from mpi4py import MPI
-
-import livesteer
-
-comm, saved = MPI.COMM_WORLD, pathlib.Path("checkpoint")
-steering = livesteer.attach(comm, resume=saved.read_bytes() if saved.exists() else None)
-water = steering.mesh("water", domain=(0, 0, 4, 1), cells=(256, 64), fields={"level": "m"})
-water.set_layout(level=0, lo=(64 * comm.rank, 0), hi=(64 * comm.rank + 64, 64))
-water["level"] = lambda array=np.zeros((64, 64)): array
-
-
-@water.command
-def dredge(target):
-    time.sleep(0.01)
-
-
-for step in itertools.count(max(steering.step or 0, 0) + 1):
-    began = time.monotonic()
-    time.sleep(0.025)
-    steering.agree(1.0)
-    voted = time.monotonic()
-    steering.apply(step, float(step))
-    steering.publish(step, float(step))
-    if comm.rank == 0:
-        print(json.dumps([began, voted - began, time.monotonic() - voted]), flush=True)
-        if os.path.exists("crash"):
-            saved.write_bytes(steering.checkpoint())
-            os.remove("crash")
-            os._exit(1)
-"""
 
 
 @pytest.mark.parametrize("sent", ["while dead", "after the resume"])
@@ -60,7 +26,7 @@ def test_they_keep_within_the_budget(tmp_path, sent):
                 acked += bool(run["water"].dredge())
         return acked
 
-    (program := tmp_path / "solver.py").write_text(_PROGRAM)
+    program = SOLVERS / "timed_crash.py"
     with deployment(tmp_path) as site:
         site.init()
         site.roles()

@@ -9,74 +9,14 @@ import sys
 import pytest
 
 from livesteer.launch import LocalCluster
+from tests.support import SOLVERS
 from tests.support.deployment import until
-
-FILE_FOR_EACH_RANK = """
-import os, sys, time
-from pathlib import Path
-from mpi4py import MPI
-import livesteer
-
-home, job, after_closing, rank = Path(sys.argv[1]), sys.argv[2], sys.argv[3] == "True", MPI.COMM_WORLD.rank
-file = home / f"checkpoint{rank}"
-steering = livesteer.attach(MPI.COMM_WORLD, resume=file.read_bytes() if job == "new" else None)
-steering.parameters("tally", level=livesteer.Param(0.0))
-
-def save():
-    try:
-        file.write_bytes(steering.checkpoint())
-    except livesteer.UsageError as error:
-        print(error)
-
-for step in range(max(steering.step, 0) + 1, 100 if job == "new" else 60):
-    time.sleep(0.02)
-    steering.agree(1.0)
-    steering.apply(step, float(step))
-    steering.publish(step, float(step))
-    if step == 10:
-        save()
-    if step == 40 and job == "old":
-        (home / f"pid{rank}").write_text(str(os.getpid()))
-        while not (home / "go").exists():
-            time.sleep(0.01)
-if after_closing:
-    steering.close()
-save()
-steering.close()
-"""
-WAITS_TO_SAVE = """
-import os, sys, time
-from pathlib import Path
-from mpi4py import MPI
-import livesteer
-
-home, job, rank = Path(sys.argv[1]), sys.argv[2], MPI.COMM_WORLD.rank
-file = home / f"checkpoint{rank}"
-steering = livesteer.attach(MPI.COMM_WORLD, resume=file.read_bytes() if job == "new" else None)
-for step in range(max(steering.step, 0) + 1, 30 if job == "new" else 20):
-    time.sleep(0.02)
-    steering.apply(step, float(step))
-    steering.publish(step, float(step))
-    if step == 10:
-        file.write_bytes(steering.checkpoint())
-if sys.argv[3] == "closed":
-    steering.close()
-if job == "old":
-    (home / f"pid{rank}").write_text(str(os.getpid()))
-    while not (home / "go").exists():
-        time.sleep(0.01)
-try:
-    file.write_bytes(steering.checkpoint())
-except livesteer.UsageError as error:
-    print(error)
-steering.close()
-"""
 
 
 @pytest.mark.parametrize("after_closing", [True, False])
 def test_the_live_jobs_checkpoint_is_kept_on_every_rank(tmp_path, after_closing):
     def start(job):
-        argv = [sys.executable, "-c", FILE_FOR_EACH_RANK, str(tmp_path), job, str(after_closing)]
+        argv = [sys.executable, SOLVERS / "file_for_each_rank.py", str(tmp_path), job, str(after_closing)]
         cluster.start_command(argv, name=job, ranks=2)
 
     def pid_of(rank):
@@ -109,7 +49,7 @@ def test_one_sign_of_a_later_attempt_is_enough_for_every_rank(tmp_path, wait, hi
     """The old job waits, closed or stopped. Its nodes' agents or the run's folder may not show the takeover."""
 
     def start(job):
-        argv = [sys.executable, "-c", WAITS_TO_SAVE, str(tmp_path), job, wait]
+        argv = [sys.executable, SOLVERS / "waits_to_save.py", str(tmp_path), job, wait]
         cluster.start_command(argv, name=job, ranks=2)
 
     def checkpoints():

@@ -6,34 +6,13 @@ import sys
 
 import pytest
 
+from tests.support import SOLVERS
 from tests.support.deployment import until
-
-SOLVER = """
-import sys
-import time
-from pathlib import Path
-
-import livesteer
-
-folder, saved = Path(sys.argv[1]), sys.argv[2:]
-steering = livesteer.attach(resume=(folder / saved[0]).read_bytes() if saved else None)
-steering.parameters("gate", opening=livesteer.Param(0.0))
-for step in range(max(steering.step, 0) + 1, 10**6):
-    time.sleep(0.02)
-    steering.agree(1.0)
-    steering.apply(step, float(step))
-    steering.publish(step, float(step))
-    if not saved:
-        (folder / f"saved-{step}").write_bytes(steering.checkpoint())
-        if (folder / "end").exists():
-            break
-steering.close()
-"""
 
 
 @pytest.mark.parametrize("later", [-1, 0, 1])
 def test_a_second_cancel_is_rejected(start_cluster, tmp_path, later):
-    (program := tmp_path / "solver.py").write_text(SOLVER)
+    program = SOLVERS / "saving_every_step.py"
     cluster = start_cluster(command=(command := [sys.executable, str(program), str(tmp_path)]), nodes=1, budget=0.5)
     with cluster.connect(timeout=60) as run:
         until(lambda: run.status().step > 2, "two steps")

@@ -9,40 +9,8 @@ import pytest
 
 import livesteer
 from tests.rank.log.test_closings_resumes_and_replays import Job, applied, connect, patiently
+from tests.support import SOLVERS
 from tests.support.deployment import deployment, until
-
-# With a large field the ranks answer queries themselves, and with a small one the agents do.
-SOLVER = """
-import sys, time
-from pathlib import Path
-import numpy as np
-import livesteer
-
-resumed, side = sys.argv[1] == "resume", int(sys.argv[2])
-steering = livesteer.attach(resume=Path("checkpoint").read_bytes() if resumed else None)
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(side, side), fields={"level": "m"})
-water.set_layout(0, (0, 0), (side, side))
-level = np.ones((side, side))
-water["level"] = lambda: level
-water.command(lambda target: None, name="drain", effects=("drain",))
-last = 10**6
-for step in range(max(steering.step, 0) + 1, 10**6):
-    time.sleep(0.02)
-    steering.agree(1.0)
-    if drained := "drain" in steering.apply(step, float(step)):
-        level[:16, :16], last = 0.0, step + 50
-    steering.publish(step, float(step))
-    if step == 10:
-        Path("checkpoint").write_bytes(steering.checkpoint())
-    if step == 100:
-        Path("running").touch()
-    if drained and not resumed:
-        time.sleep(600)  # a long piece of work, in which the job dies
-    if step == last:
-        break
-steering.close()
-print('{"level": %s}' % level[0, 0])
-"""
 
 
 @pytest.mark.parametrize("side", [2048, 16])
@@ -50,16 +18,15 @@ def test_a_write_after_a_confirmed_drain_is_not_drained(tmp_path, side):
     with deployment(tmp_path) as site:
         site.init("--budget", 0.05 if side > 16 else 1)
         site.roles()
-        (tmp_path / "model.py").write_text(SOLVER)
         env = {"LIVESTEER_DIR": str(site.folder)}
-        first = site.start("first", sys.executable, "model.py", "start", side, env=env)
+        first = site.start("first", sys.executable, SOLVERS / "draining.py", "start", side, env=env)
         until((tmp_path / "running").exists, "the run")
         with patiently(lambda: livesteer.connect(site.folder, timeout=60)) as run:
             applied(drain := run["water"].command("drain"))
             time.sleep(2)
             fill = run["water"].set("level", 5.0, region=(0, 0, 4 / side, 4 / side))
             site.kill(first)
-            if site.start("second", sys.executable, "model.py", "resume", side, env=env).wait(120):
+            if site.start("second", sys.executable, SOLVERS / "draining.py", "resume", side, env=env).wait(120):
                 raise RuntimeError(site.output("second"))
             assert (site.summary("second"), applied(fill).step > drain.wait().step) == ({"level": 5.0}, True)
 
