@@ -23,7 +23,7 @@ from livesteer.log.sqlite import SqliteStore
 from livesteer.log.state import State
 from livesteer.model.entries import FORMAT, Command, Outcome, Progress
 from livesteer.wire import codec
-from tests.rank.log.test_closings_resumes_and_replays import Job, connect
+from tests.rank.log.test_closings import Job, connect
 from tests.support.deployment import deployment, until
 from tests.system.test_backup import start, start_roles
 

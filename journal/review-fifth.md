@@ -10,7 +10,7 @@ Models that wrote none of the changes read those made to existing tests after c9
 | The marks of bugs 424 and 428, and of 361's `attach` case | They are no longer strict, and that case had passed under the turns | Their results depend on timing |
 | `test_endings.py` | Silence is ignored until the commands are sent. The `member` case waits for three voters, after it failed 4 runs of 8 under load | Its assertions are the same, and all 16 cases pass. In the failure that was read, the second of only two voters had been frozen, which rightly stops commands |
 | `test_edit_cost.py` | The copies are timed after the edits, so caches are warm. With a copy planted in each edit it caught a whole one 12 times of 12, and a quarter 3 times, where the old test caught all | The limit is the same. It had come within a tenth of it under load |
-| `test_two_members_without_the_third.py` | Bug 466's case now passes but keeps a mark, which would hide a relapse | It depends on a limit of 8 s. Another case covers the fix with that limit raised |
+| `tests/log/test_operating_own_etcd.py` | Bug 466's case now passes but keeps a mark, which would hide a relapse | It depends on a limit of 8 s. Another case covers the fix with that limit raised |
 
 `test_costly.py` and `test_accounts.py` are still looser than in 8e7a9b2. The first failed 4 runs of 10 with its old limit, and the second's conflicts with the fix of bug 155.
 
@@ -21,7 +21,7 @@ A rank that a timed script leaves behind had lost the case in which a scheduler 
 ## As strict, or stricter
 
 The tests of the budget, the log's members, cyclic solvers and `steering.index`, the ports that runs reserve, and the 60 s limit on a trial's timing of steps.
-The case of `test_two_members_without_the_third.py` that had failed CI is unchanged: its cause was bug 478.
+The case of `tests/log/test_operating_own_etcd.py` that had failed CI is unchanged: its cause was bug 478.
 
 Nobody else read the later changes: `test_grant.py` gained one call, and the marks of 497, 506, 511 and 514 changed.
 

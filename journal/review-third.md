@@ -7,7 +7,7 @@ A model that wrote none of the changes read every change to an existing test, ch
 
 | Test | What it had lost | Now |
 |---|---|---|
-| `test_passing_a_closing_again.py` (abefb95) | A case that had passed: a replay past the end of its log, with only closing's command at the last step | **It fails.** The fix of bug 268 applies that command a step late, so the level is 9,081 and a resume's 10,080. That is the stated cost of [the fix](closing-is-recorded.md), and is marked as bug 223 |
+| `tests/rank/log/test_last_commands.py` (abefb95) | A case that had passed: a replay past the end of its log, with only closing's command at the last step | **It fails.** The fix of bug 268 applies that command a step late, so the level is 9,081 and a resume's 10,080. That is the stated cost of [the fix](closing-is-recorded.md), and is marked as bug 223 |
 | The fault checker's stalls (93d113f) | It kept only the last time of each step. So after a resume, all the time from the checkpoint to the crash was a stall, and excused an old step or a false denial under `last_kept` | Every logged step counts. CI's trials showed no violation with that |
 | `test_only_what_closing_applied_may_move` (c23fd0c) | Its replacement is right, but nothing tested the rule any more: with the rule deleted, both files of resume tests passed | A case in `tests/log/test_resume.py`, which fails without the rule |
 | `tests/grant/test_costs.py` (365445e) | A new test overwrote the one of a slow rank among thousands | Both pass |
@@ -70,7 +70,7 @@ Another model, which wrote none of them, read these.
 | Bug 380's added assertion | Stricter. It pins the values as well as the replay's agreement. An upgraded run keeps float64 where a new one has float32, as the manual says |
 | The fixture in `test_plan.py` | As strict. Since the fix of bug 418, `init --resume` would dial those tests' made-up hosts. It never did in them before. `tests/system/test_run.py` tests the refusal with a real gateway |
 | A test deleted from `test_spending.py` (aa40f56) | It went with the code that it tested, which was undone. Bug 167 stays partly fixed |
-| `test_group_goes_on_after_a_failed_write.py` | Stricter. The old cases keep their assertion, and gain the other order and a check of the error |
+| `tests/rank/commands/test_undo.py` | Stricter. The old cases keep their assertion, and gain the other order and a check of the error |
 | `faults/stage.py`, and the other changes of d7d9063 and 4a4da04 | As strict or stricter. They are the mends above |
 
 The rest remove marks of fixed bugs or add cases. No trial's limits, timing, workload or seed changed, and nothing changed in `bench`.

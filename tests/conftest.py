@@ -16,6 +16,7 @@ from livesteer.launch import LocalCluster, claims
 from livesteer.launch.supervisor_process import tail
 from livesteer.launch.system import ONE_THREAD
 from tests import ports
+from tests.support.deployment import Deployment, deployment
 
 ROOT = Path(__file__).parent.parent
 
@@ -60,6 +61,20 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
 
 def pytest_runtest_logfinish() -> None:
     ports.reserved.close()
+
+
+@pytest.fixture
+def site(tmp_path: Path) -> Iterator[Deployment]:
+    """A place for a run that the test sets up by hand."""
+    with deployment(tmp_path) as made:
+        yield made
+
+
+@pytest.fixture
+def roles(site: Deployment) -> None:
+    """Gives the site a run with a large budget, and starts its gateway, station and agent."""
+    site.init("--budget", 0.5)
+    site.roles()
 
 
 @pytest.fixture

@@ -16,5 +16,5 @@ version that failed. On Slurm 22.05.8, a command sent just before `scancel` was 
 **The replay's half.** Steps can go unsaved in other ways, as a model showed with an etcd at its quota, and the replay still left those commands out
 in silence. It now warns, and its `close()` raises if it has reached the step that the first of them was logged after. Raising at `attach`, or at that
 step, would stop the replay of a crashed run before the crash that it is meant to show. Logs of earlier releases lack that step, and get only the
-warning. `test_a_replay_of_a_log_at_its_quota_is_right_or_refused`, in `tests/log/test_existing_etcd_operation.py`, failed before and passes now.
+warning. `test_a_replay_of_a_log_at_its_quota_is_right_or_refused`, in `tests/log/test_operating_existing_etcd.py`, failed before and passes now.
 A replay is now also refused where the run in fact never applied them, since the log can't tell; `skip` says so.

@@ -9,4 +9,4 @@ A parameters object has no system to convert to, so the label was dropped. Refus
 files that name the model's own system. The gateway now converts it to the system of the run's meshes and point sets. If
 those differ, it must be in one of them already.
 
-The tester's test in `tests/views/test_region_systems_and_cell_edges.py` failed before and passes now.
+The tester's test in `tests/views/test_positions_on_a_cluster.py` failed before and passes now.

@@ -9,5 +9,5 @@ The failure to convert was swallowed. The fix of bug 106 raised it unless the nu
 which left the second case. It is now raised there too, if the polygon would meet the domain as degrees with the datums
 taken as equal. That rough conversion only decides the refusal, and never places anything.
 
-The tester's test in `tests/views/test_region_systems_and_cell_edges.py`, and the site grid in
+The tester's test in `tests/views/test_positions_on_a_cluster.py`, and the site grid in
 `tests/views/test_reprojection.py`, failed before and pass now.

@@ -7,4 +7,4 @@ Found by a model, testing clients and files. `before.step` was 68 and its values
 Values are read by path when they are asked for. Each read now checks afterwards that the store is the one that was
 opened, and is refused otherwise. That also covers a store that was removed, which Zarr would read as zeros.
 
-The tester's test in `tests/export/test_export_files_and_threads.py` failed before and passes now.
+The tester's test in `tests/export/test_on_a_cluster.py` failed before and passes now.

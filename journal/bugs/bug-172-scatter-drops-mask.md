@@ -7,4 +7,4 @@ Found by a model, testing clients and files. The bed became 9.97e36 in the gaps.
 The mask was looked for on the object as given, and converting it to an array then dropped the mask. It is now looked
 for after converting, and within lists.
 
-The tester's test in `tests/rank/commands/test_arguments_arrive_as_meant.py` failed before and passes now.
+The tester's test in `tests/client/test_arguments.py` failed before and passes now.

@@ -8,4 +8,4 @@ only in a coordinate.
 They are now NaN, as in other types. If a float would round the values they stay whole, and a scatter refuses them by
 that coordinate.
 
-The tester's test in `tests/rank/commands/test_arguments_arrive_as_meant.py` failed before and passes now.
+The tester's test in `tests/client/test_arguments.py` failed before and passes now.

@@ -8,4 +8,4 @@ meant.
 The gateway looked at the option only for a single command. It now holds for each command within that gives none of its
 own.
 
-The tester's test in `tests/rank/commands/test_arguments_arrive_as_meant.py` failed before and passes now.
+The tester's test in `tests/client/test_arguments.py` failed before and passes now.

@@ -6,4 +6,4 @@ Found by a model, testing clients and files. A GIS showed the earlier step when 
 
 Renaming a draft over the file skipped the removal of sidecars that GDAL does itself. The fix of bug 108 removes them.
 
-The tester's test in `tests/export/test_export_files_and_threads.py` failed before and passes now.
+The tester's test in `tests/export/test_on_a_cluster.py` failed before and passes now.

@@ -5,4 +5,4 @@ State: fixed
 Found by a model, testing clients and files. It didn't use a draft. Since the fix of bug 96 it goes
 through the one writer.
 
-The tester's test in `tests/export/test_export_files_and_threads.py` failed before and passes now.
+The tester's test in `tests/export/test_on_a_cluster.py` failed before and passes now.

@@ -8,4 +8,4 @@ NumPy counts a duration among the integers, and gives one in nanoseconds as a pl
 refused as arguments, as a schedule's moment and as timeouts, since the client doesn't know the unit of the simulation's
 time.
 
-The tester's test in `tests/rank/commands/test_arguments_arrive_as_meant.py` failed before and passes now.
+The tester's test in `tests/client/test_arguments.py` failed before and passes now.

@@ -7,4 +7,4 @@ Python identifier.
 
 Any declared name now counts, and a dotted name that isn't declared is refused.
 
-The tester's test in `tests/rank/commands/test_arguments_arrive_as_meant.py` failed before and passes now.
+The tester's test in `tests/client/test_arguments.py` failed before and passes now.

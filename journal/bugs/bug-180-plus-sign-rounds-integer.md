@@ -5,4 +5,4 @@ State: fixed
 Found by a model, testing clients and files. What JSON refused was read as a float. Whole numbers are now
 read as such, in the shell and in URLs.
 
-The tester's test in `tests/rank/commands/test_arguments_arrive_as_meant.py` failed before and passes now.
+The tester's test in `tests/client/test_arguments.py` failed before and passes now.

@@ -9,6 +9,6 @@ divided by the extent, in Python and in C, which is exact for whole numbers. The
 rounding, and was changed likewise. The cost is a division for each row and column of a window, and for each sample of a
 line.
 
-The tester's test in `tests/views/test_region_systems_and_cell_edges.py` failed before and passes now.
+The tester's test in `tests/views/test_positions_on_a_cluster.py` failed before and passes now.
 
 This fix caused [bug 230](bug-230-round-position-reads-cell-below.md), whose fix replaces it and removes the division.

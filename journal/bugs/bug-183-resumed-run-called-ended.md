@@ -9,7 +9,7 @@ Found by a model, testing slow links and lost stations. A restarted gateway hear
 **Fix.** While the log's attempt is the newer, status is `waiting` for that attempt, and queries and subscriptions wait for it. Forgetting the old attempt altogether was considered,
 but what its nodes hold is the evidence by which a rolled-back log is noticed.
 
-**Test.** `test_a_resumed_run_is_never_called_ended` in `tests/station/test_slow_links_and_lost_stations.py`. Status now says `waiting` while a resumed solver starts up.
+**Test.** `test_a_resumed_run_is_never_called_ended` in `tests/station/test_links.py`. Status now says `waiting` while a resumed solver starts up.
 
 My first fix made things worse after a crash: while the next solver started up, queries failed at once as if a rank had died, which ended subscriptions.
 The subscription's test in `tests/races/test_loops.py` now has a solver that is slow to start.

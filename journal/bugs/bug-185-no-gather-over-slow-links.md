@@ -9,6 +9,6 @@ Found by a model, testing slow links. From a round trip of about 160 ms, every f
 **Fix.** When a query that needs a frame has lost three, on trips longer than that, the gateway has an agent hand the answering over to the ranks for 10 s. They then keep a frame
 until the next that is asked for or due, which is long enough. Having ranks hold a chosen frame beside the fresh ones was considered, but takes another copy of the state.
 
-**Test.** `test_a_gather_can_begin_over_slow_links` in `tests/station/test_slow_links_and_lost_stations.py`.
+**Test.** `test_a_gather_can_begin_over_slow_links` in `tests/station/test_links.py`.
 
 **Cost.** For those 10 s all queries are answered by the ranks.

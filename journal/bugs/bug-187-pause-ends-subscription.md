@@ -8,4 +8,4 @@ Found by a model, testing clients. A solver with large arrays wrote a checkpoint
 
 **Fix.** A Python subscription then asks for the status, and goes on waiting if the run is running or stalled. One over WebSocket already went on after such a failure.
 
-**Test.** `test_a_subscription_outlasts_a_solver_that_stops_to_write` in `tests/client/test_client_waits_and_repeats.py`. The fix costs nothing.
+**Test.** `test_a_subscription_outlasts_a_solver_that_stops_to_write` in `tests/client/test_watching.py`. The fix costs nothing.

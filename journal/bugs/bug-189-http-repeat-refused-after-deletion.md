@@ -8,5 +8,5 @@ number afterwards. So the repeat had another digest, and was told that its numbe
 The digest now covers a URL's arguments as they read with no declaration, which never changes. The command itself still
 gets them as declared, and the digests of earlier formats still count.
 
-The tester's test in `tests/client/test_client_waits_and_repeats.py` failed before and passes now. By the code, a text of
+The tester's test in `tests/client/test_watching.py` failed before and passes now. By the code, a text of
 so many digits that it is no 64-bit number is still refused once its object is gone, but that refusal isn't final.

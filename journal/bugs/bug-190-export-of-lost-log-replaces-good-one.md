@@ -8,4 +8,4 @@ An emptied etcd looked like a run with no commands, and any earlier export could
 
 Two fixes for other bugs cover it. An export checks the [marks](../log-marks.md), and it [never replaces](bug-25-export-lacks-arrays.md) an export that holds more.
 
-The tester's `test_an_export_of_a_log_that_is_gone_leaves_the_earlier_export_alone`, in `tests/log/test_existing_etcd_operation.py`, failed for it before them, and passes now.
+The tester's `test_an_export_of_a_log_that_is_gone_leaves_the_earlier_export_alone`, in `tests/log/test_operating_existing_etcd.py`, failed for it before them, and passes now.

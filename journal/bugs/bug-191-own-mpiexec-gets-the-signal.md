@@ -8,6 +8,6 @@ Found by a model, testing the operator's tools. Ctrl-C killed Open MPI's ranks b
 
 **Fix.** That of [bug 124](bug-124-ctrl-c-kills-the-solver.md), which was being written at the time: MPI's launchers are passed over, whoever started them.
 
-**Tests.** `tests/launch/test_run_with_own_mpiexec.py`. Its Open MPI case is skipped where that isn't installed, and passed with conda-forge's.
+**Tests.** `tests/launch/test_surroundings.py`. Its Open MPI case is skipped where that isn't installed, and passed with conda-forge's.
 
 **Cost.** None beyond bug 124's.

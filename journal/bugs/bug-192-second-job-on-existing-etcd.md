@@ -8,6 +8,6 @@ A model that tested the operator's tools found it. `init --resume` moved a runni
 
 It now asks every gateway whose address would change, for etcd too.
 
-The tester's `test_a_second_job_for_a_live_run_is_refused`, in `tests/log/test_existing_etcd_operation.py`, was an expected failure, and passes now.
+The tester's `test_a_second_job_for_a_live_run_is_refused`, in `tests/log/test_operating_existing_etcd.py`, was an expected failure, and passes now.
 
 Cost: moving a run on etcd waits up to 2 s for each old gateway whose machine is silent.

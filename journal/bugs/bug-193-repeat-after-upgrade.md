@@ -9,5 +9,5 @@ command, though the command had applied.
 
 **Fix.** When the digests differ, the log also tries the one that format 1 would have had. Going back to the old digest would have broken format 2's logs instead.
 
-**Test.** `test_a_repeat_after_the_upgrade_gets_the_first_answer`, in `tests/upgrades/test_upgrade_from_earlier_release.py`, which runs the earlier release.
+**Test.** `test_a_repeat_after_the_upgrade_gets_the_first_answer`, in `tests/upgrades/test_format_1.py`, which runs the earlier release.
 Its finder saw it fail, and it passes with the fix.

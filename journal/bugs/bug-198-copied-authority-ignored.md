@@ -9,6 +9,6 @@ but the gateway had read it only once.
 
 **Fix.** The gateway reads it with the tokens, and shows the new certificate from the next connection on.
 
-**Test.** `test_a_new_token_works_once_it_is_copied_to_a_gateway_with_its_own_folder`, in `tests/upgrades/test_upgrade_from_earlier_release.py`.
+**Test.** `test_a_new_token_works_once_it_is_copied_to_a_gateway_with_its_own_folder`, in `tests/upgrades/test_format_1.py`.
 
 **Cost.** One more small read at each sweep. Until that gateway restarts, clients on its machine use TLS in place of its Unix socket.

@@ -8,6 +8,6 @@ Found by a model, testing the upgrade from 61162b4. The changelog says that an o
 
 **Fix.** It asks the kernel whether each of the name's addresses is its own. Trying to bind the address would succeed for any, where `ip_nonlocal_bind` is set.
 
-**Test.** `test_an_old_token_works_on_the_gateways_machine`, in `tests/upgrades/test_upgrade_from_earlier_release.py`.
+**Test.** `test_an_old_token_works_on_the_gateways_machine`, in `tests/upgrades/test_format_1.py`.
 
 **Cost.** A name look-up, only for old tokens.

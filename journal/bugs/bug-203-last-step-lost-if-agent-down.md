@@ -8,6 +8,6 @@ Found by a model, testing ends and resumes. A crashed run's last step outlasted 
 
 **Fix.** The files stay for as long as the folder. Ranks leave the folder alone if its agent has been killed, which they tell by the socket that an agent removes when it ends in good order.
 
-**Test.** `test_the_last_step_outlasts_an_agents_restart` in `tests/client/test_watching_an_end_or_a_resume.py`.
+**Test.** `test_the_last_step_outlasts_an_agents_restart` in `tests/client/test_watching.py`.
 
 **Cost.** If a killed agent is never started again, that shared memory stays until the node's next run sweeps it, as after a crash.

@@ -11,5 +11,5 @@ A joining member deleted its disk unread, on the belief that any quorum holds al
 test expected more, and rightly. A folder that continues the running log now goes on counting. The member says so, and the next restart of all goes
 back to it. Meanwhile the gateways refuse the empty log, by their [marks](../log-marks.md). If the running log takes other records after all, the folder is set aside.
 
-The tester's `test_starting_once_without_data_loses_nothing`, in `tests/log/test_own_etcd_operation.py`, was an expected failure, and passes now.
+The tester's `test_starting_once_without_data_loses_nothing`, in `tests/log/test_operating_own_etcd.py`, was an expected failure, and passes now.
 `tests/log/test_member_disks.py` has both endings.

@@ -9,6 +9,6 @@ Found by a model, testing the operator's tools. `livesteer run --resume --stay -
 **Fix.** The folder records whether its ranks needed MPI. If they didn't and there is none, the count isn't taken over. Doing so whenever MPI is missing would
 silently resume a user's parallel code on one rank. For a demo of an earlier release, give `--ranks 1`.
 
-**Test.** The test of a demo's history in `tests/launch/test_run_with_own_mpiexec.py`.
+**Test.** The test of a demo's history in `tests/launch/test_surroundings.py`.
 
 **Cost.** None.

@@ -9,4 +9,4 @@ Found by a model, testing faults. Status showed 100%, and about one command a se
 **Fix.** A budget travels with the count of its changes, and the ranks take the newest. A station ignores an older one from a
 gateway that lags.
 
-**Test.** `tests/races/test_accounts.py` and `tests/budget/test_budget_with_a_lost_agent.py`.
+**Test.** `tests/races/test_accounts.py` and `tests/budget/test_real_runs.py`.

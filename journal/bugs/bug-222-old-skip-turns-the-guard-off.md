@@ -11,4 +11,4 @@ skip dies before it meets the consequence, the next one raises, and is told to g
 
 **Not done.** Deciding revised refusals afresh would heal any such loss, but a client may have been told of the refusal.
 
-**Test.** `test_a_start_that_lacks_an_object_loses_no_confirmed_command`, in `tests/rank/log/test_closings_resumes_and_replays.py`. Its finder saw it fail, and it passes now.
+**Test.** `test_a_start_that_lacks_an_object_loses_no_confirmed_command`, in `tests/rank/log/test_closings.py`. Its finder saw it fail, and it passes now.

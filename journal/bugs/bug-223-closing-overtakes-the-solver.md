@@ -15,7 +15,7 @@ history marks the commands `early`. A replay warns. One that goes past the run's
 
 **A slip on the way.** Once any closing command could wait for its object, a mistaken start that never published saved it as `deleted` a step later. An existing test showed that, and it now raises.
 
-**Test.** The first and third of `tests/rank/log/test_closings_resumes_and_replays.py`, and `test_the_history_says_which_closings_a_resume_has_passed` in `tests/races/test_resumes.py`, which failed before.
+**Test.** The first and third of `tests/rank/log/test_closings.py`, and `test_the_history_says_which_closings_a_resume_has_passed` in `tests/races/test_resumes.py`, which failed before.
 Three are marked as expected to fail: the second of that first file, `test_a_replay_past_the_end_of_its_log_gives_what_a_resume_then_does` and
 `test_an_attempt_that_passes_a_closing_gives_the_solver_both_of_its_turns`.
 

@@ -13,6 +13,6 @@ no control between a resumed solver's declarations and its first step. The choic
 
 **The way out** is to call `close()` again after the block, which returns the effects. The manual says so, and such a replay warns that it has passed a closing.
 
-**Test.** `test_a_replay_gives_the_effects_of_a_with_blocks_closing_when_the_run_did`, in `tests/rank/log/test_closings_resumes_and_replays.py`, is marked as expected to fail.
+**Test.** `test_a_replay_gives_the_effects_of_a_with_blocks_closing_when_the_run_did`, in `tests/rank/log/test_closings.py`, is marked as expected to fail.
 
 **Since format 4,** [the end is an ordinary boundary](../the-last-boundary.md). With `last`, `apply` returns all the effects. Without it, the replay that differed is refused. Older logs keep their meaning.

@@ -8,6 +8,6 @@ Found by a model, testing the fix of [bug 195](bug-195-folder-stall-freezes-gate
 
 **Fix.** The thread keeps what it has read, and the next refresh takes that. A sweep now waits only 20 ms.
 
-**Test.** `tests/front/test_slow_token_folder.py`, which needs root and bindfs.
+**Test.** `tests/front/test_token_folders.py`, which needs root and bindfs.
 
 **Cost.** None.

@@ -10,5 +10,5 @@ That is right for a client's file, but the same path took the polygons that the 
 **Fix.** A named region or a parameter's default that meets a geographic domain as it stands is in the mesh's system, as in the release. The console
 names the map's system in what it draws. A client's plain polygon is still refused there, with the line to add, since either reading may be 100 m off.
 
-**Tests.** The tester's in `tests/upgrades/test_regions_and_edges_that_used_to_work.py`, the last of `tests/views/test_reprojection.py`, and in a browser
+**Tests.** The tester's in `tests/upgrades/test_format_2.py`, the last of `tests/views/test_reprojection.py`, and in a browser
 `test_a_drawn_polygon_is_in_the_maps_own_system`. They failed before and pass now.

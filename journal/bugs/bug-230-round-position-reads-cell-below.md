@@ -14,6 +14,6 @@ positions in order, which the kernels' searches need. Python and C do the same o
 A scatter's choice of element for a centre on the edge between two is left to rounding. Both touch the centre, and a change would replay old logs to another state.
 
 **Tests.** `tests/views/test_cell_edges.py` tries probes, lines and windows on 42 pairs of origin and cell size, and the tester's is in
-`tests/upgrades/test_regions_and_edges_that_used_to_work.py`. Both failed before and pass now. Two oracles rounded edges in their own way, and were made exact.
+`tests/upgrades/test_format_2.py`. Both failed before and pass now. Two oracles rounded edges in their own way, and were made exact.
 
 **Cost.** A window whose samples lie on edges may read the neighbouring cell to the one that it read before.

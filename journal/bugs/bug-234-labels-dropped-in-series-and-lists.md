@@ -13,8 +13,8 @@ turns `field` and `value` into the parameter's name before it checks.
 The same tester saw that `scatter(ds.q, ids=ds.id)` from `df.to_xarray()` had come to be refused. Values and ids that share an index now pair up, and an index that only counts
 rows is taken for ids only if it holds exactly those given. Another of its leads, a field name with a combining accent that couldn't be saved, came from NetCDF composing names. They are now composed first.
 
-**Tests.** `tests/client/test_labels_in_series_and_lists.py`, the last three of `tests/client/test_labelled_scatters.py`, and the last of
-`tests/export/test_export_files_and_threads.py`. Those of the wrong writes, the refusal and the accent failed before, and all pass now.
+**Tests.** `tests/client/test_arguments.py`, the last three of `tests/client/test_labelled_scatters.py`, and the last of
+`tests/export/test_on_a_cluster.py`. Those of the wrong writes, the refusal and the accent failed before, and all pass now.
 
 **Cost.** A filtered table's column, given with `ids` as a plain list, is refused if its index happens to share a number with them.
 

@@ -9,6 +9,6 @@ Found by a model, trying to break the fixes of resumes. The history said 367 for
 **Fix.** In a run with skips they are, and a time that differs by over a millionth is a revision. The comparison waits for `publish` if `apply` has no time, and
 uses the least of the ranks' clocks, so that all of them number the revisions alike.
 
-**Test.** `test_the_history_has_the_model_times_that_commands_have_after_a_skip`, in `tests/rank/log/test_closings_resumes_and_replays.py`. Its finder saw it fail, and it passes now.
+**Test.** `test_the_history_has_the_model_times_that_commands_have_after_a_skip`, in `tests/rank/log/test_closings.py`. Its finder saw it fail, and it passes now.
 
 **Cost.** Such a skip revises every later command, and the gateways keep revisions in memory. Catching up takes one more reduction for each batch.

@@ -13,7 +13,7 @@ commit needs three disks throughout. The member joins beside it, and any voter r
 I first meant to close the log and go down to three voters. That would stop commands for as long as the joiner fails. It is also unsafe, by reading:
 a closed folder ranks without its term, so a stale disk with an unacked last record could have won a restart.
 
-`test_with_four_voters_of_five_each_may_restart` in `tests/log/test_member_disks.py` timed out before. `tests/log/test_five_members_with_one_gone.py`
+`test_with_four_voters_of_five_each_may_restart` in `tests/log/test_member_disks.py` timed out before. `tests/log/test_operating_own_etcd.py`
 shows it with the real programs. `test_two_of_five_that_count_at_once_cannot_both_leave` had required the refusal. It now lets the second member in, and still requires four voters.
 
 Cost: each voter of five or more lists the members once more each second. Placeholders are untried on etcd 3.5 and 3.6.

@@ -28,7 +28,7 @@ So it must join the collective at every boundary, and in such a communicator joi
 **Rejected by thought.** Letting the ballot say when the moment is near makes the action late if the step length jumps, at a step that a replay wouldn't repeat. Letting ranks whose clocks have been equal
 skip the reduction would mismatch their collectives on the day that the clocks part.
 
-**Tests.** With real MPI, `tests/rank/collectives/test_agreement_between_ranks.py` for Python, and `tests/embed/test_apart.py`, in which a C rank and a Fortran rank never got through a boundary before the other without the fix.
+**Tests.** With real MPI, `tests/rank/collectives/test_agreement.py` for Python, and `tests/embed/test_apart.py`, in which a C rank and a Fortran rank never got through a boundary before the other without the fix.
 In `tests/races/test_drift.py` the ranks lost 10% without it and under 5% with it. Where they must meet, status is within 1.5 points of the loss, and the 5% is expected to fail.
 
 **Cost.** All ranks must give `apply` a time, or none of them, as in the release. A C or Fortran program must be built again to gain.

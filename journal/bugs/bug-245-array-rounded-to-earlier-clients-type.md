@@ -9,7 +9,7 @@ Found by a model, testing the fix of bug 78, which caused it. Three times 30 s a
 **Fix.** A client's floats are kept in 64 bits where the solver has given no type, so a narrower one is always the solver's. Remembering who had set the array was the
 other way, but checkpoints don't hold that, and a resume would then round otherwise.
 
-**Test.** `test_an_array_is_not_rounded_to_the_type_of_an_earlier_clients`, in `tests/rank/collectives/test_agreement_between_ranks.py`.
+**Test.** `test_an_array_is_not_rounded_to_the_type_of_an_earlier_clients`, in `tests/rank/collectives/test_agreement.py`.
 
 **Cost.** Such a parameter reads as float64 though float32 was sent. One restored from an earlier release's checkpoint keeps its type.
 

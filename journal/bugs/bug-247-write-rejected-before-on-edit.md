@@ -8,6 +8,6 @@ Found by a model, testing the fix of bug 54, which caused it.
 
 **Fix.** That one check is left out for an object that has `on_edit`. Calling it during the check would change the solver for a command that another rank may reject.
 
-**Test.** `test_on_edit_may_make_a_read_only_array_writable`, in `tests/rank/collectives/test_agreement_between_ranks.py`.
+**Test.** `test_on_edit_may_make_a_read_only_array_writable`, in `tests/rank/collectives/test_agreement.py`.
 
 **Cost.** If `on_edit` leaves the array read-only, the command is `failed` and not `rejected`, as when any function of the solver's raises.

@@ -8,6 +8,6 @@ Found by a model, testing the fix of bug 61. The client was told that the comman
 
 **Fix.** They are written before the error is raised.
 
-**Test.** `test_a_command_whose_reaction_ends_the_run_is_failed`, in `tests/rank/collectives/test_agreement_between_ranks.py`.
+**Test.** `test_a_command_whose_reaction_ends_the_run_is_failed`, in `tests/rank/collectives/test_agreement.py`.
 
 **Cost.** If `apply` was given no time, that batch's outcomes have none.

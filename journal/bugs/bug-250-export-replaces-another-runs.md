@@ -6,4 +6,4 @@ A model found it, testing exports. It exported three commands, started again wit
 
 The earlier file's last record was looked for in the log only if both were of one run. It now always is, so another run's export is replaced only if it is empty.
 
-`tests/log/test_export_over_another_run.py` failed before. Cost: a script that exports each new run to one name must delete the old file first.
+`tests/log/test_operating_copies.py` failed before. Cost: a script that exports each new run to one name must delete the old file first.

@@ -14,7 +14,7 @@ the action ran. Status shows it as upkeep.
 **Why that can't be mended.** Take two solvers that make the same calls until they read `looking`. One then gives `apply` the next step, and the other jumps to the action's, as it may. Both get the same answer, and the second needs true.
 Only a new call, by which a solver names its step beforehand, could tell them apart. With a guess, a long jump would run the action late or on stale arrays, and a replay would have to do the same. Refusing such schedules would take rainfall series away from every solver that asks `looking`.
 
-**Tests.** `tests/budget/test_upkeep.py` counts the calls, and failed before. The tester's case, in `tests/budget/test_work_that_escapes_the_budget.py`, passed with the fix. It times CPU on a shared machine with a margin of only two, so it keeps its mark, which isn't strict.
+**Tests.** `tests/budget/test_upkeep.py` counts the calls, and failed before. The tester's case, in `tests/budget/test_real_runs.py`, passed with the fix. It times CPU on a shared machine with a margin of only two, so it keeps its mark, which isn't strict.
 What is left is in `tests/races/test_accounts.py`, expected to fail.
 
 **Since [the budget is measured](../measured-budget.md#stated-limits),** what is left is a stated limit.

@@ -15,4 +15,4 @@ solvers read their parameters after `apply`.
 **Cost.** Bug 223 is back for resumes, and for replays of runs that went on. Commands behind one that waits keep their order, so they wait too, and
 can still be lost in this way. That needs an object declared after the last `apply`, and a command for it at closing. No test shows it; the attempt warns, and the history marks them `early`.
 
-**Test.** The first two of `tests/rank/log/test_passing_a_closing_again.py`. Their finder saw them fail, and they pass now.
+**Test.** The first two of `tests/rank/log/test_last_commands.py`. Their finder saw them fail, and they pass now.

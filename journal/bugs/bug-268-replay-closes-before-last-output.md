@@ -12,4 +12,4 @@ peak was 80, and the replay's 1080. Release 8e7a9b2 has it too.
 **Cost.** A replay that goes past the run's end gets them at the next step, and warns. The same change was dropped once for that reason;
 [closing is recorded](../closing-is-recorded.md) says why one of the two must give, and why it is now this one.
 
-**Test.** `test_a_replay_gives_the_peak_level_that_the_run_gave`, in `tests/rank/log/test_passing_a_closing_again.py`. Its finder saw it fail, and it passes now.
+**Test.** `test_a_replay_gives_the_peak_level_that_the_run_gave`, in `tests/rank/log/test_last_commands.py`. Its finder saw it fail, and it passes now.

@@ -8,6 +8,6 @@ Found by a model, testing the fix of bug 233. A slow reader got 6,950 of 300,000
 
 **Fix.** The writing thread waits until there is room.
 
-**Test.** `tests/launch/test_run_into_a_nonblocking_pipe.py`.
+**Test.** `tests/launch/test_surroundings.py`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ another type than was there. Only those are converted to. Any other array arrive
 The names are saved beside the values, under `#typed`, so a resume and a rank that declares the object later convert alike.
 An earlier release's checkpoint has none, so arrays then arrive as sent, as they did in that run.
 
-**Tests.** `tests/rank/commands/test_array_parameters_with_no_default.py`, and `tests/rank/objects/test_array_parameter_types.py`, which also resumes.
+**Tests.** `tests/rank/objects/test_array_parameter_types.py`, and `tests/rank/objects/test_array_parameter_types.py`, which also resumes.
 
 **Cost.** One more entry in a checkpoint's values. A handler is the solver's code, so one that stores a client's array as it came chooses that type.

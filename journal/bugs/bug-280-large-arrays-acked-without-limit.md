@@ -11,7 +11,7 @@ commands cost.
 **Fix.** Agents fetch up to 16 MB ahead, counting 256 KiB more for each array's connection. A gateway lets in no more while that much is
 open, but always two commands, whatever their size. A limit alone would have made a loop of small scatters time out at long steps.
 
-**Test.** `tests/budget/test_many_large_scatters.py`. The 60 now apply over five steps, and the `cancel` two steps after its ack. After 200 such
+**Test.** `tests/budget/test_real_runs.py`. The 60 now apply over five steps, and the `cancel` two steps after its ack. After 200 such
 scatters at 25 ms steps, or 20 of 4 MB at 250 ms, another client's command waited 0.03 to 0.11 s. With the solver at a standstill the third
 array of 8 MB is refused, and closing applies the first two.
 

@@ -15,4 +15,4 @@ Found by a model, testing with solvers in ordinary styles, in three forms.
 **What is left** can't be told from a solver that must be refused. While all is at rest, the second shows the same variables and bytes without its copy back, and would then lose every command. The third is `u[step % 2]`,
 but for which array each step reads. Binding a function cures both.
 
-The last tests of `tests/core/test_swaps.py` show the two fixes. `test_an_array_that_is_updated_in_place_is_never_refused` in `tests/rank/bindings/test_solvers_in_ordinary_styles.py` has the rest, marked as expected to fail.
+The last tests of `tests/core/test_swaps.py` show the two fixes. `test_an_array_that_is_updated_in_place_is_never_refused` in `tests/rank/bindings/test_ordinary_styles.py` has the rest, marked as expected to fail.

@@ -9,6 +9,6 @@ Found by a model, testing deployments. A loop of 5 s between a crash and the res
 **Fix.** A dead run acks 5 s of income, at the prices that it knows. Untimed commands count as cheap, so a few hundred still get in, and
 [handlers wait for a debt](bug-266-cheap-call-prices-dear-burst.md).
 
-**Test.** `tests/rank/log/test_commands_sent_while_the_run_is_dead.py`, which was expected to fail, passes.
+**Test.** `tests/budget/test_resumes.py`, which was expected to fail, passes.
 
 **Cost.** Beyond that, commands get `Overloaded` until the resume.

@@ -8,6 +8,6 @@ Found by a model, testing deployments. With three gateways, the clients of one w
 
 **Fix.** With others beside it, a gateway says `Unavailable`, so the upload and the command move on. Its status names the trouble until there is room.
 
-**Test.** `test_a_scatter_outlasts_one_gateways_full_disk`, in `tests/gateway/test_one_gateway_of_three_in_trouble.py`, was expected to fail, and passes. It doesn't look at status.
+**Test.** `test_a_scatter_outlasts_one_gateways_full_disk`, in `tests/gateway/test_log_trouble.py`, was expected to fail, and passes. It doesn't look at status.
 
 **Cost.** If most disks are full, the client now learns that only at its timeout.

@@ -12,7 +12,7 @@ so it shows no step that lacks one which the ranks have applied.
 
 The stand-in for a damaged log would not do, since its refusals are final: a resume or a closing must try again.
 
-**Test.** `test_queries_go_on_while_the_log_has_no_quorum`, in `tests/gateway/test_one_gateway_of_three_in_trouble.py`, was expected to fail, and passes. It now also
+**Test.** `test_queries_go_on_while_the_log_has_no_quorum`, in `tests/gateway/test_log_trouble.py`, was expected to fail, and passes. It now also
 brings the members back, and checks that the next command follows the old one.
 
 **Cost.** If marks show a rollback only then, commands get `Unavailable` with that cause, and a resume gives up after its minute, not at once.

@@ -6,6 +6,6 @@ Found by a model, testing the operator's tools. The manual says that a closed te
 
 **Fix.** Once its roles have started, `run` does nothing on SIGHUP. `demo` still ends, since it never would otherwise, and Saltmarsh saves.
 
-**Test.** `tests/launch/test_run_in_a_terminal_that_closes.py` failed before, and passes now.
+**Test.** `tests/launch/test_surroundings.py` failed before, and passes now.
 
 **Cost.** A run whose terminal has gone must be ended with SIGTERM. Release 8e7a9b2 ended it.

@@ -8,4 +8,4 @@ Found by a model, testing the clients. Seeds of `[2**63 + 1, 2**62 + 1]` were lo
 
 **Fix.** One function, in clients and gateways, looks again at a list that became floats of 2^53 or more. It keeps whole numbers whole, and refuses a mixture that no type holds.
 
-**Tests.** The first two of `tests/client/test_arguments_that_change_on_the_way.py`, which their finder saw fail, and one for mixtures.
+**Tests.** The first two of `tests/client/test_arguments.py`, which their finder saw fail, and one for mixtures.

@@ -10,4 +10,4 @@ Found by a model, testing the clients. `set darg 300` set the first two paramete
 
 **Cost.** `set fast 0.5` must be written `set label=fast 0.5`.
 
-**Test.** `test_the_shell_refuses_a_misspelt_parameter` in `tests/client/test_arguments_that_change_on_the_way.py`, which its finder saw fail.
+**Test.** `test_the_shell_refuses_a_misspelt_parameter` in `tests/client/test_arguments.py`, which its finder saw fail.

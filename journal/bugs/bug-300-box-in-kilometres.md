@@ -9,4 +9,4 @@ Found by a model, testing the clients, with a unyt array.
 **Fix.** They are compared with the unit of the object's x and y, by the code that checks a scatter's coordinates. That covers views, commands and gathers.
 An object that declares no unit takes any, as a field does. `Region.parse` knows no object, and takes plain numbers.
 
-**Tests.** Two in `tests/client/test_arguments_that_change_on_the_way.py`, which their finder saw fail.
+**Tests.** Two in `tests/client/test_arguments.py`, which their finder saw fail.

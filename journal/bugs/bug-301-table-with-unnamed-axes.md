@@ -8,4 +8,4 @@ Found by a model, testing the clients. A north-up survey of one corner, as `read
 
 **Fix.** One whose labels are numbers, or text that reads as numbers, is refused unless they only count from 0. Taking rows for y was rejected: `pivot` gives either order.
 
-**Test.** `test_a_table_labelled_with_positions_is_written_there_or_refused` in `tests/client/test_arguments_that_change_on_the_way.py`, which its finder saw fail.
+**Test.** `test_a_table_labelled_with_positions_is_written_there_or_refused` in `tests/client/test_arguments.py`, which its finder saw fail.

@@ -8,4 +8,4 @@ Found by a model, testing the clients, with values at the cells' corners. Some c
 
 **Fix.** It allows for eight units of rounding in the box's corners, so the element that starts there is taken, as for samples. Commands that ran under an earlier format keep the old arithmetic, so their logs replay as they ran.
 
-**Test.** `test_a_scatter_from_the_cells_corners_takes_each_column_once` in `tests/client/test_arguments_that_change_on_the_way.py`, which its finder saw fail.
+**Test.** `test_a_scatter_from_the_cells_corners_takes_each_column_once` in `tests/client/test_arguments.py`, which its finder saw fail.

@@ -8,4 +8,4 @@ Found by a model, testing the connectors. A GIS took its colour scale from the e
 
 **Fix.** Both name the same list.
 
-**Test.** The first of `tests/client/test_stale_sidecars_and_subscriptions.py`, which its finder saw fail.
+**Test.** The first of `tests/client/test_watching.py`, which its finder saw fail.

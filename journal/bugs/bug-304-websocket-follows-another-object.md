@@ -8,4 +8,4 @@ Found by a model, testing the clients. Its replies changed from metres to feet.
 
 **Fix.** They send the key that the object had when the subscription first found it.
 
-**Test.** The second of `tests/client/test_stale_sidecars_and_subscriptions.py`, which its finder saw fail.
+**Test.** The second of `tests/client/test_watching.py`, which its finder saw fail.

@@ -8,6 +8,6 @@ Found by a model, testing the fix of bug 147. `--resume` and `--export` then too
 
 **Fix.** Such a start is kept only if a rank attached, as its file in shared memory shows, and the gateway can't say that the ranks have no step.
 
-**Test.** The first of `tests/cli/test_operating_after_a_slip_or_a_move.py` failed before, and passes now.
+**Test.** The first of `tests/cli/test_run_folder.py` failed before, and passes now.
 
 **Cost.** None.

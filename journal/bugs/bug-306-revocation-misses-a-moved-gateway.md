@@ -8,6 +8,6 @@ Found by a model, testing the fix of bug 240. The token worked again when the ga
 
 **Fix.** Nothing can say where a gateway that is down will next start, so the command names it and exits with 1. Only a run of `livesteer run` or `demo` is excused, whose gateways always read its folder.
 
-**Test.** The second of `tests/cli/test_operating_after_a_slip_or_a_move.py` failed before, and passes now.
+**Test.** The second of `tests/cli/test_run_folder.py` failed before, and passes now.
 
 **Cost.** Revoking between two jobs exits with 1 even on a shared file system, though the token is revoked there, as the message says.

@@ -8,4 +8,4 @@ Found by a model, testing upgrades. The fix of bug 186 had caused it.
 
 **Fix.** A command of an earlier format whose saved outcome is `failed` gets them read-only.
 
-**Test.** `test_a_command_with_an_array_replays_as_it_ran`, in `tests/upgrades/test_upgrade_from_format_2.py`. Its finder saw it fail, and it passes now.
+**Test.** `test_a_command_with_an_array_replays_as_it_ran`, in `tests/upgrades/test_format_2.py`. Its finder saw it fail, and it passes now.

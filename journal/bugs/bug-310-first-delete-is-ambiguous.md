@@ -17,7 +17,7 @@ Even the whole stack of the call is the same in both, if the cycles are a loop t
 
 **Cost.** The cyclic solver worked with 8e7a9b2, and now needs that line.
 
-**Test.** `test_a_resume_at_the_start_of_a_cycle_has_that_cycles_parameters`, in `tests/rank/bindings/test_solvers_in_ordinary_styles.py`. It now expects the refusal, and its other case is the way out.
+**Test.** `test_a_resume_at_the_start_of_a_cycle_has_that_cycles_parameters`, in `tests/rank/bindings/test_ordinary_styles.py`. It now expects the refusal, and its other case is the way out.
 `test_a_solver_that_begins_each_cycle_with_a_delete_resumes_unchanged` is expected to fail. This page first said "fixed", but only the wrong values are gone: the solver still can't resume unchanged.
 
 **Since format 4,** [the log states each fact](../history-states-facts.md). The solver must say which it means, whatever the values. That is a rule of the interface, so no solver resumes wrongly, and neither kind resumes unchanged.

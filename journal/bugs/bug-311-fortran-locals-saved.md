@@ -8,4 +8,4 @@ Found by a model, building the module with an old solver's flags, as the manual 
 
 **Fix.** Every procedure of the module is `recursive`, which the flag leaves alone. The MPI module has no local that is read before it is set.
 
-**Test.** The two cases with that flag in `tests/embed/test_compiled_declarations_and_flags.py`, which failed before. Only gfortran was tried.
+**Test.** The two cases with that flag in `tests/embed/test_declarations.py`, which failed before. Only gfortran was tried.

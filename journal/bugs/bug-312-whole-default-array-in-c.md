@@ -8,6 +8,6 @@ Found by a model, testing the fix of bug 78, which caused it. `default = [0, 0, 
 
 **Fix.** It does so for the numbers in an array's default too, for parameters and for commands' arguments.
 
-**Test.** `test_a_number_in_c_is_a_float_unless_it_is_declared_otherwise`, in `tests/embed/test_compiled_declarations_and_flags.py`, which failed before.
+**Test.** `test_a_number_in_c_is_a_float_unless_it_is_declared_otherwise`, in `tests/embed/test_declarations.py`, which failed before.
 
 **Cost.** A client that reads such a parameter gets floats.

@@ -9,4 +9,4 @@ Found by a model, testing solvers.
 **Fix.** A time that a float32 holds exactly may fall short by 2^-21 of itself, which is four to eight units in its last place, and still by a thousandth of the step at most. Uneven float64 clocks hardly ever give such times, so they
 keep the small allowance. A float32 clock that adds up many steps drifts by more than any rounding, and its actions follow it.
 
-**Test.** `test_an_action_runs_at_the_step_that_reaches_its_time_but_for_rounding`, in `tests/rank/bindings/test_solvers_in_ordinary_styles.py`. Its finder saw it fail, and it passes now.
+**Test.** `test_an_action_runs_at_the_step_that_reaches_its_time_but_for_rounding`, in `tests/rank/bindings/test_ordinary_styles.py`. Its finder saw it fail, and it passes now.

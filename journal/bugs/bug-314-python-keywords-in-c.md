@@ -8,4 +8,4 @@ Found by a model, testing compiled solvers. Declaring it failed, as it did for `
 
 **Fix.** A subclass of the parameter answers to the name that was given.
 
-**Test.** `test_a_command_in_c_may_call_its_argument_anything`, in `tests/embed/test_compiled_declarations_and_flags.py`, which failed before.
+**Test.** `test_a_command_in_c_may_call_its_argument_anything`, in `tests/embed/test_declarations.py`, which failed before.

@@ -11,6 +11,6 @@ runs on. A rank learns that from its mailbox. Rank 0 also reads the run's folder
 
 **Cost.** Each `checkpoint()` on rank 0 reads a small file in a thread, and waits 0.25 s at most. A job that has neither an agent nor the same folder still can't know.
 
-**Test.** `test_a_job_that_was_taken_over_writes_no_checkpoint_that_cannot_be_resumed`, in `tests/log/test_old_copies_and_old_jobs.py`. It failed before, with and without the agent, and passes.
+**Test.** `test_a_job_that_was_taken_over_writes_no_checkpoint_that_cannot_be_resumed`, in `tests/log/test_operating_copies.py`. It failed before, with and without the agent, and passes.
 
 [Bug 359](bug-359-old-job-with-a-skipped-command.md) showed that the second condition was wrong, and removed it.

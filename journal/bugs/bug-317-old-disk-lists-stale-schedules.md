@@ -10,4 +10,4 @@ The project's notes admitted it, and a model reproduced it by restoring the log 
 
 **Cost.** Its first history can wait up to 3 s after it starts. Nodes that take longer, or are gone, prove nothing, and then only the marks guard the log.
 
-**Test.** `test_a_gateway_whose_log_and_marks_have_gone_back_lists_no_stale_schedules`, in `tests/log/test_old_copies_and_old_jobs.py`. It failed before, and passes.
+**Test.** `test_a_gateway_whose_log_and_marks_have_gone_back_lists_no_stale_schedules`, in `tests/log/test_operating_copies.py`. It failed before, and passes.

@@ -12,5 +12,5 @@ which had moved was not guarded even against a missing object.
 
 **Cost.** One reduction for each outcome that differs.
 
-**Test.** `test_a_start_with_the_wrong_options_loses_no_confirmed_command`, in `tests/rank/test_forks_folders_and_mistaken_starts.py`, which its finder saw fail. `test_a_start_with_too_few_declarations_does_not_decide_a_command_that_moves`, in
+**Test.** `test_a_start_with_the_wrong_options_loses_no_confirmed_command`, in `tests/rank/test_odd_starts.py`, which its finder saw fail. `test_a_start_with_too_few_declarations_does_not_decide_a_command_that_moves`, in
 `tests/races/test_resumes.py`, covers moves. Both pass.

@@ -6,4 +6,4 @@ Found by a model, testing solvers that write output in a child. The exit left th
 
 **Fix.** Closing does nothing in another process than the one that attached, if the run is steered or has several ranks. That covers `finally` and `atexit` too.
 
-**Test.** `test_a_child_that_has_written_output_does_not_end_the_run` in `tests/rank/test_forks_folders_and_mistaken_starts.py`, which its finder saw fail.
+**Test.** `test_a_child_that_has_written_output_does_not_end_the_run` in `tests/rank/test_odd_starts.py`, which its finder saw fail.

@@ -6,4 +6,4 @@ Found by a model, testing replays. The arrays are read when their commands are d
 
 **Fix.** It is made absolute in `attach`, as the run's folder already was.
 
-**Test.** `test_a_replay_may_change_its_folder` in `tests/rank/test_forks_folders_and_mistaken_starts.py`, which its finder saw fail.
+**Test.** `test_a_replay_may_change_its_folder` in `tests/rank/test_odd_starts.py`, which its finder saw fail.

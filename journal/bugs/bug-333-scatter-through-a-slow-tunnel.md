@@ -10,4 +10,4 @@ Found by a model, testing the clients, through a stand-in for `ssh -L` at 200 kB
 
 **Cost.** An upload to a gateway that freezes halfway can take 10 s longer to give up, if the client's other link doesn't notice first.
 
-**Tests.** `tests/bulk/test_scatter_through_a_slow_tunnel.py`. Its finder saw the first fail. The second fills the socket.
+**Tests.** `tests/bulk/test_tunnels.py`. Its finder saw the first fail. The second fills the socket.

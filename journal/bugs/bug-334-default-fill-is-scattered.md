@@ -10,4 +10,4 @@ Found by a model, testing the clients. A survey's gaps were written as 9.97e36.
 
 **Cost.** A file that uses -32767 as data must be passed as `.values`.
 
-**Tests.** `test_a_scatter_never_writes_the_gaps_of_a_netcdf_file` in `tests/client/test_arguments_that_change_on_the_way.py`, which its finder saw fail, and one for whole numbers.
+**Tests.** `test_a_scatter_never_writes_the_gaps_of_a_netcdf_file` in `tests/client/test_arguments.py`, which its finder saw fail, and one for whole numbers.

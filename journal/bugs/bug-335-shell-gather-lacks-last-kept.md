@@ -6,4 +6,4 @@ Found by a model, testing the clients. The refusal said to ask for `last_kept`, 
 
 **Fix.** `livesteer gather` has the option that `query` has.
 
-**Test.** `tests/bulk/test_shell_gather_of_a_dead_run.py`, which its finder saw fail.
+**Test.** `tests/bulk/test_gathered_step.py`, which its finder saw fail.

@@ -10,4 +10,4 @@ Found by a model, testing the console. An action that the resumed run rejected w
 
 **Cost.** Two more requests in 3 s for each console of such a run.
 
-**Test.** `tests/console/test_console_history_after_a_fork.py`, in a real browser, which its finder saw fail.
+**Test.** `tests/console/test_history.py`, in a real browser, which its finder saw fail.

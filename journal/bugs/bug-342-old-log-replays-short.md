@@ -10,4 +10,4 @@ Found by a model, testing upgrades. That release's Slurm script ended the gatewa
 
 **Cost.** An old log whose last commands never applied now needs `skip` for them. Nothing in it tells the two apart.
 
-**Test.** `test_a_replay_that_lacks_an_applied_command_fails` in `tests/upgrades/test_upgrade_from_format_2.py`, which its finder saw fail.
+**Test.** `test_a_replay_that_lacks_an_applied_command_fails` in `tests/upgrades/test_format_2.py`, which its finder saw fail.

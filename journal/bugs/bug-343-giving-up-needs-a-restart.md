@@ -8,6 +8,6 @@ Found by a model, testing restores. The resume was still refused, and the messag
 
 **Fix.** They now say so. The refusal itself is right: a log that is restored by mistake together with its marks looks the same, and then only the nodes know ([bug 317](bug-317-old-disk-lists-stale-schedules.md)).
 
-**Test.** `tests/log/test_giving_up_lost_commands.py` followed the old advice. It now expects the refusal, follows its words, and resumes.
+**Test.** `tests/log/test_operating_copies.py` followed the old advice. It now expects the refusal, follows its words, and resumes.
 
 **Could code do more?** Only by believing a log without marks over the nodes. A log that was restored alone into a new folder has none either, and its lost commands would go unnoticed. The fault was the advice, and the test runs the new advice.

@@ -8,4 +8,4 @@ Found by a model, trying to break the fix of bug 323. The solver mapped its bed 
 
 **Fix.** Only a solver's own check may reject a command that has run. If the library does, for whatever reason, the attempt raises and saves nothing.
 
-**Test.** `tests/rank/log/test_resume_with_an_unfit_array.py`, which its finder saw fail.
+**Test.** `tests/rank/log/test_repeats.py`, which its finder saw fail.

@@ -11,4 +11,4 @@ After a crash, the resume applied the `cancel` at step 41. Release 8e7a9b2 has i
 
 **Cost.** Such a command applies later in the resume, and status says for which step it waits.
 
-**Test.** `tests/rank/log/test_late_commands_overtake_saved_actions.py`, which its finder saw fail.
+**Test.** `tests/rank/commands/test_schedules.py`, which its finder saw fail.

@@ -10,4 +10,4 @@ Found by a model, trying to break the fix of bug 315.
 
 **Cost.** A job that is displaced by mistake ends at its next checkpoint, unless it catches the error.
 
-**Test.** `tests/rank/log/test_old_job_replaces_the_checkpoint.py`, which its finder saw fail.
+**Test.** `tests/rank/log/test_takeover.py`, which its finder saw fail.

@@ -12,4 +12,4 @@ Found by a model, testing the fix of [bug 300](bug-300-box-in-kilometres.md). A 
 
 **Cost.** For a parameter with no unit, a box in metres must now be plain numbers.
 
-**Test.** `tests/client/test_other_positions_in_other_units.py`, which its finder saw fail.
+**Test.** `tests/client/test_positions_with_units.py`, which its finder saw fail.

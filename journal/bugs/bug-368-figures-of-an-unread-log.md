@@ -6,4 +6,4 @@ Found by a model, trying to break the fix of bug 296, which caused it. `livestee
 
 **Fix.** Until the log is read, the budget and counts come from the nodes, and status says so. The members are probed from the start. With no ranks either, the budget shown is the run's first, and the shell prints the gateway's problems beside it.
 
-**Test.** `tests/gateway/test_status_before_the_log_is_read.py`, which its finder saw fail. It now asks for the right budget, where it only forbade the wrong one.
+**Test.** `tests/gateway/test_log_trouble.py`, which its finder saw fail. It now asks for the right budget, where it only forbade the wrong one.

@@ -8,4 +8,4 @@ Found by a model, trying to break the fix of bug 71, which caused it. The handle
 
 **Fix.** A group that has failed before does what its saved outcome says. Leaving ghosts out of the comparison would have cured only this case.
 
-**Test.** `tests/rank/commands/test_taken_back_group_returns_in_a_replay.py`, which its finder saw fail.
+**Test.** `tests/rank/commands/test_undo.py`, which its finder saw fail.

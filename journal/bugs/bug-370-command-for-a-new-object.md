@@ -8,4 +8,4 @@ Found by a model, checking clients' records. An object appeared at step 150, a c
 
 **Fix.** The list carries the step at which it was made, and a command waits for that too. Making the report urgent would have left two messages to race.
 
-**Test.** `tests/rank/log/test_command_for_a_new_object_is_dropped.py`, which its finder saw fail.
+**Test.** `tests/rank/log/test_repeats.py`, which its finder saw fail.

@@ -10,4 +10,4 @@ Found by a model, checking clients' records under faults. The first job was bein
 
 **Cost.** A resume after a crash takes one more request for each gateway, and 2 s for each that is frozen.
 
-**Test.** `tests/rank/log/test_second_job_behind_a_cut_gateway.py`, which its finder saw fail.
+**Test.** `tests/rank/log/test_takeover.py`, which its finder saw fail.

@@ -10,4 +10,4 @@ Found by a model, testing the clients. While two slow gathers held steps, a quer
 
 **Cost.** Such a gather now waits for room, as the Python client's does.
 
-**Test.** `tests/bulk/test_http_gather_goes_back.py`, which its finder saw fail.
+**Test.** `tests/bulk/test_gathered_step.py`, which its finder saw fail.

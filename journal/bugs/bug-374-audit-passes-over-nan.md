@@ -8,5 +8,5 @@ Found by a model, trying to break the second fix of bug 338, with bounds from `n
 
 **Fix.** Any cell that isn't finite disproves a finite bound.
 
-**Test.** The first of `tests/rank/bindings/test_mistakes_that_the_rank_should_find.py`, which its finder saw fail.
+**Test.** The first of `tests/rank/bindings/test_solvers_own_word.py`, which its finder saw fail.
 The audit's own tests had a NaN under a finite bound, against the manual. That patch's bound is now NaN.

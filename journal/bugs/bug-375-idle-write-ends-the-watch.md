@@ -8,4 +8,4 @@ Found by a model, trying to break the second fix of bug 69. After one `np.maximu
 
 **Fix.** After the first, the watch is set again at once. After later ones it rests for 20 s, and twice as long each time. While it rests, [bug 69](bug-69-unannounced-writes-found-late.md) applies.
 
-**Test.** The second of `tests/rank/bindings/test_mistakes_that_the_rank_should_find.py`, which its finder saw fail.
+**Test.** The second of `tests/rank/bindings/test_solvers_own_word.py`, which its finder saw fail.

@@ -10,5 +10,5 @@ Found by a model, checking clients' records. A client waited for `drain`, and th
 
 **Cost.** One step, once in a resume. If the run closes at that very step, closing still applies them, after the solver's work.
 
-**Test.** `tests/rank/log/test_write_overtakes_a_confirmed_effect.py`, which its finder saw fail. The wait for a checkpoint's effects has no test of its own.
+**Test.** `tests/rank/log/test_repeats.py`, which its finder saw fail. The wait for a checkpoint's effects has no test of its own.
 A test in `tests/races/test_resumes.py` had used the old behaviour to spoil a checkpoint, and now shows that it can't.

@@ -8,4 +8,4 @@ Found by a model, trying to break the fix of bug 78, which caused it. A confirme
 
 **Fix.** It is kept only for arrays that are declared and hold something.
 
-**Test.** `tests/rank/log/test_resume_without_an_array_parameter.py`, which its finder saw fail.
+**Test.** `tests/rank/log/test_repeats.py`, which its finder saw fail.

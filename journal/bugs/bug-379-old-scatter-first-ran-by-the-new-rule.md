@@ -8,4 +8,4 @@ Found by a model, testing the library inside solvers.
 
 **Fix.** `Applier.run`, which all three go through, tells them. A command keeps the rules of the format that it was logged in.
 
-**Test.** `test_the_replay_ends_as_the_run_did`, in `tests/upgrades/test_replay_of_a_run_that_spans_an_upgrade.py`. Its finder saw it fail, and it passes now.
+**Test.** `test_the_replay_ends_as_the_run_did`, in `tests/upgrades/test_format_2.py`. Its finder saw it fail, and it passes now.

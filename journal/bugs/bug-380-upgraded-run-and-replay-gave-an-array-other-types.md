@@ -11,6 +11,6 @@ A checkpoint of an earlier release doesn't say who chose, so the run that resume
 
 Taking every array in an old checkpoint for the solver's choice was the other way. It was not tried, since it would bring back bug 279: a client's uint8 mask would fix the type.
 
-**Test.** `test_the_replay_ends_as_the_run_did`, in `tests/upgrades/test_replay_of_a_run_that_spans_an_upgrade.py`. Its finder saw it fail, and it passes now.
+**Test.** `test_the_replay_ends_as_the_run_did`, in `tests/upgrades/test_format_2.py`. Its finder saw it fail, and it passes now.
 
 **Cost.** One flag in the log's snapshots. An upgraded run keeps a dtype only where the parameter has a default.

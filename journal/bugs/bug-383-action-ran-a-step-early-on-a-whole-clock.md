@@ -10,7 +10,7 @@ Found by a model, comparing this release with 8e7a9b2. The fix of bug 313 caused
 
 Going by the time's type was considered. It is lost on the way from C or Fortran and in `float(t)`, and ranks that gave different types would run an action at different steps.
 
-**Test.** `tests/rank/commands/test_action_before_its_moment.py`, which its finder saw fail, and `tests/rank/commands/test_moments_and_rounding.py`.
+**Test.** `tests/rank/commands/test_schedules.py`, which its finder saw fail, and `tests/rank/commands/test_moments_and_rounding.py`.
 
 **Cost.** A float32 clock whose time falls short and is whole, as all are from 2^23 on, or has ten digits or fewer, runs the action at the next step, as 8e7a9b2 did.
 A float64 clock in steps such as 1/1024 still can't be told from a float32's, so an action may come early by a thousandth of a step.

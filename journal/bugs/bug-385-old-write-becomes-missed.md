@@ -8,4 +8,4 @@ A model noted it while testing upgrades, and another reproduced it with release 
 
 **Fix.** A command that first ran under format 1 keeps that rule too.
 
-**Test.** `test_a_resume_keeps_the_outcome_of_a_format_1_write_that_touched_nothing`, in `tests/upgrades/test_old_outcomes_repeated.py`, failed before and passes.
+**Test.** `test_a_resume_keeps_the_outcome_of_a_format_1_write_that_touched_nothing`, in `tests/upgrades/test_format_2.py`, failed before and passes.

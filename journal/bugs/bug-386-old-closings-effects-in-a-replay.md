@@ -10,6 +10,6 @@ A model noted it while testing upgrades, and another reproduced it with release 
 The seal goes straight to the gateway and doesn't record how many commands had applied, while receipts go by the agent, so both outcomes may be saved after it. The logs are then the same,
 and one replay must regrid and the other not. This is from reading that release's code. Refusing would end right replays too.
 
-**Test.** `test_a_replay_gives_no_step_the_effects_of_closing`, in `tests/upgrades/test_old_outcomes_repeated.py`, is expected to fail for that release's log, and passes for this one's.
+**Test.** `test_a_replay_gives_no_step_the_effects_of_closing`, in `tests/upgrades/test_format_2.py`, is expected to fail for that release's log, and passes for this one's.
 
 **Since format 4,** [the end is an ordinary boundary](../the-last-boundary.md). This stays a limit of logs of formats 1 and 2.

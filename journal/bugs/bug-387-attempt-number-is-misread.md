@@ -8,4 +8,4 @@ Found by a model, testing restores. After ten attempts the run went back to its 
 
 **Fix.** The file is emptied first.
 
-**Test.** `tests/log/test_checkpoint_after_going_back.py` failed before and passes.
+**Test.** `tests/log/test_operating_copies.py` failed before and passes.

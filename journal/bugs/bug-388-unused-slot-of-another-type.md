@@ -6,4 +6,4 @@ Found by a model, trying to break the fix of bug 351, which caused it. The solve
 
 **Fix.** When a bound list is used, only the patches that the layout names are checked.
 
-**Test.** `tests/rank/bindings/test_emptied_slot_of_another_type.py`, which its finder saw fail.
+**Test.** `tests/rank/bindings/test_ordinary_styles.py`, which its finder saw fail.

@@ -6,4 +6,4 @@ Found by a model, testing solvers on conda-forge's Python 3.12.3, which is built
 
 **Fix.** The launcher and the relay use the kernel's number for it.
 
-**Test.** `tests/launch/test_python_without_pipe_sizes.py`, which its finder saw fail.
+**Test.** `tests/launch/test_surroundings.py`, which its finder saw fail.

@@ -10,4 +10,4 @@ Found by a model, testing a solver that saves in an `atexit` function on Python 
 
 **Cost.** With no thread, a run's folder that hangs holds up `checkpoint()`, and a `close()` that no gateway answers.
 
-**Test.** `tests/rank/log/test_checkpoint_at_exit.py`. Its `no_threads` case, which works on any Python, failed before and passes.
+**Test.** `tests/rank/log/test_closings.py`. Its `no_threads` case, which works on any Python, failed before and passes.

@@ -10,4 +10,4 @@ Found by a model, testing the operator's tools. The window was up to 0.25 s.
 
 **Cost.** One more look at the token's file for each command that has waited.
 
-**Test.** `tests/front/test_revoking_with_commands_waiting.py`, which its finder saw fail.
+**Test.** `tests/front/test_token_folders.py`, which its finder saw fail.

@@ -8,4 +8,4 @@ Found by a model, testing the operator's tools.
 
 **Fix.** `localhost` counts as that. `init` asks no name server, so another host that is named once by name and once by address would still clash, and say so as its role starts.
 
-**Test.** `tests/cli/test_init_with_localhost.py`, which its finder saw fail.
+**Test.** `tests/cli/test_run_folder.py`, which its finder saw fail.

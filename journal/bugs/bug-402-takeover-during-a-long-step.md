@@ -10,4 +10,4 @@ Found by a model, checking clients' records under faults.
 
 **Cost.** Ranks that spin in the solver's own MPI calls after a machine is lost look busy. They must be ended before a resume.
 
-**Test.** `tests/rank/log/test_second_job_during_a_long_step.py`, which its finder saw fail.
+**Test.** `tests/rank/log/test_takeover.py`, which its finder saw fail.

@@ -6,4 +6,4 @@ Found by a model, trying to break the fix of bug 300, which caused it.
 
 **Fix.** A point is compared with the mesh's unit only if its parameter names none.
 
-**Test.** `tests/upgrades/test_arguments_that_used_to_work.py`, which its finder saw fail.
+**Test.** `tests/upgrades/test_arguments.py`, which its finder saw fail.

@@ -6,6 +6,6 @@ Found by a model, trying to break the fixes of bugs 363 to 365: depths for a mes
 
 **Fix.** Each has its row. They stay refused, since the same input gave a wrong result for another solver or user, and nothing says which is meant.
 
-**Test.** `tests/upgrades/test_arguments_that_used_to_work.py`, which its finder saw fail.
+**Test.** `tests/upgrades/test_arguments.py`, which its finder saw fail.
 
 **Could code do more?** No: taking them again would bring back the wrong results of those three bugs. The fault was the missing steps.

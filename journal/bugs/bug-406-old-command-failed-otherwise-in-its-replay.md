@@ -9,6 +9,6 @@ change the solver's state, and raise. Its replay then stopped at the write.
 
 **Fix.** They are read-only at its first run too, as in the release that accepted it.
 
-**Test.** `test_an_old_command_that_first_runs_after_the_upgrade_fails_alike_in_the_replay`, in `tests/upgrades/test_replay_of_a_run_that_spans_an_upgrade.py`, which failed before.
+**Test.** `test_an_old_command_that_first_runs_after_the_upgrade_fails_alike_in_the_replay`, in `tests/upgrades/test_format_2.py`, which failed before.
 
 **Cost.** Such a command fails if its handler writes to the array, as it would have without the upgrade. Sent again, it applies.

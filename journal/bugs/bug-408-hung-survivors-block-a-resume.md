@@ -12,4 +12,4 @@ Letting the unheard rank send its own sign of life was weighed too. It would tel
 
 **Since then,** `livesteer replace` and `tend` state that the node is lost, and [the next attempt takes over](../restarts.md#fencing). Without that statement the refusal stays.
 
-**Test.** `tests/rank/log/test_takeover_from_a_hung_job.py` is expected to fail.
+**Test.** `tests/rank/log/test_takeover.py` is expected to fail.

@@ -8,4 +8,4 @@ Found by a model, trying to break the fix of bug 358. The run ended before that 
 
 **Fix.** The stamp is deleted. The ranks hold new commands until each saved action has run again, or its step has passed.
 
-**Test.** `tests/rank/commands/test_commands_wait_for_an_undone_step.py`, which its finder saw fail.
+**Test.** `tests/rank/commands/test_schedules.py`, which its finder saw fail.

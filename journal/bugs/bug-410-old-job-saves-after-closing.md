@@ -10,4 +10,4 @@ Found by a model, trying to break the fix of bug 359, with a file for each rank.
 
 **Cost.** One reduction, and rank 0's look at the run's folder.
 
-**Test.** `tests/rank/log/test_old_job_saves_after_closing.py`, which its finder saw fail.
+**Test.** `tests/rank/log/test_takeover.py`, which its finder saw fail.

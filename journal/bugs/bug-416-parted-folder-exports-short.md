@@ -9,4 +9,4 @@ A model, testing the operator's tools, saw such an export lack the newest comman
 **Fix.** An export refuses a log whose header says that it was in use, if it has no `-wal` file and no mark, beside it or in the run's folder.
 A gateway still opened it, which is [bug 451](bug-451-gateway-opens-a-parted-log.md).
 
-**Test.** `test_a_copied_run_folder_is_exported_whole_or_refused`, in `tests/log/test_parted_folders_and_stale_exports.py`.
+**Test.** `test_a_copied_run_folder_is_exported_whole_or_refused`, in `tests/log/test_operating_copies.py`.

@@ -8,4 +8,4 @@ A model, testing the operator's tools, read the second half in the code. Trying 
 
 **Fix.** Such an option is not given, and both commands name the log through one function, which exports it.
 
-**Test.** `test_the_log_that_run_names_after_a_demo_on_etcd_is_up_to_date`, in `tests/log/test_parted_folders_and_stale_exports.py`. It fails without either half.
+**Test.** `test_the_log_that_run_names_after_a_demo_on_etcd_is_up_to_date`, in `tests/log/test_operating_copies.py`. It fails without either half.

@@ -8,4 +8,4 @@ A model, testing the core, read it in the code. A client that had seen a command
 
 **Fix.** They also do for the frame with which the run ended. Earlier frames don't count, so it doesn't skip closing's commands.
 
-**Test.** `test_last_kept_shows_a_resume_that_ended_before_catching_up`, in `tests/rank/publishing/test_last_step_of_an_ended_run.py`.
+**Test.** `test_last_kept_shows_a_resume_that_ended_before_catching_up`, in `tests/rank/publishing/test_after_the_end.py`.

@@ -8,4 +8,4 @@ A model, testing the core, read it in the code. The subscription's last update d
 
 **Fix.** More applied commands make one too. So the last step comes twice in that case, the second time with a higher `index`.
 
-**Test.** `test_a_subscriber_gets_the_last_step_again_only_if_closing_changed_it`, in `tests/rank/publishing/test_last_step_of_an_ended_run.py`.
+**Test.** `test_a_subscriber_gets_the_last_step_again_only_if_closing_changed_it`, in `tests/rank/publishing/test_after_the_end.py`.

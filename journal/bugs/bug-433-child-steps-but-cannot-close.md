@@ -8,6 +8,6 @@ A model noticed it while reading. Another ran a solver that attached, forked and
 
 **Fix.** `apply` raises `UsageError` in a child of the process that attached. Handing the run to the child was rejected: the parent can't know, and its own `with` would then close the run at step 0.
 
-**Test.** `test_a_child_cannot_step_a_run_that_only_its_parent_can_close` in `tests/rank/test_forks_folders_and_mistaken_starts.py`, which failed before.
+**Test.** `test_a_child_cannot_step_a_run_that_only_its_parent_can_close` in `tests/rank/test_odd_starts.py`, which failed before.
 
 **Cost.** Such a solver must attach after it forks.

@@ -13,7 +13,7 @@ It is the cause of [bug 148](bug-148-set-up-fails-among-many-starts.md) too.
 **Fix.** The three ways of picking ports are now one, in `tests/ports.py`. It reserves each port among all workers until the test ends, with an abstract Unix socket. Binding the port itself would get in the way of tests that take ports on purpose.
 No test's limits or workload changed, and nor did the product.
 
-**Seen again.** A later CI run lost a station's port in `test_five_members_with_one_gone.py`. Runs reserved 20 ports, and five gateways with their members take 20, so the station's was the 21st. They now reserve 32.
+**Seen again.** A later CI run lost a station's port in `tests/log/test_operating_own_etcd.py`. Runs reserved 20 ports, and five gateways with their members take 20, so the station's was the 21st. They now reserve 32.
 A local cluster's station failed so in that run too. Its port lay in a range from which a model was running other tests on the same machine, with `TEST_PORTS`, which is the likely cause.
 
 **Test.** `tests/test_ports.py`.

@@ -13,4 +13,4 @@ The same test showed a second gap: only rank 0 read the run's folder. So if the 
 
 **Limits.** A rank with neither an agent nor the run's folder can't know. Nor does the library see the solver write the bytes, so a job that is frozen just after the call still writes them.
 
-**Test.** `test_one_sign_of_a_later_attempt_is_enough_for_every_rank`, in `tests/rank/log/test_old_job_saves_after_closing.py`. Four of its six cases failed before.
+**Test.** `test_one_sign_of_a_later_attempt_is_enough_for_every_rank`, in `tests/rank/log/test_takeover.py`. Four of its six cases failed before.

@@ -8,4 +8,4 @@ A model noted it while reading, and another reproduced it. The command was `not_
 
 **Fix.** With etcd, each gateway's mark also names its data folder.
 
-**Test.** `tests/rank/log/test_closing_with_data_elsewhere.py`. Its `etcd` case failed before.
+**Test.** `tests/rank/log/test_closings.py`. Its `etcd` case failed before.

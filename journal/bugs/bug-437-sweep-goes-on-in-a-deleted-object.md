@@ -8,4 +8,4 @@ Found by a model, testing compiled solvers. The solver released or emptied a fie
 
 **Fix.** Deleting an object forgets the fields that its frames showed, which ends that sweep as it already ended the other.
 
-**Test.** `test_the_run_goes_on_after_an_object_in_shared_memory_is_deleted`, in `tests/embed/test_compiled_solvers_that_change_their_objects.py`, which was expected to fail.
+**Test.** `test_the_run_goes_on_after_an_object_in_shared_memory_is_deleted`, in `tests/embed/test_changing_objects.py`, which was expected to fail.

@@ -8,4 +8,4 @@ Found by a model, testing compiled solvers. 27 of 40 probes held the step before
 
 **Fix.** The search for the solver's frames stops at the bridge, so all its users see a compiled solver as one.
 
-**Test.** `test_a_swap_with_no_new_binding_gives_an_error`, in `tests/embed/test_compiled_solvers_that_change_their_objects.py`, which was expected to fail.
+**Test.** `test_a_swap_with_no_new_binding_gives_an_error`, in `tests/embed/test_changing_objects.py`, which was expected to fail.

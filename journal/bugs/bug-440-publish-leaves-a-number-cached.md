@@ -8,4 +8,4 @@ Found by a model, testing compiled solvers. A replay ended at 901, and the run a
 
 **Fix.** `publish` tells the shim whether any did. It does so by a number, which a program that was linked earlier ignores, whereas it would take "true" for an error.
 
-**Test.** `test_a_replay_reads_what_a_closing_gave_to_late_parameters`, in `tests/embed/test_compiled_solvers_that_change_their_objects.py`, which was expected to fail.
+**Test.** `test_a_replay_reads_what_a_closing_gave_to_late_parameters`, in `tests/embed/test_changing_objects.py`, which was expected to fail.

@@ -8,4 +8,4 @@ Found by a model, testing compiled solvers. A reaction declared the mesh anew. T
 
 **Fix.** Either ends it. It is `failed`, and the error names the command and those that did not run. What came before stays, since the solver's own code has run. Giving the write to the new object was rejected, as a single command isn't either.
 
-**Test.** `test_a_group_does_not_say_that_a_command_ran_on_a_deleted_object`, in `tests/embed/test_compiled_solvers_that_change_their_objects.py`, which was expected to fail.
+**Test.** `test_a_group_does_not_say_that_a_command_ran_on_a_deleted_object`, in `tests/embed/test_changing_objects.py`, which was expected to fail.

@@ -6,4 +6,4 @@ Found by a model, testing resumes under faults. The group had failed while the a
 
 **Cause and fix.** Only that rank had the error. [The fix of bugs 427 and 429](../failing-again.md) gives it to all.
 
-**Test.** `tests/rank/commands/test_failed_group_whose_reason_was_lost.py`, which its finder saw fail before that.
+**Test.** `tests/rank/commands/test_undo.py`, which its finder saw fail before that.

@@ -11,7 +11,7 @@ into boxes.
 **Fix.** The spaces are removed before parsing. Any array is taken as a box, after the usual check of its unit. One with labels is
 refused, since labels such as `xmin, xmax, ymin, ymax` could mean another order.
 
-**Test.** `test_a_pint_quantity_in_the_right_unit_is_taken` in `tests/client/test_what_clients_send_and_show.py`, with a stand-in
-for Pint, and one for boxes in `tests/client/test_labels_that_were_dropped.py`. It failed before the fix and passes with it.
+**Test.** `test_a_pint_quantity_in_the_right_unit_is_taken` in `tests/client/test_sending.py`, with a stand-in
+for Pint, and one for boxes in `tests/client/test_labels.py`. It failed before the fix and passes with it.
 
 **Cost.** None.

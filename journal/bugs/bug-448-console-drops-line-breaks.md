@@ -8,7 +8,7 @@ Found by a model, testing the clients. A default of `dt=1`, a line break and `5`
 
 **Fix.** Such a default gets a `<textarea>`. That turns CR LF into LF, so text that is untouched is sent as the declared default.
 
-**Test.** `test_the_console_sends_an_untouched_default_as_it_is` in `tests/client/test_what_clients_send_and_show.py`. It failed
+**Test.** `test_the_console_sends_an_untouched_default_as_it_is` in `tests/client/test_sending.py`. It failed
 before the fix and passes with it.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ the others only set parameters, and unknown until every rank has reported. So th
 counts too.
 
 **Test.** `test_the_console_does_not_say_that_a_group_which_wrote_touched_nothing` in
-`tests/client/test_what_clients_send_and_show.py`, and one for the shell in `tests/client/test_labels_that_were_dropped.py`. It
+`tests/client/test_sending.py`, and one for the shell in `tests/client/test_labels.py`. It
 failed before the fix and passes with it.
 
 **Cost.** A script that looks for exactly 1 after such a group must look for 4. A `failed` command still gives 1.

@@ -11,4 +11,4 @@ A log with no tables yet has never taken a command, and is let through.
 
 **Cost.** An operator who has lost the `-wal` file meets two refusals in turn, for the marks and for this.
 
-**Test.** `test_a_gateway_refuses_a_parted_copy_until_the_operator_gives_its_commands_up`, in `tests/log/test_parted_folders_and_stale_exports.py`. It failed before.
+**Test.** `test_a_gateway_refuses_a_parted_copy_until_the_operator_gives_its_commands_up`, in `tests/log/test_operating_copies.py`. It failed before.

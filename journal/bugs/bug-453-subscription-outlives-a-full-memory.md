@@ -8,4 +8,4 @@ Found by a model, checking a record of clients' requests under faults.
 
 **Fix.** Closing's last reduction now finds the newest frame that any rank kept, and the run ends with that. The reply names its own, earlier step.
 
-**Test.** `tests/client/test_subscription_ends_without_the_last_step.py`, which failed before. It has one rank; with several, of which only some lack room, the last frame is the same as before.
+**Test.** `tests/client/test_watching.py`, which failed before. It has one rank; with several, of which only some lack room, the last frame is the same as before.

@@ -8,4 +8,4 @@ Found by a model, trying to break the day's fixes in the ranks.
 
 **Fix.** The cut has to stay, since a receipt may have made one already. The words of a message that was cut now need only begin the other's. `nan`, `inf`, blanks and commas go with the numbers, since an array's text has more or fewer of them on another layout.
 
-**Tests.** `tests/rank/commands/test_failed_group_with_a_long_reason.py`, which was expected to fail, and `tests/core/test_failing.py`, which cuts at every byte.
+**Tests.** `tests/rank/commands/test_undo.py`, which was expected to fail, and `tests/core/test_failing.py`, which cuts at every byte.

@@ -11,4 +11,4 @@ It now holds the port until it has made room. A learner that is removed by mista
 
 **What stays.** A learner that is silent, as when its machine is off, is kept for about 70 s. A silent voter is kept for 60 s.
 
-**Tests.** `test_one_restarts_soon_after_the_third_has_gone[as a learner]`, in `tests/log/test_two_members_without_the_third.py`, was the expected failure. `tests/log/test_member_pairs.py` has a learner that takes 8 s to make room.
+**Tests.** `test_one_restarts_soon_after_the_third_has_gone[as a learner]`, in `tests/log/test_operating_own_etcd.py`, was the expected failure. `tests/log/test_member_pairs.py` has a learner that takes 8 s to make room.

@@ -15,4 +15,4 @@ Found by a model, trying to break the log's new rules for two voters.
 Keeping the third out until the partner has joined would make that safe. It needs a new key in the log, a note that outlives its folder, and another rule for who may found, so it was weighed on paper only.
 
 **Tests.** `test_the_founder_may_stop_before_its_partner_has_joined`, in `tests/log/test_member_pairs.py`. Its `ended` case failed without either half of the fix, and `killed` is expected to fail. [Seals](../log-absent-member.md#seals) don't close it: the founder has broken its own by then.
-The finder's case, in `tests/log/test_two_members_without_the_third.py`, passed 30 of 30 under load. It keeps its mark, since it depends on those 8 s.
+The finder's case, in `tests/log/test_operating_own_etcd.py`, passed 30 of 30 under load. It keeps its mark, since it depends on those 8 s.

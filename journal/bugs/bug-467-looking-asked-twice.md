@@ -8,6 +8,6 @@ Found by a model, trying to break the day's fixes in the ranks.
 
 **Fix.** One false answer holds until `apply`. The work stays due, so the next step's first answer is true.
 
-**Test.** `tests/rank/bindings/test_looking_after_each_of_two_agrees.py`, which was expected to fail.
+**Test.** `tests/rank/bindings/test_ordinary_styles.py`, which was expected to fail.
 
 **Cost.** Work that comes due between two such answers waits one step.

@@ -8,7 +8,7 @@ Suspected by a model, testing the clients, and reproduced by another. The comman
 
 **Fix.** `scatters.as_labelled` makes it a DataArray.
 
-**Test.** `test_a_variable_is_scattered_by_its_dimensions` in `tests/client/test_labels_that_were_dropped.py`. It failed before the
+**Test.** `test_a_variable_is_scattered_by_its_dimensions` in `tests/client/test_labels.py`. It failed before the
 fix and passes with it.
 
 **Cost.** A Variable is refused wherever the same DataArray is.

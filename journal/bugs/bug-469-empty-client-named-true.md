@@ -9,7 +9,7 @@ would share one name and its sequence numbers.
 
 **Fix.** Only options that are flags are. An empty `client` gets status 400.
 
-**Test.** `test_an_empty_client_is_refused` in `tests/client/test_labels_that_were_dropped.py`. It failed before the fix and passes
+**Test.** `test_an_empty_client_is_refused` in `tests/client/test_labels.py`. It failed before the fix and passes
 with it.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ doesn't.
 **Fix.** A variable that holds that number is stored in the next wider signed type. One of 64 bits is refused. A `_FillValue` of
 another number was not used, since xarray then reads the integers as floats.
 
-**Test.** `test_netcdfs_default_fill_is_saved_as_data_or_refused` in `tests/client/test_labels_that_were_dropped.py`. It failed
+**Test.** `test_netcdfs_default_fill_is_saved_as_data_or_refused` in `tests/client/test_labels.py`. It failed
 before the fix and passes with it.
 
 **Cost.** One more pass over integer arrays, and a wider type in such files.

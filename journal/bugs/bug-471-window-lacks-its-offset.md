@@ -9,7 +9,7 @@ Suspected by a model, testing the clients, and reproduced by another. Windows of
 **Fix.** A 3-D window's result has `offset`, which becomes a scalar coordinate named for its axis. An upright plane thus has both
 x and y, and still gets no grid mapping.
 
-**Test.** `test_a_window_says_where_it_cuts` in `tests/client/test_labels_that_were_dropped.py`. It failed before the fix and
+**Test.** `test_a_window_says_where_it_cuts` in `tests/client/test_labels.py`. It failed before the fix and
 passes with it.
 
 **Cost.** One more number in the reply.

@@ -9,7 +9,7 @@ row, with no sign of the other.
 
 **Fix.** A list that is shorter than its `total` gets that as a column.
 
-**Test.** `test_a_csv_of_a_cut_list_has_its_total` in `tests/client/test_labels_that_were_dropped.py`. It failed before the fix and
+**Test.** `test_a_csv_of_a_cut_list_has_its_total` in `tests/client/test_labels.py`. It failed before the fix and
 passes with it.
 
 **Cost.** None.

@@ -17,4 +17,4 @@ With three nodes of uneven speed and three gateways, two or three views ran. Sto
 
 **Cost.** Four or five such views run before the rest wait, where three do if they are timed. A view that nodes or rounds finished in several periods counted once for each, which was [bug 506](bug-506-one-slow-call-holds-all-views.md).
 
-**Tests.** `tests/agent/test_slow_view_that_fails.py`, and `test_slow_views_that_a_gateway_never_times_are_held_to_the_budget` in `tests/grant/test_grant.py`. Both failed before.
+**Tests.** `tests/agent/test_slow_views.py`, and `test_slow_views_that_a_gateway_never_times_are_held_to_the_budget` in `tests/grant/test_grant.py`. Both failed before.

@@ -8,4 +8,4 @@ Found by a model, trying to break the fix of bug 330.
 
 **Fix.** That of [bug 474](bug-474-failing-slow-view-unbounded.md). The view's price is still that of its first round, so it is held back only once it has run a few times.
 
-**Test.** `tests/agent/test_slow_view_that_is_not_counted.py`, which failed before.
+**Test.** `tests/agent/test_slow_views.py`, which failed before.

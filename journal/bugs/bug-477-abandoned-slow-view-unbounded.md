@@ -8,4 +8,4 @@ Found by a model, trying to break the fix of bug 330.
 
 **Fix.** That of [bug 474](bug-474-failing-slow-view-unbounded.md). On one core, such calls of 0.3 s ran 113 times in 40 s before, and 5 times after.
 
-**Test.** The last in `tests/agent/test_slow_view_that_is_not_counted.py`, which failed before. Its first version passed without the fix: it sent each call while the last was still running, and we take it that the gateway counted those as overdue.
+**Test.** The last in `tests/agent/test_slow_views.py`, which failed before. Its first version passed without the fix: it sent each call while the last was still running, and we take it that the gateway counted those as overdue.

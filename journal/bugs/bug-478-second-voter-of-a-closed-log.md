@@ -2,7 +2,7 @@
 
 State: fixed
 
-CI found it: `test_both_restart_one_after_the_other[is a voter]`, in `tests/log/test_two_members_without_the_third.py`, failed now and then. With ten copies at once on five cores, 5 of 30 failed.
+CI found it: `test_both_restart_one_after_the_other[is a voter]`, in `tests/log/test_operating_own_etcd.py`, failed now and then. With ten copies at once on five cores, 5 of 30 failed.
 In each, the founder had ended about 0.1 s after its partner became a voter. Commands then waited for the absent third. None was lost.
 
 **Cause.** A witness counted only if its newest folder was also its best. A folder whose log is still closed ranks below an older, open one with the same records, so the witness was dropped.

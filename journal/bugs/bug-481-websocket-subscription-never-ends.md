@@ -9,7 +9,7 @@ an older step was left. The subscriber got `unavailable` again and again, never 
 
 **Fix.** The failure is final if the run had ended before the poll began, and no later attempt is known to the gateway or the subscriber. A poll that only overlaps the end is tried again, since the last step may be on its way.
 
-**Test.** The first with a WebSocket in `tests/client/test_subscription_ends_without_the_last_step.py`, which failed before. The finder's script passes both without `publish` and with full memory.
+**Test.** The first with a WebSocket in `tests/client/test_watching.py`, which failed before. The finder's script passes both without `publish` and with full memory.
 
 **A first form** also ended a subscription after 2.6 s if an ended run's agents were only paused, as another model found. So the gateway must now be hearing some node. A second test shows that.
 

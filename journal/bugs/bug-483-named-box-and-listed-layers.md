@@ -11,6 +11,6 @@ if two numbers then claim one edge, or if it has a width. Refusing every named t
 
 A list for a mesh is refused if a member's named dimensions are out of place, since nothing says what the list itself runs along. Its members may also be Variables of xarray or netCDF4.
 
-**Tests.** The last two in `tests/client/test_labels_that_were_dropped.py`, which failed before. The finder's script passes.
+**Tests.** The last two in `tests/client/test_labels.py`, which failed before. The finder's script passes.
 
 **Cost.** Names that aren't known, such as `xl` and `xu`, are still taken in their order.

@@ -8,6 +8,6 @@ Found by a model, testing the fix of [bug 472](bug-472-csv-omits-total.md).
 
 **Fix.** Both use one function. Plots, the only other tables that are saved, are never cut from a list.
 
-**Test.** `test_the_csv_of_a_map_that_lacks_points_has_their_total` in `tests/client/test_labels_that_were_dropped.py`, which failed before. The finder's script passes.
+**Test.** `test_the_csv_of_a_map_that_lacks_points_has_their_total` in `tests/client/test_labels.py`, which failed before. The finder's script passes.
 
 **Cost.** None.

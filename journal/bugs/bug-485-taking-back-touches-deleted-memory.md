@@ -8,4 +8,4 @@ A model suspected it from reading, and another showed it with a solver in C. A g
 
 **Fix.** A write to a deleted object no longer stands. So its memory is not read, and the group's stock commands stay.
 
-**Test.** `tests/rank/commands/test_group_that_deletes_what_it_wrote.py`, two of whose cases failed before.
+**Test.** `tests/embed/test_changing_objects.py`, two of whose cases failed before.

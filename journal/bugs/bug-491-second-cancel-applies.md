@@ -8,4 +8,4 @@ Found by a model, checking clients' records. The history then gave the action th
 
 **Fix.** An action of that step doesn't count if the checkpoint has applied its schedule and no longer holds it.
 
-**Test.** `tests/rank/log/test_second_cancel_after_a_resume.py`, whose case for that step failed before.
+**Test.** `tests/rank/commands/test_schedules.py`, whose case for that step failed before.

@@ -12,4 +12,4 @@ A model noted it while reading, and another reproduced it. With 1,000 actions wa
 
 **Not tried.** A resume's revisions use the same ring, so over 2,048 changed outcomes during one outage may still overflow it.
 
-**Test.** `tests/rank/commands/test_many_actions_while_the_gateway_is_away.py` failed before the fix.
+**Test.** `tests/rank/commands/test_schedules.py` failed before the fix.

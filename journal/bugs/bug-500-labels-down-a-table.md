@@ -8,6 +8,6 @@ Suspected by a model, testing the clients, and reproduced by another. A table wi
 
 **Fix.** A table whose rows are all named for axes, and whose columns aren't, is transposed. A DataArray with no index takes its labels from a coordinate of text.
 
-**Test.** `test_labels_count_down_a_table_and_in_any_coordinate` in `tests/client/test_labels_that_were_dropped.py`, which failed before, at the table.
+**Test.** `test_labels_count_down_a_table_and_in_any_coordinate` in `tests/client/test_labels.py`, which failed before, at the table.
 
 **Cost.** A box with such a coordinate is refused, as one with an index is.

@@ -8,6 +8,6 @@ Suspected by a model, testing the fix of [bug 471](bug-471-window-lacks-its-offs
 
 **Fix.** Both forms get the axis and the offset from the same two functions. A GeoTIFF has the offset as a tag, named for its axis.
 
-**Test.** `test_a_geotiff_says_where_it_cuts` in `tests/client/test_labels_that_were_dropped.py`. Both cases failed before.
+**Test.** `test_a_geotiff_says_where_it_cuts` in `tests/client/test_labels.py`. Both cases failed before.
 
 **Cost.** None.

@@ -14,4 +14,4 @@ On four nodes, flat or nested, cheap views are now served after one call. On one
 
 **Cost.** Each gateway counts only its own views again, as after bug 330's fix. Several gateways were not tried on real processes.
 
-**Tests.** The first in `tests/agent/test_one_slow_call_holds_others_views.py`, and the last in `tests/grant/test_grant.py`, which failed before.
+**Tests.** The first in `tests/agent/test_slow_views.py`, and the last in `tests/grant/test_grant.py`, which failed before.

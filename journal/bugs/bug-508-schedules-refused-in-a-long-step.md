@@ -8,4 +8,4 @@ Found by a model, trying to break the fix of bug 496, which caused it. It was ne
 
 **Fix.** It counts the actions that do wait, and leaves out this gateway's other commands. Other gateways' unsaved commands still count as schedules, so 500 to 1,000 of those make a schedule wait.
 
-**Test.** `test_a_long_step_takes_hundreds_of_schedules_after_as_many_other_commands`, in `tests/rank/commands/test_many_actions_while_the_gateway_is_away.py`, failed before the fix.
+**Test.** `test_a_long_step_takes_hundreds_of_schedules_after_as_many_other_commands`, in `tests/rank/commands/test_schedules.py`, failed before the fix.

@@ -7,6 +7,6 @@ Another's `max` then waited up to 2 s, and a third or more were refused. On a co
 
 **Cause.** By reading, the queue offers only a connection's first query, and a held view stays first until it is shed.
 
-**Test.** The third in `tests/agent/test_one_slow_call_holds_others_views.py`.
+**Test.** The third in `tests/agent/test_slow_views.py`.
 
 **Closed by [the fair scheduler](../fair-scheduler.md).** Dear and untimed queries wait in lines of their own, so a connection's other queries pass them.

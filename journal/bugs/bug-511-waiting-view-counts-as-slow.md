@@ -9,6 +9,6 @@ That view was then refused for the rest of the trial. It was served if the polli
 
 **Fix.** A try that ends untimed before its deadline counts only by the rule of [bug 506](bug-506-one-slow-call-holds-all-views.md). A view that times out while it waits still counts: that is [bug 517](bug-517-timed-out-view-counts-as-slow.md).
 
-**Test.** The second in `tests/agent/test_one_slow_call_holds_others_views.py`.
+**Test.** The second in `tests/agent/test_slow_views.py`.
 
 **Closed by [the fair scheduler](../fair-scheduler.md).** Nothing is held for everybody any more. A view is charged what its agents say that it took, to its own user.

@@ -8,6 +8,6 @@ Found by a model, testing the fix of [bug 505](bug-505-upright-box-refused.md), 
 
 **Fix.** It no longer does so for a 3-D object, where such a box is refused.
 
-**Test.** `test_a_box_whose_numbers_are_named_is_read_by_its_names` in `tests/client/test_labels_that_were_dropped.py`, which failed with these cases before.
+**Test.** `test_a_box_whose_numbers_are_named_is_read_by_its_names` in `tests/client/test_labels.py`, which failed with these cases before.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ All of the simulation's own views, and stock queries of derived fields of points
 
 **Cause.** By reading, a gateway can't tell a view that timed out while it waited from one that timed out while it ran, and since bug 330's fix it counts both as slow.
 
-**Test.** The last in `tests/agent/test_one_slow_call_holds_others_views.py`.
+**Test.** The last in `tests/agent/test_slow_views.py`.
 
 **Closed by [the fair scheduler](../fair-scheduler.md).** An agent says what a view took even if it was given up, so one that only waited is charged nothing.

@@ -7,6 +7,6 @@ They went on applying, one to a step. Status gave the counts of those logged and
 
 **Cause.** A gateway admits commands by what they cost, and knows nothing of `per_step`.
 
-**Test.** `tests/gateway/test_backlog_behind_a_reaction.py`.
+**Test.** `tests/gateway/test_command_backlog.py`.
 
 **Closed by [the fair scheduler](../fair-scheduler.md).** A user may have only eight steps' worth of a handler's calls open, at the pace at which they have lately applied.

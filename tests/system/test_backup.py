@@ -9,15 +9,8 @@ import pytest
 import livesteer
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
-from tests.rank.log.test_closings_resumes_and_replays import Job, connect, patiently, replayed
 from tests.support import wait_until
-from tests.support.deployment import deployment
-
-
-@pytest.fixture
-def site(tmp_path):
-    with deployment(tmp_path) as made:
-        yield made
+from tests.support.jobs import Job, connect, patiently, replayed
 
 
 def start(site, gateways, *options):

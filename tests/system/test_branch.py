@@ -9,17 +9,10 @@ import pytest
 import livesteer
 from livesteer.launch.local import LocalCluster
 from livesteer.model.cluster import load_cluster
-from tests.rank.log.test_closings_resumes_and_replays import Job, connect, replayed
 from tests.support import wait_until
-from tests.support.deployment import deployment
+from tests.support.jobs import Job, connect, replayed
 from tests.system.support import LIVESTEER, PATIENT, PROBLEM, TIMEOUT_S, running, saltmarsh, wait_for_step
 from tests.system.test_backup import add, start, start_roles
-
-
-@pytest.fixture
-def site(tmp_path):
-    with deployment(tmp_path) as made:
-        yield made
 
 
 def test_a_demos_branch_undoes_a_command_and_runs_beside_its_parent(site):

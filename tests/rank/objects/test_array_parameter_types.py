@@ -1,10 +1,13 @@
 """An array parameter with no default takes only a type that the solver has chosen, in every attempt."""
 
+from __future__ import annotations
+
 import numpy as np
 import pytest
 
 import livesteer
 from livesteer import Param
+from tests.support.still_solver import start_file
 
 
 def start(resume=None):
@@ -36,3 +39,12 @@ def test_an_array_that_the_solvers_type_cannot_hold_does_not_become_its_choice()
     given["weights"] = np.zeros(1, np.uint8)
     assert send(given, np.array([0.5], np.float32)).tolist() == [0.5]
     assert send(given, np.array([0.1])).tolist() == [0.1]
+
+
+@pytest.mark.parametrize("earlier", ["uint8", "float64"])
+def test_whole_floats_are_not_given_the_type_of_an_earlier_mask(start_cluster, tmp_path, earlier):
+    """What the solver gets for an array parameter with no default doesn't depend on what an earlier client sent."""
+    with start_file(start_cluster, "doubled_weights.py").connect(timeout=60) as run:
+        run["given"].set(weights=np.array([0, 1], earlier)).wait()
+        run["given"].set(weights=np.array([50.0, 200.0])).wait()
+        assert run["solver"].query("values").value["own"] == 400

@@ -1,0 +1,95 @@
+"""What is taken back of a group that fails, in the run and in its replay."""
+
+from __future__ import annotations
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.support import SOLVERS
+from tests.support.still_solver import start_file
+
+
+@pytest.mark.parametrize("reaction", ["idle", "levels"])
+def test_stock_commands_are_taken_back_whole_or_not_at_all(start_cluster, tmp_path, reaction):
+    """A group whose own command fails after its stock commands have run."""
+    pour = ("water", "add", {"field": "level", "value": 2, "region": (0, 0, 4, 8)})
+    with start_file(start_cluster, "levelling.py", reaction).connect(timeout=60) as run:
+        outcome = run.command_all([pour, ("water", "divide", {})]).wait()
+        assert outcome.status == "failed"
+        assert run["water"].sum("level").value == (0 if "taken back" in outcome.error else 64)
+
+
+@pytest.mark.parametrize("function", ["copy", "own", "refilled"])
+@pytest.mark.parametrize("second", [("pump", "set", {"rate": 1}), ("pump", "start", {})], ids=["stock", "own"])
+@pytest.mark.parametrize("order", [1, -1], ids=["write first", "write last"])
+def test_a_group_with_a_failing_write_applies_whole_or_not_at_all(start_cluster, tmp_path, function, second, order):
+    """A group whose stock write fails, since its field's function refills one buffer at each call."""
+    with start_file(start_cluster, "refilled_buffer.py", function).connect(timeout=60) as run:
+        outcome = run.command_all([("water", "add", {"field": "level", "value": 1}), second][::order]).wait()
+        found = run["water"].sum("level").value, run["pump"].values().value["rate"]
+        ran_first = outcome.status == "failed" and order < 0
+        stays = ran_first and second[1] == "start"  # a solver's own command is never taken back
+        assert found == ((64, 1) if outcome.status == "applied" else (0, int(stays)))
+        assert ("taken back" in outcome.error) == (ran_first and not stays)
+
+
+@pytest.mark.parametrize("check", ["together", "together_after_an_exchange"])
+@pytest.mark.parametrize("ranks, replaying_ranks", [(1, 2), (2, 1)])
+def test_a_replay_on_other_ranks_ends_as_the_run_did(start_cluster, tmp_path, check, ranks, replaying_ranks):
+    """Whether a failed group's stock write is taken back must not depend on how the mesh is shared out among ranks."""
+    command = [sys.executable, "-m", "mpi4py", SOLVERS / "steep_slopes.py", tmp_path, check]
+    cluster = start_cluster(command=command, nodes=1, ranks=ranks, mpi=True, budget=0.5)
+    with cluster.connect(timeout=60) as run:
+        pour = ("water", "add", {"field": "level", "value": 5, "region": (0, 0, 2, 2)})
+        outcome = run.command_all([pour, ("water", "check_slopes", {})]).wait()
+    assert outcome.status == "failed"
+    (tmp_path / "end").touch()
+    cluster.wait_simulation(60)
+    poured = float((tmp_path / "poured").read_text())
+    assert poured == (0 if "taken back" in outcome.error else 20)
+
+    replay = ["mpiexec", "-n", str(replaying_ranks), *command, str(cluster.export_log())]
+    subprocess.run(replay, check=True, timeout=120)
+    assert float((tmp_path / "poured").read_text()) == poured, outcome.error
+
+
+@pytest.mark.parametrize("agent_down", [True, False])
+def test_a_replay_keeps_the_write_that_the_run_kept(start_cluster, tmp_path, agent_down):
+    """Whether a failed group's stock write stands must survive the loss of the text that says so."""
+    command = [sys.executable, "-m", "mpi4py", SOLVERS / "steep_slopes.py", tmp_path, "alone"]
+    cluster = start_cluster(command=command, nodes=2, ranks=2, mpi=True, budget=0.5)
+    with cluster.connect(timeout=60) as run:
+        pour = ("water", "add", {"field": "level", "value": 5, "region": (6, 0, 8, 2)})
+        run.objects()
+        if agent_down:
+            cluster.hold("agent1")
+        outcome = run.command_all([pour, ("water", "check_slopes", {})]).wait()
+    if agent_down:
+        cluster.release("agent1")
+    (tmp_path / "end").touch()
+    cluster.wait_simulation(60)
+    poured = float((tmp_path / "poured").read_text())
+
+    subprocess.run(["mpiexec", "-n", "1", *command, str(cluster.export_log())], check=True, timeout=120)
+    assert float((tmp_path / "poured").read_text()) == poured, outcome
+
+
+ADVICE = "; pour less water, or spread it over a wider region than this"
+
+
+@pytest.mark.parametrize("advice", [ADVICE, ""])
+def test_a_replay_on_one_rank_keeps_the_write_that_the_run_kept(start_cluster, tmp_path, advice):
+    """A group that fails with the same words, apart from numbers, must end in a replay as it did in the run."""
+    command = [sys.executable, "-m", "mpi4py", SOLVERS / "steep_slopes.py", tmp_path, "alone_with_numbers"]
+    cluster = start_cluster(command=command, nodes=1, ranks=2, mpi=True, budget=0.5)
+    with cluster.connect(timeout=60) as run:
+        pour = ("water", "add", {"field": "level", "value": 7, "region": (6, 0, 8, 2)})
+        outcome = run.command_all([pour, ("water", "check_slopes", {"advice": advice})]).wait()
+    (tmp_path / "end").touch()
+    cluster.wait_simulation(60)
+    poured = float((tmp_path / "poured").read_text())
+
+    subprocess.run(["mpiexec", "-n", "1", *command, str(cluster.export_log())], check=True, timeout=120)
+    assert float((tmp_path / "poured").read_text()) == poured, outcome
