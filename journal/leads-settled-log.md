@@ -6,7 +6,7 @@ A model followed these up. Those that did repeat are bugs 315 to 320, 322, 328 a
 |---|---|---|
 | A member of an existing etcd returns on an old disk | Three members of etcd 3.4.23. One lagged, one was restored, and the third stayed away | The next attempt was refused for a log that had gone back, whether the gateway had stayed or restarted. It is a test in `tests/log/test_operating_copies.py`. The loss itself is etcd's |
 | A full run folder at closing drops commands that the ranks hold | The test of that in `tests/rank/log/test_endings.py` | It passes: they apply |
-| A schedule that a checkpoint holds can't be skipped | Nothing new: `tests/races/test_skipped_schedules.py` covers it | It passes |
+| A schedule that a checkpoint holds can't be skipped | Nothing new: `tests/races/test_resumed_schedules.py` covers it | It passes |
 | `close()` after a wrong start saves an action as `deleted` | A resume that declared nothing and closed, then a right one | The action applied |
 | Deleting an absent object in a resume's first step ends a waiting command | That, after the first boundary | The action was `deleted`, as the history said. The solver did delete that name, so this is left |
 | A backlog of large scatters outlasts closing | Arrays of 9 MB, sent to a solver that was not stepping | The third was refused for the budget. Closing applied both acked ones in 0.6 s |

@@ -62,7 +62,7 @@ The first run of `faults/slurm.py` failed, for a real bug that no limit would ha
 | `races/test_endings.py` | Eight cases replace an expected failure | Stricter: all ranks must be refused. The old toy fails only because it doesn't catch the refusal in `close()` |
 | `races/test_waking.py`: a lost agent's stall | `>=` for `>` | The old form fails on the step that was under way, which is fresh. With the stall made to count, the new form fails: step 27 for 279 |
 | `races/test_loops.py`: a dead run | No polls, for 1 to 25 | Stricter. It must still go on after a resume |
-| `races/test_subscribed_steps.py`, `simulator/test_dear_frames.py` | Every step is kept | The old forms demand the deleted thinning. The first can't run, as its frames' cost came from deleted constants. Waits, service and the 5% are unchanged |
+| `races/test_subscriptions.py`, `simulator/test_dear_frames.py` | Every step is kept | The old forms demand the deleted thinning. The first can't run, as its frames' cost came from deleted constants. Waits, service and the 5% are unchanged |
 | `races/test_sending_in_slack.py` | Deleted with its feature | Not run. `test_seeds.py` has its 20 seeds |
 | `simulator/test_budget.py`: "the rate never falls" | Planted in `_rate_that_fits` | The old plant no longer breaks the budget. The load and the expected violation are the same |
 | `simulator/cores.py` | Upkeep is spent after `Voter.count`, and standing questions cost time | The same cost, once for each ballot. The new options default to the old workload |

@@ -17,7 +17,7 @@ A model that wrote none of the changes read every change to an existing test, ch
 | `test_swaps.py` (f66128e) | The short rest, after which a copy is known within 6 steps and not 30 | Both pass, and no step may be stale meanwhile |
 | Queries with no quorum (ec85b13) | The case of a log with no command | Both pass |
 
-`test_large_declarations.py` had failed without its fix only because the toy's checkpoint was too large. With the limit lifted, it now fails because links are dropped for a 71 MB message.
+`tests/races/test_objects.py` had failed without its fix only because the toy's checkpoint was too large. With the limit lifted, it now fails because links are dropped for a 71 MB message.
 
 ## As strict, or stricter
 

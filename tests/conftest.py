@@ -16,9 +16,8 @@ from livesteer.launch import LocalCluster, claims
 from livesteer.launch.supervisor_process import tail
 from livesteer.launch.system import ONE_THREAD
 from tests import ports
+from tests.support import ROOT
 from tests.support.deployment import Deployment, deployment
-
-ROOT = Path(__file__).parent.parent
 
 os.environ.update(ONE_THREAD)
 os.environ["MPIR_CVAR_ENABLE_HEAVY_YIELD"] = "1"  # MPICH then sleeps while it waits, where it would spin

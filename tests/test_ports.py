@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 from tests import ports
-from tests.conftest import ROOT
+from tests.support import ROOT
 
 
 def test_another_worker_is_not_given_ports_that_are_not_bound_yet():

@@ -12,6 +12,6 @@ look silent, so that wait doubles each time. A partial reply is held for up to a
 gateways say whether they reach every rank. If one does, the client moves and asks again. `fit` would not do for that,
 since it is also false under load. A gather that lacks nodes tries the other gateways too.
 
-A test in `tests/client/test_slow_and_cut_off.py` and `tests/races/test_cut_off_gateway.py` failed before and pass now,
+A test in `tests/client/test_slow_and_cut_off.py` and `tests/races/test_trouble.py` failed before and pass now,
 as do both cases that showed it. The cost: with several gateways and a node really lost, one reply a second comes later,
 and each client logs in to the other gateways that often.

@@ -12,4 +12,4 @@ resumes until it is started again. [Marks](../log-marks.md) usually refuse such 
 
 A checkpoint with other commands at indices that the log has is still only refused. The log has forked by then, and no copy can mend it.
 
-`tests/races/test_rollbacks.py` failed without the fix and passes with it.
+`tests/races/test_attempts.py` failed without the fix and passes with it.

@@ -11,6 +11,6 @@ solver's data unasked.
 7.5, clients are told the type and may set fractions, and a checkpoint's float widens it on a resume. Ranks needn't do so at the same step. A `bool` takes the number's truth, and an array of
 one number stands for that number. Before the first boundary there is no work to lose, so the declaration is refused as wrong, as an array that doesn't fit is at first and not later.
 
-**Tests.** `tests/races/test_widened_parameters.py`, and `test_a_solver_may_halve_a_parameter_whatever_its_default` in `tests/rank/collectives/test_agreement.py`. Bug 85's script still passes.
+**Tests.** `tests/races/test_objects.py`, and `test_a_solver_may_halve_a_parameter_whatever_its_default` in `tests/rank/collectives/test_agreement.py`. Bug 85's script still passes.
 
 **Cost.** A solver that assigns a fraction while it sets up must write `Param(60.0)`. A widened parameter stays a float. In C, only `type = 'int'` makes an int, and a fraction for it is refused as it was in the release.

@@ -8,4 +8,4 @@ Found by a model, testing the fix of bug 103, which caused it. With a command un
 
 **Fix.** A signed-out tab stops marking it, so after 10 s another tab withdraws it, as for a closed tab. If the user signs the old tab in again, it says that the command was withdrawn.
 
-**Test.** `tests/console/test_signed_out_tabs.py`. Its finder saw it fail, and it passes now.
+**Test.** `tests/console/test_tabs.py`. Its finder saw it fail, and it passes now.

@@ -10,4 +10,4 @@ A lead that a model repeated behind a delaying proxy: a restarted agent was stil
 
 **Limit.** A round trip must still be shorter than `silence_s`, 0.7 s, by which everything else judges a peer too. Longer waits after each failure were rejected: they would delay the return after a cut.
 
-**Test.** `tests/system/test_distant_nodes.py` failed before, and passes now.
+**Test.** `tests/station/test_links.py` failed before, and passes now.

@@ -8,4 +8,4 @@ A model noted it while reading, and another reproduced it. It takes a log that h
 
 **Fix.** It shows a refused checkpoint to every gateway, in a request that can begin no attempt.
 
-**Test.** `test_a_checkpoint_that_is_ahead_of_the_log_stops_resumes_without_it`, in `tests/races/test_rollbacks.py`. Its case of three failed before, and passes. It runs the real roles in the simulator; separate processes were not tried.
+**Test.** `test_a_checkpoint_that_is_ahead_of_the_log_stops_resumes_without_it`, in `tests/races/test_attempts.py`. Its case of three failed before, and passes. It runs the real roles in the simulator; separate processes were not tried.

@@ -11,4 +11,4 @@ once the file is open, which answers the earlier worry about another process's f
 
 **Limits.** Ranks that the agent can't see, as in another container, still have to hand over. If the ranks have ended, the kernel freed the memory with the agent's last descriptor, and nothing can bring it back.
 
-**Test.** `tests/system/test_hung_after_a_logout.py` failed before, and passes now.
+**Test.** `tests/frames/test_emptied_shared_memory.py` failed before, and passes now.

@@ -10,4 +10,4 @@ ends the job anyway, presumably because it sees the rank's socket close first.
 
 **Fix.** After a crash, SIGKILL or an unasked SIGTERM, the shell dies of the same signal. None of 40 kills then hung.
 
-**Test.** `test_a_ranks_shell_dies_of_the_signal_that_ended_the_rank`, in `tests/system/test_dead_ranks.py`. It failed before, and passes.
+**Test.** `test_a_ranks_shell_dies_of_the_signal_that_ended_the_rank`, in `tests/launch/test_mpi.py`. It failed before, and passes.

@@ -8,7 +8,7 @@ A model found it while following a lead, that no step is shown for 40 s. With 25
 
 **Fix.** When the ranks of a steered run compare declarations, all raise `UsageError` if those take over 60 MiB. A run with 58 MiB still answers. Leaving some objects out of the list would have told clients that they don't exist.
 
-**Test.** `tests/races/test_large_declarations.py`, which failed before.
+**Test.** `tests/races/test_objects.py`, which failed before.
 
 **Cost.** Such a run used to go on, with no steering, and now stops at the error.
 

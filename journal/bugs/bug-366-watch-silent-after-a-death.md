@@ -10,4 +10,4 @@ A model, testing the clients, saw it once. It repeated in four trials of four wi
 
 **A wrong guess.** I first meant to end the subscription. But outlasting a crash is meant, `tests/races/test_loops.py` checks it, and a script that logs a requeued job needs it.
 
-**Test.** `tests/client/test_watching_a_dead_run.py`, which failed before.
+**Test.** `tests/client/test_watching.py`, which failed before.

@@ -13,4 +13,4 @@ It is exact with `every=1`, or if steps are evenly spaced. Otherwise it is as if
 
 **Cost.** One more word in a frame's row, in an answer's label and in a reply, and a comparison in each `publish`. Ranks and agents must be of one release, as before.
 
-**Test.** `tests/races/test_skipped_updates.py`, in both lanes. Four of its cases failed before.
+**Test.** `tests/races/test_subscriptions.py`, in both lanes. Four of its cases failed before.

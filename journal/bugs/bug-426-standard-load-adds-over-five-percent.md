@@ -45,7 +45,7 @@ Further frames are now priced as plain ones, and it got 100% beside 59.
 **Left.** The added times above prove nothing, and the ordinary case's are not under 5%. Its stencil's own CPU time was 0.2 to 1.2 ms longer in four of five steered runs of this kind, and the tuned case's never was.
 So an agent on the ranks' cores probably costs their caches more than its price of 15%. Only one of those runs was clearly beyond its interval, so the price stays. That is [bug 165](bug-165-traffic-not-charged.md)'s gap, and shares its expected failure in `tests/races/test_beyond_the_budget.py`.
 
-**Tests.** `tests/budget/test_charges.py` moves a clock at each of the library's calls, and compares that with the accounts. It leaves out the two outermost calls, which come before any clock. `tests/races/test_subscribed_steps.py` counts frames and answering boundaries among the real roles.
+**Tests.** `tests/budget/test_charges.py` moves a clock at each of the library's calls, and compares that with the accounts. It leaves out the two outermost calls, which come before any clock. `tests/races/test_subscriptions.py` counts frames and answering boundaries among the real roles.
 
 **Timed again** at f7ed6ce, by turns with the release, on the Desk. Tuned added 5.2, 4.5 and 6.7% (release 2.8, 4.6, 5.7), and ordinary 4.0, 3.1 and 4.1% (1.9, 2.5, 3.6). At 39d23fa they had added 4.6, 8.0, 6.5 and 7.7, 7.4, 5.3.
 

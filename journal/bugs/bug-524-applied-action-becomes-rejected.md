@@ -11,4 +11,4 @@ An agent is down, so the command before a schedule stays undecided. The action r
 
 **Cost.** Such an outcome, and those of later actions, are told only once the commands before the schedule are decided. Nobody has tried to break this fix.
 
-**Test.** `tests/races/test_actions_saved_in_order.py`. Both cases failed before, and pass.
+**Test.** `tests/races/test_resumed_schedules.py`. Both cases failed before, and pass.

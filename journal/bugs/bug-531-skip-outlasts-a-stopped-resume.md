@@ -14,4 +14,4 @@ They now wait for its step, unless a new command is due behind it.
 
 **What stays.** A schedule that the checkpoint holds is behind the attempt already, so its skip is saved at once, like a cancellation.
 
-**Tests.** In `tests/races/test_resumes.py`, `tests/races/test_skipped_schedules.py` and `tests/log/test_resume.py`.
+**Tests.** In `tests/races/test_resumes.py`, `tests/races/test_resumed_schedules.py` and `tests/log/test_resume.py`.

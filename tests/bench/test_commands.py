@@ -3,7 +3,8 @@
 import json
 import subprocess
 import sys
-from pathlib import Path
+
+from tests.support import ROOT
 
 SMALL = ["--nodes=2", "--ranks-per-node=1", "--patches=64", "--patch-size=8", "--work=20", "--step-ms=5"]
 LIGHT = ["--duration=1.5", "--warm-up=0", "--command-rate=10", "--timeout=60"]
@@ -11,7 +12,7 @@ LIGHT = ["--duration=1.5", "--warm-up=0", "--command-rate=10", "--timeout=60"]
 
 def output_of(*words, status=0):
     command = [sys.executable, "-m", "bench", *map(str, words)]
-    done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, timeout=500)
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=500)
     assert done.returncode == status, done.stdout + done.stderr
     return done.stdout
 

@@ -5,13 +5,13 @@ import secrets
 import subprocess
 import sys
 from contextlib import ExitStack
-from pathlib import Path
 
 import pytest
 
 from bench.setting import Setting
 from bench.stage.script import Run, Script, Step
 from livesteer.model.cluster import load_cluster
+from tests.support import ROOT
 
 SMALL = ["--ranks-per-node=1", "--patches-per-rank=32", "--patch-size=8", "--work=20"]
 RUNS = ["--run=lent-shared=whole-gather:40/1", "--run=ordinary=turns-standard:40/6,faults-standard:40/8"]
@@ -27,7 +27,7 @@ def test_every_machine_plays_its_part_in_each_run_and_ends(tmp_path):
         machines = []
         for index in range(3):
             words = [*stage, f"--index={index}", "--out", tmp_path / str(index)]
-            machines.append(stack.enter_context(subprocess.Popen(words, cwd=Path(__file__).parents[2])))
+            machines.append(stack.enter_context(subprocess.Popen(words, cwd=ROOT)))
             stack.callback(machines[-1].terminate)
         assert [machine.wait(500) for machine in machines[::-1]] == [0, 0, 0]
     gather, turns, faults = map(json.loads, (tmp_path / "2" / "results.jsonl").read_text().splitlines())

@@ -4,16 +4,14 @@ import os
 import pickle
 import subprocess
 from contextlib import contextmanager, suppress
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import livesteer
 from livesteer import BadRequest
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 
-ROOT = Path(__file__).parents[2]
 ZOO = "tests.bmi.models:Zoo"
 
 

@@ -10,8 +10,7 @@ import pytest
 from tests.bulk import dredged
 from tests.bulk.dredged import PATCHES, SIDE, solvers_sums
 from tests.bulk.helpers import TIMEOUT_S
-from tests.conftest import ROOT
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 
 
 @pytest.fixture

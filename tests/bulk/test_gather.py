@@ -10,7 +10,6 @@ import sys
 import tarfile
 import urllib.error
 import urllib.request
-from pathlib import Path
 
 import numpy as np
 import psutil
@@ -24,7 +23,7 @@ from livesteer.bulk import open_gather
 from livesteer.launch import LocalCluster
 from livesteer.wire import bulk, secure
 from tests.bulk.helpers import CHURN, TIMEOUT_S, area_share, assert_whole, corners
-from tests.support import PROGRAMS
+from tests.support import PROGRAMS, ROOT
 
 TRIANGLE = {"type": "Polygon", "coordinates": [[[500, 500], [9000, 1000], [4000, 7000], [500, 500]]]}
 
@@ -241,7 +240,7 @@ def test_gathers_agree_with_the_views_once_the_run_has_ended(start_cluster):
 @pytest.mark.parametrize("language", ["python", "sh"])
 def test_the_manual_runs_as_written(cluster, tmp_path, language):
     (tmp_path / "run").symlink_to(cluster.folder)
-    page = (Path(__file__).parents[2] / "docs/how-to/bulk.md").read_text()
+    page = (ROOT / "docs/how-to/bulk.md").read_text()
     blocks = re.findall(rf"^```{language}\n(.*?)^```", page, re.MULTILINE | re.DOTALL)
     program = [sys.executable, "-c"] if language == "python" else ["bash", "-eo", "pipefail", "-c"]
     done = subprocess.run([*program, "\n".join(blocks)], cwd=tmp_path, capture_output=True, text=True)

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import csv
 import json
-import sys
 import urllib.error
 import urllib.request
 from collections import namedtuple
@@ -17,8 +16,7 @@ import pytest
 import livesteer
 from livesteer.export import netcdf
 from tests.client import test_sending as sent
-from tests.support import SOLVERS
-from tests.support.deployment import deployment, until
+from tests.support.deployment import under_run
 
 Quantity, page, run = sent.Quantity, sent.page, sent.run
 xarray = pytest.importorskip("xarray")
@@ -26,13 +24,8 @@ xarray = pytest.importorskip("xarray")
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory) -> Iterator[Any]:
-    with deployment(tmp_path_factory.mktemp("labels")) as site:
-        job = site.start(
-            "run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, SOLVERS / "sea_and_air.py"
-        )
-        until(lambda: "is ready" in site.output("run"), "the run")
+    with under_run(tmp_path_factory.mktemp("labels"), "sea_and_air.py") as site:
         yield site
-        site.end(job)
 
 
 @pytest.fixture

@@ -4,16 +4,15 @@ import asyncio
 import re
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import livesteer
 from livesteer.launch import LocalCluster
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 
-DOCS = Path(__file__).parents[2] / "docs" / "how-to"
+DOCS = ROOT / "docs" / "how-to"
 
 
 @pytest.fixture(scope="module")

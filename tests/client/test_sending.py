@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import shutil
-import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -12,19 +11,13 @@ import numpy as np
 import pytest
 
 import livesteer
-from tests.support import SOLVERS
-from tests.support.deployment import deployment, until
+from tests.support.deployment import under_run, until
 
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory) -> Iterator[Any]:
-    with deployment(tmp_path_factory.mktemp("clients")) as site:
-        job = site.start(
-            "run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, SOLVERS / "sea_and_decks.py"
-        )
-        until(lambda: "is ready" in site.output("run"), "the run")
+    with under_run(tmp_path_factory.mktemp("clients"), "sea_and_decks.py") as site:
         yield site
-        site.end(job)
 
 
 @pytest.fixture

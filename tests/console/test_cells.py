@@ -2,13 +2,11 @@
 
 import re
 import sys
-from pathlib import Path
 
 import pytest
 
 from tests.console.support import Console
-
-ROOT = Path(__file__).parents[2]
+from tests.support import ROOT
 
 
 def test_faces_of_a_stretched_mesh_are_drawn_where_they_are(start_cluster, page):

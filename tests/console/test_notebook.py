@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from pathlib import Path
-
 import nbformat
 from nbclient import NotebookClient
 
-NOTEBOOK = Path(__file__).parents[2] / "examples" / "notebook" / "flood.ipynb"
+from tests.support import ROOT
+
+NOTEBOOK = ROOT / "examples" / "notebook" / "flood.ipynb"
 
 
 def test_the_notebook_watches_and_steers(start_cluster, tmp_path, monkeypatch):

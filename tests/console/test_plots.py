@@ -4,21 +4,20 @@ from __future__ import annotations
 
 import re
 import sys
-from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect
 
 from tests.console import ticker
 from tests.console.support import SALTMARSH, Console
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 
 FIRST = "figure:first-of-type"
 
 
 @pytest.fixture
 def ticking(start_cluster, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")  # Agents import the solver's view.
+    monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=":")  # Agents import the solver's view.
     return start_cluster(nodes=1, ranks=1, command=[sys.executable, ticker.__file__], budget=0.5)
 
 

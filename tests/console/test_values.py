@@ -5,7 +5,6 @@ from __future__ import annotations
 import json
 import re
 import sys
-from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect
@@ -13,7 +12,7 @@ from playwright.sync_api import expect
 from livesteer.launch import LocalCluster
 from tests.console import ocean
 from tests.console.support import Console
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 
 RED = (0xFF, 0x3B, 0x30)
 READOUT = re.compile(r"x ([\d.]+), y ([\d.]+) .* = (\d+) K")
@@ -22,7 +21,7 @@ READOUT = re.compile(r"x ([\d.]+), y ([\d.]+) .* = (\d+) K")
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")  # for the simulation's own views
+        patch.setenv("PYTHONPATH", str(ROOT), prepend=":")  # for the simulation's own views
         with LocalCluster(tmp_path_factory.mktemp("values"), nodes=1, command=[sys.executable, ocean.__file__]) as it:
             yield it
 

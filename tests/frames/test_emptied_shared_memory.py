@@ -17,7 +17,7 @@ import pytest
 import livesteer
 from livesteer.frames.folder import NodeFolder
 from livesteer.launch.claims import Claims
-from tests.support import SOLVERS
+from tests.support import SOLVERS, wait_until
 from tests.support.deployment import SOLVER, deployment, until
 
 
@@ -103,3 +103,31 @@ def test_another_local_run_leaves_a_folder_that_was_made_again(tmp_path):
         second.shared_memory(tmp_path)
         assert node.path.exists()
         node.leave()
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_the_last_step_can_be_read_and_the_run_goes_on(start_cluster, nodes):
+    """Shared memory is emptied, as at a logout, while the ranks hang. Then their agent and gateway restart."""
+    cluster = start_cluster(nodes=nodes, ranks=2, mpi=True, command=[sys.executable, SOLVERS / "hanging_ranks.py"])
+    with cluster.connect(timeout=60) as run:
+        water = run["water"]
+
+        def whole(**options):
+            try:
+                return water.min("step", timeout=2, **options)
+            except livesteer.SteeringError:
+                return None
+
+        wait_until(lambda: run.status().step > 20)
+        (cluster.folder / "hang").touch()
+        wait_until(lambda: run.status().state == "stalled")
+        cluster.hold("agent0")
+        shutil.rmtree(cluster.cluster.node_dir("node0"))
+        cluster.kill("gateway0")
+        cluster.release("agent0")
+        kept = wait_until(lambda: whole(last_kept=True), 30)
+        assert kept.value == kept.step
+        (cluster.folder / "hang").unlink()
+        assert water.add("step", 0).wait().step > kept.step
+        wait_until(whole)
+    assert "Traceback" not in cluster.output("agent0")

@@ -17,6 +17,7 @@ from livesteer.frames import arena, control, pool
 from livesteer.frames.folder import NodeFolder, sweep
 from livesteer.frames.reader import FrameLost
 from tests.frames.scene import KEY, Scene, field
+from tests.support import ROOT
 
 
 def full(*_):
@@ -145,7 +146,7 @@ scene = Scene(pathlib.Path({str(tmp_path)!r}), cells=300)
 for _ in range(20):
     assert (field(scene.advance(), "level") == scene.step).all()
 """
-    subprocess.run([sys.executable, "-c", script], check=True, cwd=Path(__file__).parents[2])
+    subprocess.run([sys.executable, "-c", script], check=True, cwd=ROOT)
 
 
 @pytest.mark.parametrize("in_place", [False, True])

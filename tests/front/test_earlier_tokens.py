@@ -11,8 +11,8 @@ from functools import cache
 import pytest
 
 import livesteer
-from tests.support import wait_until
-from tests.support.deployment import ROOT, deployment, free_ports
+from tests.support import ROOT, wait_until
+from tests.support.deployment import deployment, free_ports
 
 
 @pytest.fixture(scope="module")

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -13,8 +14,6 @@ from livesteer.launch.mpi import under_mpi
 from livesteer.model.errors import UsageError
 from livesteer.rank.collectives.comm import adapt
 from livesteer.rank.log.launched import check_launch
-
-pytestmark = pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
 
 
 def build(home, library):
@@ -34,6 +33,7 @@ def launcher(path, version):
     return str(path)
 
 
+@pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
 @pytest.mark.parametrize("before", [[], ["env", "A=1"]])
 @pytest.mark.parametrize("place", ["bin/mpiexec", "path/mpiexec", "path/mpiexec.openmpi"])
 def test_a_program_built_with_open_mpi_gets_its_launcher(tmp_path, monkeypatch, place, before):
@@ -43,6 +43,7 @@ def test_a_program_built_with_open_mpi_gets_its_launcher(tmp_path, monkeypatch, 
     assert under_mpi([*before, program], 2, ["node0"])[0] == wanted
 
 
+@pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
 def test_with_no_such_launcher_it_is_refused(tmp_path, monkeypatch):
     program = build(tmp_path, "libmpi.so.40")
     launcher(tmp_path / "path/mpiexec", "HYDRA build details:")
@@ -52,6 +53,7 @@ def test_with_no_such_launcher_it_is_refused(tmp_path, monkeypatch):
         under_mpi([program], 2, ["node0"])
 
 
+@pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
 def test_a_python_whose_mpi4py_loads_open_mpi_gets_its_launcher(tmp_path, monkeypatch):
     build(tmp_path, "libmpi.so.40")
     (tmp_path / "mpi4py").mkdir()
@@ -62,6 +64,7 @@ def test_a_python_whose_mpi4py_loads_open_mpi_gets_its_launcher(tmp_path, monkey
     assert under_mpi([sys.executable, "model.py"], 2, ["node0"])[0] == wanted
 
 
+@pytest.mark.skipif(not shutil.which("cc"), reason="it needs a C compiler")
 def test_a_rank_that_is_alone_in_a_job_of_several_is_refused(tmp_path, monkeypatch):
     world = SimpleNamespace(size=1)
     mpi = SimpleNamespace(
@@ -73,3 +76,21 @@ def test_a_rank_that_is_alone_in_a_job_of_several_is_refused(tmp_path, monkeypat
         check_launch(adapt(None))
     world.size = 2
     check_launch(adapt(None))
+
+
+# MPICH may end a job only if it sees that a rank died of a signal, so the keeper around each must die of it too.
+
+
+def status_of_the_keeper(script):
+    words = under_mpi(["/bin/sh", "-c", script], 1, ["node0"])
+    return subprocess.run(words[words.index(sys.executable) :], capture_output=True, check=False).returncode
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSEGV, signal.SIGABRT, signal.SIGFPE, signal.SIGTERM])
+def test_a_ranks_keeper_dies_of_the_signal_that_ended_the_rank(number):
+    assert status_of_the_keeper(f"ulimit -c 0; kill -{number:d} $$") == -number
+
+
+@pytest.mark.parametrize("code", [0, 1, 130, 147, 255])
+def test_any_other_status_is_passed_on(code):
+    assert status_of_the_keeper(f"exit {code}") == code

@@ -16,7 +16,7 @@ from livesteer import Steering
 from livesteer.log import export_run
 from tests.log.released import solver, strided, varied
 from tests.ports import free_ports
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 
 
 def unpack(name: str, folder: Path) -> Path:
@@ -104,7 +104,7 @@ def test_a_run_of_format_2_resumes_with_its_whole_history(tmp_path, start_cluste
     assert {it[2] for it in history} == {"applied", "rejected", "failed", "skipped", "cancelled", "scheduled"}
     if (name, checkpoint) == ("whole", "published3.json") or name == "spoilt":
         history[-1][3] += strided.STRIDE  # closing applied it
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    monkeypatch.setenv("PYTHONPATH", str(ROOT))
     command = [sys.executable, "-m", strided.__name__, saved, checkpoint]
     cluster = start_cluster(saved / "run", nodes=1, ranks=1, command=command, resume=True, budget=1.0)
     with cluster.connect() as run:

@@ -10,7 +10,7 @@ import pytest
 
 import livesteer
 from livesteer import Param
-from tests.races.support import outcome, steer
+from tests.races.support import answered, outcome, steer
 from tests.races.test_objects import Gauged, at_next_step
 from tests.races.test_schedules import Timed, actions, done, run_to, widen_at
 from tests.simulator.toy import Toy
@@ -374,3 +374,24 @@ def test_a_number_that_the_solver_assigns_takes_its_parameters_type():
     for name, value in (("every", 2.5), ("every", math.inf), ("on", 2), ("dt", "3")):
         with pytest.raises(livesteer.UsageError, match=name):
             job[name] = value
+
+
+@pytest.mark.parametrize("asking", [{0, 1, 2, 3}, {2}])
+def test_no_command_applies_at_a_boundary_that_some_rank_was_told_is_not_looking(boot, asking):
+    """A solver that calls `agree` again after it has been told that nothing is looking."""
+    excused = set()
+
+    class Twice(Toy):
+        def between_steps(self):
+            if self.rank in asking and not self.steering.looking:
+                excused.add(self.steering.step)
+            self.process.sleep(self.shape.step_s)
+            self.steering.agree(1.0)
+
+    world = boot(toy=Twice, step_s=0.004)
+    user, steps = world.user("ann").ready(), set()
+    for number in range(20):
+        steps.add(outcome(world, user.send()).step)
+        assert answered(world, user.ask()).reply.complete
+        world.run(0.1 + 0.001 * number)
+    assert len(excused) > 20 and not {it - 1 for it in steps} & excused

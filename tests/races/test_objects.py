@@ -2,9 +2,13 @@
 
 from __future__ import annotations
 
+import math
+
 import numpy as np
 import pytest
 
+import livesteer
+from livesteer import Param
 from livesteer.model.errors import BadRequest, UsageError
 from tests.races.support import objects, outcome, steer
 from tests.simulator.checks import history
@@ -194,3 +198,57 @@ def test_a_ghost_is_written_exactly_when_its_owner_on_another_rank_is(boot, monk
     found = [steer(user, "dots", "add", field="u", value=value, region=box) for value, box in writes]
     assert [(it.status, it.pieces) for it in found] == [("applied", 1), ("applied", 1), ("missed", 0)]
     assert [rank.dots["u"].tolist() for rank in world.job.ranks[:2]] == [[1, 10], [1, 10, 10]]
+
+
+class Tabled(Gauged):
+    def create_tables(self):
+        """No rank's are too large by themselves."""
+        table = Param(np.arange(16384) / 7, type="array")
+        self.steering.parameters(f"tables{self.rank}", **{f"t{it}": table for it in range(60)})
+
+
+def test_declarations_that_no_link_could_carry_are_refused(boot):
+    """The list of objects travels in one message."""
+    world = boot(toy=Tabled, checkpoint_every=10**6)  # a checkpoint has a limit of its own
+    user = world.user("ann").ready()
+    at_next_step(world, Tabled.create_tables)
+    with pytest.raises(Violation, match="declarations may take 60 MiB in all"):
+        world.run(3)
+        user.call(lambda run: run["tables0"].values())  # which can't be answered, if the run was let go on
+
+
+# A number that doesn't fit a parameter's type, which the solver assigns once the run is under way.
+
+
+def declared(steering):
+    return steering.parameters("job", dt=Param(60), every=Param(3), on=Param(False), most=Param(type="int"))
+
+
+def test_a_widened_parameter_ends_no_run_and_a_resume_computes_alike():
+    job = declared(steering := livesteer.attach())
+    steering.apply(0)
+    job["dt"], job["every"], job["on"], job["most"] = np.array([7.5]), 2.0, 2, math.inf
+    assert repr(job.values) == "{'dt': 7.5, 'every': 2, 'on': True, 'most': inf}"
+    assert [it.type for it in job.spec.params.values()] == ["float", "int", "bool", "float"]
+    job["dt"] = 8
+    resumed = declared(livesteer.attach(resume=steering.checkpoint()))
+    assert (repr(resumed.values), resumed.spec) == (repr(job.values), job.spec) and type(job["dt"]) is float
+
+
+class Halving(Gauged):
+    def declare(self):
+        super().declare()
+        self.dials = declared(self.steering)
+
+
+@pytest.mark.parametrize("name", ["dt", "most"])
+@pytest.mark.parametrize("first", [(0,), (2,), (0, 1, 2, 3)])
+def test_clients_may_then_set_fractions_though_not_every_rank_has_assigned_one(boot, first, name):
+    world = boot(toy=Halving, checkpoint_every=10**6)
+    user = world.user("ann").ready()
+    assert steer(user, "job", "set", every=4).status == "applied"
+    at_next_step(world, lambda rank: rank.rank in first and rank.dials.__setitem__(name, 7.5))
+    world.run(1)
+    assert steer(user, "job", "set", **{name: 2.5}).status == "applied"
+    world.run(1)
+    assert [rank.dials[name] for rank in world.job.ranks] == [2.5] * 4

@@ -8,7 +8,6 @@ import itertools
 import os
 import subprocess
 import sys
-from pathlib import Path
 from random import Random
 from unittest.mock import ANY
 
@@ -36,6 +35,7 @@ from tests.simulator.trial import (
     random_shape,
     run_trial,
 )
+from tests.support import ROOT
 
 PLAIN, VARIED = range(PLAIN_SEEDS), range(PLAIN_SEEDS, PLAIN_SEEDS + 60)
 SEEDS_OF_A_KIND = 25  # `python -m tests.simulator` runs any number
@@ -97,7 +97,7 @@ def test_a_backlog_of_commands_drains_though_votes_are_many_seconds_apart():
 def test_a_seed_gives_the_same_history_in_any_process():
     code = "from tests.simulator.trial import *; print([run_trial(seed).digest for seed in (101, 100, 0)][::-1])"
     environment = os.environ | {"PYTHONHASHSEED": "7"}
-    elsewhere = subprocess.check_output([sys.executable, "-c", code], cwd=Path(__file__).parents[2], env=environment)
+    elsewhere = subprocess.check_output([sys.executable, "-c", code], cwd=ROOT, env=environment)
     results = [trial(seed) for seed in (0, 100, 101)]
     assert elsewhere.decode().strip() == str([it.digest for it in results])
     assert len({it.digest for it in results}) == 3

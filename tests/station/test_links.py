@@ -83,3 +83,17 @@ def test_a_resumed_run_is_never_called_ended(start_cluster: Start, resumed_on: s
         status = run.status()
     assert cluster.simulation_running()
     assert (status.attempt, status.state) != (1, "ended")
+
+
+def test_a_link_opens_though_its_round_trips_add_up_to_a_long_silence(start_cluster):
+    """A node that is far away, as behind a satellite."""
+    links = SlowLinks()
+    try:
+        cluster = start_cluster(nodes=2, ranks=2, mpi=True, command=model(64, 0.05), route=links.route)
+        links.delay_s["agent1", ""] = 0.4
+        cluster.kill("agent1")
+        until(lambda: cluster.output("agent1").count("is linked to") > 1, "the new agent's link", 30)
+        with cluster.connect() as run:
+            until(lambda: run["water"].max("level").complete, "a whole reply")
+    finally:
+        links.close()

@@ -21,11 +21,10 @@ import pytest
 
 import livesteer
 from tests.ports import free_ports
-from tests.support import SOLVERS, wait_until
+from tests.support import ROOT, SOLVERS, wait_until
 
 T = TypeVar("T")
 PORTS = 32  # for a run: each gateway takes four with its log member, and each station one
-ROOT = Path(__file__).parents[2]
 SOLVER = (sys.executable, str(SOLVERS / "noting.py"))
 
 
@@ -157,6 +156,16 @@ def deployment(home: Path) -> Iterator[Deployment]:
             site.kill(*site.jobs)
             for path in sorted(home.glob("*.out")):
                 print(f"--- {path.name}\n{path.read_text(errors='replace')[-800:]}")
+
+
+@contextmanager
+def under_run(home: Path, solver: str) -> Iterator[Deployment]:
+    """A program of tests/solvers under `livesteer run`, once it is ready."""
+    with deployment(home) as site:
+        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, SOLVERS / solver)
+        until(lambda: "is ready" in site.output("run"), "the run")
+        yield site
+        site.end(job)
 
 
 def earlier_release(home: Path) -> Path:

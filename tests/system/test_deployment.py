@@ -16,10 +16,8 @@ from livesteer.launch import family
 from livesteer.launch.process_list import started_at
 from livesteer.log import read_script
 from livesteer.model.cluster import load_cluster
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 from tests.system.support import CHURN, LIVESTEER, TIMEOUT_S, ps, running, wait_for_step
-
-ROOT = Path(__file__).parents[2]
 
 
 def certificate(folder, host):

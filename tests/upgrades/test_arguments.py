@@ -11,8 +11,8 @@ import numpy as np
 import pytest
 
 import livesteer
-from tests.support import SOLVERS
-from tests.support.deployment import ROOT, deployment, until
+from tests.support import ROOT, SOLVERS
+from tests.support.deployment import deployment, until
 
 xarray = pytest.importorskip("xarray")
 

@@ -130,25 +130,45 @@ def test_an_earlier_log_replays_to_the_state_that_its_run_ended_in(site, image_x
     assert replay.wait(120) or site.summary("replay") == ran
 
 
+def charge_under_the_first_release(site: Deployment, region: str) -> dict[str, str]:
+    """A whole run with one write. Returns the environment in which a solver joins that run."""
+    program, folder = earlier_release(site.home), {"LIVESTEER_DIR": str(site.folder)}
+    site.init(program=program)
+    roles = [site.role(kind, program=program) for kind in ("gateway", "station", "agent")]
+    env = folder | {"PYTHONPATH": str(site.home / "earlier" / "src")}
+    solver = site.start("solver", sys.executable, SOLVERS / "periodic_image.py", 0, env=env)
+    until(lambda: "running" in site.call(program, "status", "--dir", site.folder)[1], "its kernels", 400)
+    write = ("dust", "set", "charge", 1, f"region={region}")
+    site.must(program, "command", "--dir", site.folder, "--timeout", 100, *write)
+    (site.home / "stop").touch()
+    solver.wait(90)
+    site.end(*roles)
+    return folder
+
+
 def test_a_resume_keeps_the_outcome_of_a_format_1_write_that_touched_nothing(tmp_path):
     """That release had no `missed`, so its client was told `applied`."""
     with deployment(tmp_path) as site:
-        program, folder = earlier_release(site.home), {"LIVESTEER_DIR": str(site.folder)}
-        site.init(program=program)
-        roles = [site.role(kind, program=program) for kind in ("gateway", "station", "agent")]
-        env = folder | {"PYTHONPATH": str(site.home / "earlier" / "src")}
-        solver = site.start("solver", sys.executable, SOLVERS / "periodic_image.py", 0, env=env)
-        until(lambda: "running" in site.call(program, "status", "--dir", site.folder)[1], "its kernels", 400)
-        write = ("dust", "set", "charge", 1, "region=0.3,0,0.6,1")
-        site.must(program, "command", "--dir", site.folder, "--timeout", 100, *write)
-        (site.home / "stop").touch()
-        solver.wait(90)
-        site.end(*roles)
+        env = charge_under_the_first_release(site, "0.3,0,0.6,1")
 
         site.must("livesteer", "token", "adopt", "--dir", site.folder)
         site.roles()
-        site.start("again", sys.executable, SOLVERS / "periodic_image.py", site.summary()["step"], env=folder).wait(120)
+        site.start("again", sys.executable, SOLVERS / "periodic_image.py", site.summary()["step"], env=env).wait(120)
         assert site.summary("again") == site.summary()
         history = site.must("livesteer", "history", "--dir", site.folder, "--timeout", 60)
         assert "applied" in history, history
         assert "missed" not in history + site.output("again")
+
+
+def test_a_log_of_format_1_replays_and_resumes_to_the_state_that_its_run_ended_in(tmp_path):
+    with deployment(tmp_path) as site:
+        env = charge_under_the_first_release(site, "0,0,0.5,1")
+        ran = site.summary()
+        assert ran["charge"] == [1, 0, 0]
+
+        site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
+        site.start("replay", sys.executable, SOLVERS / "periodic_image.py", ran["step"], "commands.sqlite").wait(120)
+        assert site.summary("replay") == ran
+        site.roles()
+        site.start("again", sys.executable, SOLVERS / "periodic_image.py", ran["step"], env=env).wait(120)
+        assert site.summary("again") == ran

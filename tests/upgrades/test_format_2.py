@@ -13,8 +13,8 @@ import numpy as np
 import pytest
 
 from livesteer import BadRequest
-from tests.support import PROGRAMS, SOLVERS
-from tests.support.deployment import ROOT, SOLVER, Deployment, deployment, free_ports, until
+from tests.support import PROGRAMS, ROOT, SOLVERS
+from tests.support.deployment import SOLVER, Deployment, deployment, free_ports, until
 from tests.support.still_solver import start_solver
 
 

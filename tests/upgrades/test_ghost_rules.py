@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import sys
-
 import numpy as np
 import pytest
 
@@ -13,32 +11,6 @@ from livesteer.rank.collectives.comm import Alone
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.wire import codec
 from tests.rank.objects.test_values import steered  # noqa: F401
-from tests.support import SOLVERS
-from tests.support.deployment import deployment, earlier_release, until
-
-
-def test_a_log_of_format_1_replays_and_resumes_to_the_state_that_its_run_ended_in(tmp_path):
-    with deployment(tmp_path) as site:
-        program, folder = earlier_release(site.home), {"LIVESTEER_DIR": str(site.folder)}
-        site.init(program=program)
-        roles = [site.role(kind, program=program) for kind in ("gateway", "station", "agent")]
-        env = folder | {"PYTHONPATH": str(site.home / "earlier" / "src")}
-        solver = site.start("solver", sys.executable, SOLVERS / "periodic_image.py", 0, env=env)
-        until(lambda: "running" in site.call(program, "status", "--dir", site.folder)[1], "its kernels", 400)
-        write = ("dust", "set", "charge", 1, "region=0,0,0.5,1")
-        site.must(program, "command", "--dir", site.folder, "--timeout", 100, *write)
-        (site.home / "stop").touch()
-        solver.wait(90)
-        site.end(*roles)
-        ran = site.summary()
-        assert ran["charge"] == [1, 0, 0]
-
-        site.must("livesteer", "history", "--dir", site.folder, "--export", "commands.sqlite")
-        site.start("replay", sys.executable, SOLVERS / "periodic_image.py", ran["step"], "commands.sqlite").wait(120)
-        assert site.summary("replay") == ran
-        site.roles()
-        site.start("again", sys.executable, SOLVERS / "periodic_image.py", ran["step"], env=folder).wait(120)
-        assert site.summary("again") == ran
 
 
 @pytest.mark.parametrize(("after_step", "ghost"), [(None, 0), (0, 1)])

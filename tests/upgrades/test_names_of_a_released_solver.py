@@ -2,51 +2,25 @@
 
 from __future__ import annotations
 
+import json
 import sys
 
 import pytest
 
 import livesteer
+from tests.support import SOLVERS
 from tests.support.deployment import deployment, until
 
 CALLS = ["track", "tracked", "record", "flux", "totals", "define", "follow", "tiles"]
 FIELDS = ["water depth", "2m_temp", "T.air", "u*", "not", "rho (kg/m3)", "a,b", "a-b", "u`", "`v`", "u`w`"]
 
-MODEL = f"""
-import itertools, time
-import numpy as np
-import livesteer
-
-steering = livesteer.attach()
-values, fields = np.arange(4.0), dict.fromkeys({FIELDS}, "m")
-mesh = steering.mesh("mesh", domain=(0, 0, 2, 2), cells=(2, 2), fields=fields)
-mesh.set_layout(level=0, lo=(0, 0), hi=(2, 2))
-points = steering.points("points", domain=(0, 0, 2, 2), fields=fields)
-points.set_rows(range(4), np.ones((4, 2)))
-for name in fields:
-    mesh[name], points[name] = lambda a=values.copy(): a.reshape(2, 2), lambda a=values.copy(): a
-
-def touch(target, pieces: int) -> int:
-    return pieces
-
-for name in {[*CALLS, "max"]}:
-    mesh.command(touch, name=name)
-
-for step in itertools.count(1):
-    time.sleep(0.01)
-    steering.apply(step, step)
-    steering.publish(step, step)
-"""
-
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     with deployment(tmp_path_factory.mktemp("names")) as site:
-        (site.home / "model.py").write_text(MODEL)
+        solver = sys.executable, SOLVERS / "free_names.py", json.dumps(FIELDS), *CALLS, "max"
         where = ("--dir", site.folder)
-        site.start(
-            "solver", "livesteer", "run", *where, "--shm-dir", site.shm, "--budget", 1, sys.executable, "model.py"
-        )
+        site.start("solver", "livesteer", "run", *where, "--shm-dir", site.shm, "--budget", 1, *solver)
         until(lambda: "running" in site.call("livesteer", "status", *where)[1], "the run to start")
         yield site
 

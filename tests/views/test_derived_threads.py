@@ -16,7 +16,8 @@ from livesteer.model.spec import Field
 from livesteer.model.stacks import derive
 from livesteer.model.view import TooSlow
 from tests.solvers import work_array_model
-from tests.support.deployment import ROOT, deployment
+from tests.support import ROOT
+from tests.support.deployment import deployment
 
 _work, _entered, _released = np.empty(1), threading.Event(), threading.Event()
 

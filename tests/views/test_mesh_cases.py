@@ -1,7 +1,5 @@
 """Mesh views when nodes are silent or many, tables are wrong, or the simulation brings its own view."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -12,6 +10,7 @@ from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.stacks import read_field
 from livesteer.views.window import Window
+from tests.support import ROOT
 from tests.views.meshes import Mesh, ask, on_nodes
 from tests.views.test_mesh_views import same_samples, window_points
 
@@ -190,7 +189,7 @@ def test_a_table_that_does_not_fit_its_arrays_is_never_read(columns, storage, ca
 
 @pytest.mark.parametrize("shape", [{}, {"uniform": False}, {"dim": 3}, {"nested": True}, {"nested": True, "dim": 3}])
 def test_the_manuals_own_view(shape, monkeypatch, tmp_path):
-    manual = (Path(__file__).parents[2] / "docs/how-to/extending.md").read_text("utf-8")
+    manual = (ROOT / "docs/how-to/extending.md").read_text("utf-8")
     example = manual.split("## Your own view")[1].split("```python")[1].split("```")[0]
     (tmp_path / "manuals_view.py").write_text(example.replace('"bed"', '"speed"'))
     monkeypatch.syspath_prepend(tmp_path)

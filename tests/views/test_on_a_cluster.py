@@ -14,6 +14,7 @@ import pytest
 import livesteer
 import livesteer.aio
 from livesteer.launch import LocalCluster
+from tests.support import SOLVERS
 
 
 @pytest.fixture(scope="module", params=["", "boundary"], ids=["frames", "boundary"])
@@ -69,31 +70,12 @@ def test_every_client_can_ask_for_polylines_conditions_and_short_windows(nested)
     assert in_a_shell("min", "heat", "--where", "heat >= 2") == 2
 
 
-FORGETFUL = """
-import itertools, time, livesteer
-
-steering = livesteer.attach()
-steering.parameters("knobs", gain=livesteer.Param(1.0)).view("bare", "forgetful:Bare")
-for step in itertools.count():
-    steering.apply(step)
-    steering.publish(step, step)
-    time.sleep(0.01)
-"""
-BARE = """
-import livesteer
-
-class Bare(livesteer.View):
-    def evaluate(self, pieces, args): return 1
-    def merge(self, partials, args): return sum(partials)
-    def finish(self, spec, partials, args, whole): return sum(partials)
-"""
-
-
 def test_a_view_that_finishes_without_a_dict_is_told_so(tmp_path, monkeypatch):
-    (tmp_path / "forgetful.py").write_text(BARE)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    monkeypatch.setenv("PYTHONPATH", str(SOLVERS), prepend=":")
     with (
-        LocalCluster(tmp_path / "run", nodes=1, ranks=1, command=[sys.executable, "-c", FORGETFUL]) as cluster,
+        LocalCluster(
+            tmp_path / "run", nodes=1, ranks=1, command=[sys.executable, SOLVERS / "bare_viewed.py"]
+        ) as cluster,
         livesteer.connect(cluster.connection, timeout=60) as run,
         pytest.raises(livesteer.BadRequest, match="finish must return a dict"),
     ):

@@ -35,30 +35,41 @@ def test_a_group_with_a_failing_write_applies_whole_or_not_at_all(start_cluster,
         assert ("taken back" in outcome.error) == (ran_first and not stays)
 
 
+def steep_slopes(home, check):
+    return [sys.executable, "-m", "mpi4py", SOLVERS / "steep_slopes.py", home, check]
+
+
+def poured_in_the_run(cluster, home):
+    (home / "end").touch()
+    cluster.wait_simulation(60)
+    return float((home / "poured").read_text())
+
+
+def poured_in_a_replay(cluster, command, home, ranks):
+    subprocess.run(["mpiexec", "-n", str(ranks), *command, str(cluster.export_log())], check=True, timeout=120)
+    return float((home / "poured").read_text())
+
+
 @pytest.mark.parametrize("check", ["together", "together_after_an_exchange"])
 @pytest.mark.parametrize("ranks, replaying_ranks", [(1, 2), (2, 1)])
 def test_a_replay_on_other_ranks_ends_as_the_run_did(start_cluster, tmp_path, check, ranks, replaying_ranks):
     """Whether a failed group's stock write is taken back must not depend on how the mesh is shared out among ranks."""
-    command = [sys.executable, "-m", "mpi4py", SOLVERS / "steep_slopes.py", tmp_path, check]
+    command = steep_slopes(tmp_path, check)
     cluster = start_cluster(command=command, nodes=1, ranks=ranks, mpi=True, budget=0.5)
     with cluster.connect(timeout=60) as run:
         pour = ("water", "add", {"field": "level", "value": 5, "region": (0, 0, 2, 2)})
         outcome = run.command_all([pour, ("water", "check_slopes", {})]).wait()
     assert outcome.status == "failed"
-    (tmp_path / "end").touch()
-    cluster.wait_simulation(60)
-    poured = float((tmp_path / "poured").read_text())
+    poured = poured_in_the_run(cluster, tmp_path)
     assert poured == (0 if "taken back" in outcome.error else 20)
 
-    replay = ["mpiexec", "-n", str(replaying_ranks), *command, str(cluster.export_log())]
-    subprocess.run(replay, check=True, timeout=120)
-    assert float((tmp_path / "poured").read_text()) == poured, outcome.error
+    assert poured_in_a_replay(cluster, command, tmp_path, replaying_ranks) == poured, outcome.error
 
 
 @pytest.mark.parametrize("agent_down", [True, False])
 def test_a_replay_keeps_the_write_that_the_run_kept(start_cluster, tmp_path, agent_down):
     """Whether a failed group's stock write stands must survive the loss of the text that says so."""
-    command = [sys.executable, "-m", "mpi4py", SOLVERS / "steep_slopes.py", tmp_path, "alone"]
+    command = steep_slopes(tmp_path, "alone")
     cluster = start_cluster(command=command, nodes=2, ranks=2, mpi=True, budget=0.5)
     with cluster.connect(timeout=60) as run:
         pour = ("water", "add", {"field": "level", "value": 5, "region": (6, 0, 8, 2)})
@@ -68,12 +79,9 @@ def test_a_replay_keeps_the_write_that_the_run_kept(start_cluster, tmp_path, age
         outcome = run.command_all([pour, ("water", "check_slopes", {})]).wait()
     if agent_down:
         cluster.release("agent1")
-    (tmp_path / "end").touch()
-    cluster.wait_simulation(60)
-    poured = float((tmp_path / "poured").read_text())
+    poured = poured_in_the_run(cluster, tmp_path)
 
-    subprocess.run(["mpiexec", "-n", "1", *command, str(cluster.export_log())], check=True, timeout=120)
-    assert float((tmp_path / "poured").read_text()) == poured, outcome
+    assert poured_in_a_replay(cluster, command, tmp_path, 1) == poured, outcome
 
 
 ADVICE = "; pour less water, or spread it over a wider region than this"
@@ -82,14 +90,11 @@ ADVICE = "; pour less water, or spread it over a wider region than this"
 @pytest.mark.parametrize("advice", [ADVICE, ""])
 def test_a_replay_on_one_rank_keeps_the_write_that_the_run_kept(start_cluster, tmp_path, advice):
     """A group that fails with the same words, apart from numbers, must end in a replay as it did in the run."""
-    command = [sys.executable, "-m", "mpi4py", SOLVERS / "steep_slopes.py", tmp_path, "alone_with_numbers"]
+    command = steep_slopes(tmp_path, "alone_with_numbers")
     cluster = start_cluster(command=command, nodes=1, ranks=2, mpi=True, budget=0.5)
     with cluster.connect(timeout=60) as run:
         pour = ("water", "add", {"field": "level", "value": 7, "region": (6, 0, 8, 2)})
         outcome = run.command_all([pour, ("water", "check_slopes", {"advice": advice})]).wait()
-    (tmp_path / "end").touch()
-    cluster.wait_simulation(60)
-    poured = float((tmp_path / "poured").read_text())
+    poured = poured_in_the_run(cluster, tmp_path)
 
-    subprocess.run(["mpiexec", "-n", "1", *command, str(cluster.export_log())], check=True, timeout=120)
-    assert float((tmp_path / "poured").read_text()) == poured, outcome
+    assert poured_in_a_replay(cluster, command, tmp_path, 1) == poured, outcome

@@ -20,11 +20,12 @@ from tests.support.jobs import Job, applied, connect, patiently, replayed
 
 
 @pytest.mark.parametrize("drain_step", [100, 99])
+@pytest.mark.parametrize("by", ["replay", "resume"])
 @pytest.mark.usefixtures("roles")
-def test_a_replay_applies_closings_commands_after_the_effects_of_the_last_step(
-    site: Deployment, drain_step: int
+def test_closings_commands_are_repeated_after_the_effects_of_the_last_step(
+    site: Deployment, drain_step: int, by: str
 ) -> None:
-    first = Job(site, "first", last=100, pauses=[10, 100])
+    first = Job(site, "first", last=100, pauses=[10, 100], checkpoints=[10] if by == "resume" else [])
     first.reach(10)
     with connect(site) as run:
         plan = run.schedule("job", "drain", {}, at_step=drain_step)
@@ -34,23 +35,9 @@ def test_a_replay_applies_closings_commands_after_the_effects_of_the_last_step(
         ticket = run["water"].add("level", 1000.0)
         first.leave(100)
         applied(ticket)
-    assert first.state() == replayed(site, last=100)
-
-
-@pytest.mark.parametrize("drain_step", [100, 99])
-@pytest.mark.usefixtures("roles")
-def test_a_resume_applies_closings_commands_after_the_effects_of_that_step(site: Deployment, drain_step: int) -> None:
-    first = Job(site, "first", last=100, pauses=[10, 100], checkpoints=[10])
-    first.reach(10)
-    with connect(site) as run:
-        plan = run.schedule("job", "drain", {}, at_step=drain_step)
-        first.leave(10)
-        applied(plan)
-        first.reach(100)
-        ticket = run["water"].add("level", 1000.0)
-        first.leave(100)
-        applied(ticket)
-    assert first.state() == Job(site, "second", last=100, resume="step10").state()
+    state = first.state()
+    again = replayed(site, last=100) if by == "replay" else Job(site, "second", last=100, resume="step10").state()
+    assert state == again
 
 
 @pytest.mark.parametrize("pump_step", [100, 99])

@@ -6,7 +6,7 @@ import os
 import shutil
 import signal
 import sys
-from contextlib import closing, nullcontext
+from contextlib import closing, contextmanager, nullcontext
 
 import pytest
 
@@ -95,6 +95,23 @@ def test_the_last_checkpoint_can_be_resumed_after_a_skip(site, wakes):
 # No rank of a job that was taken over may replace its part of the live job's checkpoint, even after `close()`.
 
 
+def checkpoints(home):
+    return [(home / f"checkpoint{rank}").read_bytes() for rank in (0, 1)]
+
+
+@contextmanager
+def frozen(pids, home):
+    """Stops the old job's ranks, and afterwards lets them go on."""
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        (home / "go").touch()
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
 @pytest.mark.parametrize("after_closing", [True, False])
 def test_the_live_jobs_checkpoint_is_kept_on_every_rank(tmp_path, after_closing):
     def start(job):
@@ -105,24 +122,15 @@ def test_the_live_jobs_checkpoint_is_kept_on_every_rank(tmp_path, after_closing)
         file = tmp_path / f"pid{rank}"
         return int(until(lambda: file.exists() and file.read_text(), "step 40"))
 
-    def checkpoints():
-        return [(tmp_path / f"checkpoint{rank}").read_bytes() for rank in (0, 1)]
-
     with LocalCluster(tmp_path / "run", nodes=2, ranks=2, saltmarsh=None) as cluster:
         start("old")
         pids = pid_of(0), pid_of(1)
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        try:
+        with frozen(pids, tmp_path):
             start("new")
             cluster.wait_simulation(name="new")
-            live = checkpoints()
-        finally:
-            (tmp_path / "go").touch()
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
+            live = checkpoints(tmp_path)
         cluster.wait_simulation(name="old")
-        assert checkpoints() == live
+        assert checkpoints(tmp_path) == live
 
 
 @pytest.mark.parametrize("hidden", ["nothing", "folder", "agent"])
@@ -134,9 +142,6 @@ def test_one_sign_of_a_later_attempt_is_enough_for_every_rank(tmp_path, wait, hi
         argv = [sys.executable, SOLVERS / "waits_to_save.py", str(tmp_path), job, wait]
         cluster.start_command(argv, name=job, ranks=2)
 
-    def checkpoints():
-        return [(tmp_path / f"checkpoint{rank}").read_bytes() for rank in (0, 1)]
-
     with LocalCluster(tmp_path / "run", nodes=2, ranks=2, saltmarsh=None) as cluster:
         start("old")
         files = [tmp_path / f"pid{rank}" for rank in (0, 1)]
@@ -145,17 +150,11 @@ def test_one_sign_of_a_later_attempt_is_enough_for_every_rank(tmp_path, wait, hi
             mailbox = cluster.cluster.node_dir(node) / "mailbox"
             cluster.signal(node.replace("node", "agent"), signal.SIGKILL)
             mailbox.unlink()
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        try:
+        with frozen(pids, tmp_path):
             start("new")
             cluster.wait_simulation(name="new")
-            live = checkpoints()
+            live = checkpoints(tmp_path)
             for path in cluster.folder.glob("started-*") if hidden == "folder" else ():
                 path.write_text("")
-        finally:
-            (tmp_path / "go").touch()
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
         cluster.wait_simulation(name="old")
-        assert checkpoints() == live
+        assert checkpoints(tmp_path) == live

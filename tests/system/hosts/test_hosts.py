@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from faults.site import APART
+from tests.support import ROOT
 from tests.system.hosts.trials import TRIALS
 
 
@@ -17,7 +18,7 @@ def apart(tmp_path: Path, module: str, *words: str) -> None:
         pytest.skip("this user may not make namespaces")
     env = os.environ | {"PATH": f"{os.environ['PATH']}:/usr/sbin:/sbin", "TMPDIR": str(tmp_path)}
     argv = [*APART, sys.executable, "-m", module, *words]
-    assert subprocess.run(argv, cwd=Path(__file__).parents[3], env=env, timeout=550).returncode == 0
+    assert subprocess.run(argv, cwd=ROOT, env=env, timeout=550).returncode == 0
 
 
 @pytest.mark.parametrize("trial", TRIALS)

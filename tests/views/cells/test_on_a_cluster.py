@@ -13,7 +13,7 @@ from vtkmodules.vtkIOHDF import vtkHDFReader
 
 import livesteer
 from livesteer.launch import LocalCluster
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 from tests.views.cells.meshes import MESHES, plane
 
 COMMAND = [sys.executable, "-m", "mpi4py", str(Path(__file__).with_name("bay.py"))]
@@ -25,7 +25,7 @@ ISLAND = (abs(CENTRES - 4) < 1).all(-1)
 def cluster(request, tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LIVESTEER_LANE", request.param)
-        patch.setenv("PYTHONPATH", str(Path(__file__).parents[3]), prepend=":")
+        patch.setenv("PYTHONPATH", str(ROOT), prepend=":")
         folder = tmp_path_factory.mktemp("run")
         with LocalCluster(folder, nodes=2, ranks=2, mpi=True, command=COMMAND, budget=1.0) as cluster:
             yield cluster

@@ -2,14 +2,13 @@
 
 import sys
 from importlib.util import find_spec
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 from livesteer import BadRequest
 from tests.rank.bindings.device.libraries import LIBRARIES
-from tests.support import wait_until
+from tests.support import ROOT, wait_until
 
 
 @pytest.mark.parametrize("library", LIBRARIES)
@@ -18,7 +17,7 @@ def test_clients_see_and_change_the_solvers_own_values(start_cluster, library):
     command = [
         "env",
         "-C",
-        Path(__file__).parents[4],
+        ROOT,
         sys.executable,
         "-m",
         "tests.rank.bindings.device.solver",
