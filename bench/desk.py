@@ -157,7 +157,7 @@ def run_case(system: System, setting: Setting, trial: Trial, step_ms: float, see
             driver = Driver(served.connection, read_steps, folder, base, cycle, cores, follower, ranks_per_core)
             for row in (row for row in rows if trial.steady_s and row["load"] not in CONTROLS):
                 phases.append((row, phase := driver.steady(row["load"], trial.steady_s, watch := Watch(served))))
-                row |= phase.row | watch.figures(phase.row, trial.steady_s)
+                row |= phase.row | watch.figures(phase.row, trial.steady_s) | {"last_step": int(read_steps().step[-1])}
             for row in rows if trial.turns_s else ():
                 phases.append((row, phase := driver.by_turns(row["load"], trial.turns_s)))
                 row.update(phase.row, steady={name: row[name] for name in _STEADY if name in row})

@@ -46,6 +46,7 @@ LOADS: dict[str, dict[str, Any]] = {
     "idle": {"clients": 1, "rate": 1, "command_rate": 0},
     "queries": {"command_rate": 0},
     "commands": {"mix": "commands", "command_rate": 20},
+    "writes": {"mix": "storm", "rate": 1, "command_rate": 200},  # small ones
     "covering": {"reach": 9},  # each command covers whole ranks, as the standard ones do among thousands
     "subscriptions": {"mix": "subscriptions", "rate": 0, "command_rate": 0},
     "large": {"mix": "large"},

@@ -154,27 +154,26 @@ def warm_up() -> None:
 
 @dataclass(frozen=True)
 class Calibration:
-    """A bare step takes `least_ms` at --work 1, and its ranks hold `memory_mb`."""
+    """A bare step takes `least_ms` at --work 1."""
 
     setting: Setting
     least_ms: float
-    memory_mb: float
 
     @classmethod
     def measure(cls, setting: Setting) -> Calibration:
-        return cls(setting, *_bare_step_ms(setting, 1.0, 24))
+        return cls(setting, _bare_step_ms(setting, 1.0, 24))
 
     def work_for(self, step_ms: float) -> float:
         """Step time is linear in the work, so one more run settles it. It is 1 if even that is too slow."""
         if step_ms <= self.least_ms:
             return 1.0
         guess = max(step_ms / self.least_ms, 3.0)
-        slow_ms, _ = _bare_step_ms(self.setting, guess, int(np.clip(500 / step_ms, 1, 10)))
+        slow_ms = _bare_step_ms(self.setting, guess, int(np.clip(500 / step_ms, 1, 10)))
         return round(1 + (guess - 1) * (step_ms - self.least_ms) / max(slow_ms - self.least_ms, self.least_ms / 4), 2)
 
 
-def _bare_step_ms(setting: Setting, work: float, cycles: int) -> tuple[float, float]:
-    """In the median regrid cycle; and the MB that the ranks held."""
-    steps, memory_mb = run_bare(setting, 0, work=work, steps=(cycles + 1) * setting.regrid_every)
+def _bare_step_ms(setting: Setting, work: float, cycles: int) -> float:
+    """In the median regrid cycle."""
+    steps, _ = run_bare(setting, 0, work=work, steps=(cycles + 1) * setting.regrid_every)
     ends = steps.time[steps.step % setting.regrid_every == 0]
-    return float(np.median(np.diff(ends))) / setting.regrid_every * 1e3, memory_mb
+    return float(np.median(np.diff(ends))) / setting.regrid_every * 1e3

@@ -10,7 +10,7 @@ from typing import Any
 
 from bench.desk import System, Trial, fresh_seed, livesteer_system, run_case, whole_runs
 from bench.phases import CONTROLS, OVERLOADS
-from bench.setting import Calibration, Setting, warm_up
+from bench.setting import Calibration, Setting, run_bare, warm_up
 
 # Whose memory the solver computes in, and whether each agent has a core to itself.
 CASES: dict[str, dict[str, str]] = {
@@ -67,7 +67,8 @@ def measure(
             for row in run_case(system, own, timed, step_ms, seed):
                 row = {"case": case, "aim_ms": step_ms} | row | {"setting": asdict(own), "mpi": own.mpi}
                 if calibration and "memory_mb" in row:
-                    row["field_copies"] = round((row["memory_mb"]["rank"] - calibration.memory_mb) / own.field_mb, 1)
+                    _, bare_mb = run_bare(own, seed, work=1.0, steps=row["last_step"])  # The solver's own memory grows.
+                    row["field_copies"] = round((row["memory_mb"]["rank"] - bare_mb) / own.field_mb, 1)
                 if rounds and row["load"] == "standard":
                     row |= whole_runs(system, own, timed.steady_s or 5.0, rounds)
                 if case == "in-band":
