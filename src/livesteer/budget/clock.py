@@ -8,7 +8,8 @@ now_s = monotonic
 cpu_s = thread_time
 # The seconds for which this thread has been ready to run while others had its core; None if the kernel keeps no count.
 queued_s = _native.queued_s
-# `now_s` less `queued_s`: time in which this thread computes, or waits for a disk, an accelerator or other threads.
+# Time in which this thread computes, or waits for a disk, an accelerator or other threads. That is `now_s` less
+# `queued_s`, and less the time for which a virtual machine's host has kept the core back.
 held_s = _native.held_s
 # The number of the core on which this thread is running.
 core = _native.core
