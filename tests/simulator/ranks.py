@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -21,6 +22,10 @@ class Collective:
     done_at: float | None = None
     finished: int = 0
 
+    @cached_property
+    def least(self) -> np.ndarray:
+        return np.minimum.reduce(self.given)
+
 
 class Comm:
     """`shared` holds the collectives that are under way, by their number in each rank's sequence."""
@@ -35,12 +40,12 @@ class Comm:
 
     def broadcast(self, data: bytes | None, root: int) -> bytes:
         self.broadcasts += 1
-        given = self._wait(*self._join(("broadcast", root), data if self.rank == root else None))
+        given = self._wait(*self._join(("broadcast", root), data if self.rank == root else None)).given
         return next(item for item in given if item is not None)
 
     def _start_minimum(self, values: np.ndarray) -> Request:
         joined = self._join(("minimum", len(values)), values.copy())
-        return Request(lambda: np.minimum.reduce(self._wait(*joined), out=values))
+        return Request(lambda: np.copyto(values, self._wait(*joined).least))
 
     def _join(self, kind: tuple[Any, ...], value: Any) -> tuple[int, Collective]:
         self.calls += 1
@@ -54,7 +59,7 @@ class Comm:
                 wake(self._delay_s)
         return self.calls, collective
 
-    def _wait(self, number: int, collective: Collective) -> list[Any]:
+    def _wait(self, number: int, collective: Collective) -> Collective:
         process = self._process
         if collective.done_at is None:
             collective.waiting.append(process.waker())
@@ -64,7 +69,7 @@ class Comm:
         collective.finished += 1
         if collective.finished == self.size:
             del self._shared[number]
-        return collective.given
+        return collective
 
 
 class StartingComm(Comm):

@@ -210,8 +210,9 @@ async def _connect(keys: Any, address: str, factory: Any) -> Any:
     return (await asyncio.get_running_loop().create_connection(factory, *split_address(address)))[1]
 
 
-def watch(owner: Any, name: str, before: Callable[..., Any] | None = None, after: Any = None) -> Any:
-    """A patch that calls `before(self, *args)`, or `after(self, result)`, around a method."""
+@contextlib.contextmanager
+def watch(owner: Any, name: str, before: Callable[..., Any] | None = None, after: Any = None) -> Iterator[None]:
+    """Calls `before(self, *args)`, or `after(self, result)`, around a method and whatever watches it already."""
     method = getattr(owner, name)
 
     def watched(self: Any, *args: Any, **named: Any) -> Any:
@@ -222,7 +223,8 @@ def watch(owner: Any, name: str, before: Callable[..., Any] | None = None, after
             after(self, result)
         return result
 
-    return patch.object(owner, name, watched)
+    with patch.object(owner, name, watched):
+        yield
 
 
 def watch_questions(note: Callable[[Board, tuple[int, int, bytes]], Any]) -> Any:
@@ -241,7 +243,13 @@ def _descriptors(world: World) -> list[Any]:
 
     def opened(owner: Any, _: None) -> None:
         held[owner] = (owner._fd, owner.doorbell) if isinstance(owner, NodeFolder) else (owner._fd,)
-        world.scheduler.running.on_death.append(lambda: [os.close(fd) for fd in held.pop(owner, ())])
+        world.scheduler.running.on_death.append(lambda: release(owner))
+
+    def release(owner: Any) -> None:
+        if isinstance(owner, FrameWriter):  # Its pool would otherwise use the descriptor when it is collected.
+            owner.pool.close()
+        for fd in held.pop(owner, ()):
+            os.close(fd)
 
     closers = ((NodeFolder, "leave"), (Mailbox, "close"), (FrameWriter, "close"))
     return [
@@ -264,6 +272,7 @@ def _processes(world: World) -> list[Any]:
     return [
         watch(FrameWriter, "__init__", after=opened),
         patch("livesteer.agent.processes._halted", halted),
+        patch("livesteer.frames.life.removed_files", lambda _: ()),  # It would search the machine's real processes.
         patch("livesteer.rank.log.opening._abandoned_attempt", lambda *_: 0),
     ]
 

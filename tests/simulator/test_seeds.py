@@ -184,3 +184,14 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     found = next(result for result in map(trial, seeds) if result.kind)
     print(f"seed {found.seed}: {found.kind}")
     assert found.kind in kinds, found.detail
+
+
+def test_a_trial_leaves_none_of_its_files_open():
+    def open_files() -> set[str]:
+        gc.collect()
+        paths = (os.path.realpath(it) for it in os.scandir("/proc/self/fd"))
+        return {it for it in paths if "/simulator-" in it}
+
+    before = open_files()
+    assert not trial(0).kind
+    assert open_files() <= before
