@@ -152,6 +152,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Every HTTP command has a name](command-names.md)
 - [Proving both ends of a link](links-security.md)
 - [Several connections for a station's uplink](links-stripes.md)
+- [Lost packets made the slowest replies](lost-packets.md)
 - [What sending costs an agent](large-records.md)
 - [One bound on what clients can make a gateway hold](fronts-memory.md)
 - [The clients and the front, against bare sockets](fronts-speed.md)

@@ -68,6 +68,9 @@ The hiccups last 6 s, so their figure is mostly each client's first 16 repeats. 
 another gateway's answer often overtakes, which repeated 11 to 14%. So the answer must come within 0.1 s, and a client whose own
 gateway never answered a login that quickly doesn't ask. Nor does one that was just refused, since a gateway that sheds can seem fit.
 
+One lucky trip to another gateway later moved a client that was equally far from all. The first cure, never to leave early when all are over 40 ms away, took a freeze at 50 ms
+from 0.35 s to 0.65. Now the silence must last four times the median of the present gateway's last five logins, as well as four times the other's trip. Both cases have a test.
+
 ## Subscriptions are polls
 
 A subscription is a query with `step_min`, sent again when the subscriber asks for more. So it has no state in a gateway, fails

@@ -125,3 +125,28 @@ The sensor now passes over rare stalls on nodes that usually wait. On that trace
 - A frozen gateway cost nothing in the run before, and 7.7 s here. The two that are left then have nearly full links.
 - The gather ran at 0.35 GB/s, and 4% of replies beside it were stale, against 7.5% at first.
 - A tuned run was to follow, but I had cut a gateway's power, and a new log needs all its members. Its ranks ended, as they do on one machine with that gateway missing.
+
+## What that run's records showed
+
+**The gateways' faults were not what had stopped service.** The gaps between the steps that replies name read 1, 1, 2 (twelve times), 4 (five times), 2, 1. The first 2 came half a second before the first fault.
+So the budget had the ranks answer at every second and then every fourth step. That is a wait of a second, and then more bytes at once than can arrive fresh. The first phase's refusals came in the same pattern.
+My explanation above, that two gateways' links were too few, was wrong.
+
+**The tail, and the stale replies beside the gather,** were [lost packets](lost-packets.md).
+
+**A frozen agent held up few queries but its own.** Of the 77 that were stale or took over 1.6 s, 76 were of the whole domain. The measure had counted those too. It now counts them apart,
+by the patches that layouts gave to that node. But nine of them came back with a step that was 3 s old. The gateway had expected a second trip to take as long as the first, and so saw no time for one. Now it asks again.
+
+**A frozen station did stop service,** for 1.3 s, and the backlog took 0.8 s more. An agent now tries other stations one beat before its own counts as silent, and moves if one answers first.
+
+| `python -m experiments.query.ragged station0:2 station1:0 station2:1 station3:3 station1:4` | Queries that failed or took over 1 s |
+|---|---|
+| Moving after 0.7 s | 584, 243, 297, 400, 490 |
+| After 0.4 s | 472, 48, 160, 309, 383 |
+| **After 0.5 s** | 447, 46, 227, 246, 423 |
+
+With 0.4 s, a station's single stall of 0.4 s moved an agent, which a test forbids. The model's backlogs last for seconds, since it loses a quarter of its links with the station.
+With real processes on one machine, service was back after 1.07 s before the change, and 0.82 after it. That is one run each, and only the second had capped links.
+
+**The instrument can't be much sharper there.** Steps of 204 ms had about 42 ms of noise that their neighbours don't share. That alone gives ± 2.6 points in 200 s. Turns twice as long would gain a tenth at best,
+and a median or a trimmed mean would hide stalls that steering causes. So ± 2 takes 400 s.
