@@ -215,9 +215,12 @@ def versus(sources: list[str], rounds: int, table_options: tuple[str, ...]) -> N
 
 
 def _check_out(commit: str, scratch: Path) -> Path:
-    folder = Path(tempfile.mkdtemp(dir=scratch))
-    archive = subprocess.run(["git", "archive", "--end-of-options", commit, "src"], cwd=ROOT, capture_output=True)
+    """A folder whose `src` holds that commit's packages, with their compiled kernels."""
+    tree = Path(tempfile.mkdtemp(dir=scratch))
+    archive = subprocess.run(["git", "archive", "--end-of-options", commit], cwd=ROOT, capture_output=True)
     if archive.returncode:
         raise ValueError(f"{commit} is neither a checkout's folder nor a commit: {archive.stderr.decode().strip()}")
-    subprocess.run(["tar", "-x", "-C", folder], input=archive.stdout, check=True)
-    return folder
+    subprocess.run(["tar", "-x", "-C", tree], input=archive.stdout, check=True)
+    install = [sys.executable, "-m", "pip", "install", "--quiet", "--quiet", "--no-deps", "--target"]
+    subprocess.run([*install, tree / "installed" / "src", tree], check=True)
+    return tree / "installed"
