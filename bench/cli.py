@@ -199,6 +199,8 @@ def table(cases: list[str], steps_ms: list[float], loads: list[str], quick: bool
 def versus(sources: list[str], rounds: int, table_options: tuple[str, ...]) -> None:
     """Run `table` with the Livesteer and Saltmarsh of each source in turn, and this checkout's load and checks.
 
+    It runs commits from 8e7a9b2 on. For earlier ones, use their own benchmarks.
+
     Give --work, so that all do the same work, and name the cases: peers fit only this checkout. Up to 8e48277 the
     budget earns in bare turns too, so take those commits' share served from the steady phase.
     """

@@ -17,7 +17,11 @@ import numpy as np
 
 from bench.usage import private_mb
 from bench.waits import Steps
-from livesteer.launch.mpi import under_mpi
+
+try:
+    from livesteer.launch.mpi import under_mpi
+except ImportError:  # `versus` also runs commits from before the function moved.
+    from livesteer.launch.simulation import under_mpi
 
 ROOT = Path(__file__).parents[1]
 WARM_UP_STEPS = 4

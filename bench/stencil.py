@@ -24,10 +24,9 @@ import numpy as np
 from bench.answers import Extreme, Patches, Samples, digest, patch_keys
 from bench.desk import local_cluster, serving
 from bench.record import Asked, Record
-from bench.setting import Served, Setting
+from bench.setting import Served, Setting, under_mpi
 from bench.turns import TurnTaker, plan_params
 from bench.workload import sample_points
-from livesteer.launch.mpi import under_mpi
 
 EXAMPLE = Path(__file__).parents[1] / "examples" / "stencil.py"
 
