@@ -138,6 +138,12 @@ def test_upkeep_beyond_the_budget_still_leaves_something_for_each_kind_of_reques
     assert allowance.shares[0] == pytest.approx(0.2)
 
 
+def test_modest_commands_fit_beside_orders_at_their_most_and_a_flood_of_queries():
+    run = Run(upkeep=0.008)
+    added, _ = run.run(60, 10.0, orders=0.025 * PERIOD_S, commands=0.006 * PERIOD_S)[-1]
+    assert run.heard.command_rate > 0.007 and added < 0.92 * BUDGET
+
+
 def test_floods_of_all_three_kinds_fit_the_budget_together_and_each_is_served():
     run, added = Run(), 0.0
     for _ in range(100):

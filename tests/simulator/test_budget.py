@@ -308,3 +308,15 @@ def test_a_load_that_only_just_fits_is_not_taken_for_the_flood_before_it():
         queries.forget()
         assert 0.8 * BUDGET < measure(world, 10).added < BUDGET
     assert queries.served == 1
+
+
+@pytest.mark.parametrize("rate", [1000, 2500])
+def test_one_users_growing_load_never_makes_others_wait_for_a_shared_boundary(rate):
+    with CoreWorld(DESK, nodes=2, ranks_per_core=1) as world:
+        world.boot()
+        modest, greedy = Stream(Team(world, "modest", 2), probe, 50), Team(world, "greedy", 4)
+        world.run(4)
+        calm_s = p99([modest])
+        Stream(greedy, probe, rate)
+        world.run(8)
+    assert modest.served == 1 and p99([modest]) < 1.3 * calm_s

@@ -30,7 +30,7 @@ UNSEEN_S = 2e-5  # comes off the target for each ballot, down to the next share 
 TARGET_MIN = 0.8
 COMMANDS_TARGET = 0.8  # at most, for a storm of commands, since their reductions also leave ranks out of step
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
-COMMANDS_FLOOR = 1 / 3  # of what is left
+COMMANDS_FLOOR = 1 / 3  # of what is left, or of half the target if that is more
 BACKGROUND_FLOOR = 1 / 6
 _BULK_FLOOR = 0.25  # of what threads may take, so that slow views never stop a gather
 RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
@@ -123,10 +123,11 @@ class Controller:
         fixed = min(recent.fixed, 2 * now.fixed)
         left = max(target - fixed, LEFT_MIN * target)
         for_background = min(recent.background + recent.copies, BACKGROUND_FLOOR * left)
-        quick_aim = left - min(recent.commands, COMMANDS_FLOOR * left) - for_background
+        commands_floor = COMMANDS_FLOOR * max(left, target / 2)
+        quick_aim = left - min(recent.commands, commands_floor) - for_background
         for_commands = left - recent.quick - for_background
         for_a_storm = for_commands - max(target - COMMANDS_TARGET * budget, 0.0)
-        command_rate = max(for_a_storm, min(for_commands, COMMANDS_FLOOR * target), COMMANDS_FLOOR * left)
+        command_rate = max(for_a_storm, min(for_commands, COMMANDS_FLOOR * target), commands_floor)
         background_rate = max(left - recent.quick - recent.commands, BACKGROUND_FLOOR * left)
 
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.

@@ -49,8 +49,8 @@ class Signals(NamedTuple):
     wanted: bool = False  # a request is waiting for a lasting frame
     frameless: bool = False  # a rank has no room for frames, or they are gone before queries reach them
     short: bool = False  # a gateway is holding queries back for want of rate
-    hogged: bool = False  # that is one user's doing, while others ask for little
-    flooded: bool = False  # it is refusing over a fifth of them
+    hogged: bool = False  # one user asks it for much, while others ask for little
+    flooded: bool = False  # it is refusing over a fifth of its queries
     pressed: bool = False  # an agent is holding a gather or an upload back
     sharing: bool = False  # an agent has no core of its own
 

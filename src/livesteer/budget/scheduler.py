@@ -13,7 +13,8 @@ The last two each get a sixth of the income even while prompt work could use it 
 
 from __future__ import annotations
 
-from collections.abc import Hashable
+from collections import defaultdict
+from collections.abc import Collection, Hashable
 from enum import Enum, auto
 
 from msgspec import Struct
@@ -28,6 +29,8 @@ DEAR_S = 0.02
 # may until more than this many users owe the whole depth, or many owe as much between them.
 _DEEP_DEBTORS_MAX = 3
 _FLOOR = 1 / 6
+_ROUND_S = 0.5  # Users' parts of the work are compared this often.
+_HOG_S_MIN = _ROUND_S / 16  # of income. At the resting rate, that is a quarter of the budget.
 _OVERDRAFT = 0.1  # of a ledger's depth. What requests prove to cost beyond it is owed as dear work.
 
 
@@ -75,6 +78,10 @@ class Scheduler:
         self._ledgers = {PROMPT: Ledger(depth_s), PATIENT: Ledger(depth_s), DEAR: self._dear}
         self._on_trial: dict[Hashable, Job] = {}  # by kind
         self._dear_pace = 0.0
+        self._let_in_s: defaultdict[Hashable, float] = defaultdict(float)  # by user, in this round
+        self._round_s = 0.0
+        self._hog: Hashable = None  # in the last
+        self._was_hogged = False  # by the same user in the one before
 
     @property
     def is_short(self) -> bool:
@@ -84,10 +91,8 @@ class Scheduler:
 
     @property
     def is_hogged(self) -> bool:
-        """Whether that is mostly one user's doing, while another asks for little."""
-        prompt = self._ledgers[PROMPT]
-        owed_s = prompt.users.values()
-        return self.is_short and len(owed_s) > 1 and max(owed_s) > max(prompt.total / 3, 4 * min(owed_s))
+        """Whether one user has had most of the last work, or is the cause of a shortage, while another has little."""
+        return self._was_hogged or (self.is_short and _is_uneven(self._ledgers[PROMPT].users.values(), 1 / 3))
 
     def earn(self, income_s: float, dear_pace: float) -> None:
         """Dear debts last long, so they follow `dear_pace`, to which the rate for them is proportional."""
@@ -96,6 +101,9 @@ class Scheduler:
             for user, owed_s in list(dear.users.items()) if self._dear_pace else ():
                 dear.add(user, None, owed_s * (self._dear_pace / dear_pace - 1))
             self._dear_pace = dear_pace
+        self._round_s += income_s
+        if self._round_s > _ROUND_S:
+            self._end_round()
         floor_s = _FLOOR * income_s
         left_s = income_s - 2 * floor_s + patient.pay(floor_s) + dear.pay(floor_s)
         dear.pay(patient.pay(prompt.pay(left_s)))
@@ -141,6 +149,7 @@ class Scheduler:
     def admit(self, job: Job) -> None:
         """Charge its weight. Call it only if it `has_room`, or if there is reason to let it in all the same."""
         self._charge(job, job.cost_s)
+        self._let_in_s[job.user] += job.cost_s / job.rate
         if job.tier is DEAR:
             self.weights.note_retry(job.kind, job.guess_s)
         if job.opaque and not job.timed:
@@ -167,6 +176,13 @@ class Scheduler:
         self.done(job)
         self._charge(job, -job.cost_s)
 
+    def _end_round(self) -> None:
+        let_in_s, before = self._let_in_s, self._hog
+        has_hog = _is_uneven(let_in_s.values(), 2 / 3) and max(let_in_s.values()) > _HOG_S_MIN
+        self._hog = max(let_in_s, key=let_in_s.__getitem__) if has_hog else None
+        self._was_hogged, self._round_s = has_hog and self._hog == before, 0.0
+        let_in_s.clear()
+
     def _is_overdrawn(self, job: Job) -> bool:
         ledger = self._ledgers[job.tier]
         return ledger.room(job.user, job.connection) < -_OVERDRAFT * ledger.depth
@@ -177,6 +193,10 @@ class Scheduler:
             self._dear.add(job.user, None, cost_s / (change * job.dear_rate))
         else:
             self._ledgers[job.tier].add(job.user, job.connection, cost_s / job.rate)
+
+
+def _is_uneven(parts: Collection[float], most: float) -> bool:
+    return len(parts) > 1 and max(parts) > max(most * sum(parts), 4 * min(parts))
 
 
 def _is_dear(job: Job, cost_s: float) -> bool:

@@ -57,11 +57,9 @@ class Admission:
     @property
     def shortage(self) -> int:
         """For a batch."""
-        if not self.is_short:
-            return 0
-        now = self._clock()
-        is_flooded = 4 * self._refused.read(now) > self._let_in.read(now)
-        return tree.SHORT | tree.HOGGED * (now < self._hogged_at + _HOGGED_S) | tree.FLOODED * is_flooded
+        now, is_short = self._clock(), self.is_short
+        is_flooded = is_short and 4 * self._refused.read(now) > self._let_in.read(now)
+        return tree.SHORT * is_short | tree.HOGGED * (now < self._hogged_at + _HOGGED_S) | tree.FLOODED * is_flooded
 
     def earn(self, now: float) -> None:
         if now >= self._earned_at + _EARN_EVERY_S:
