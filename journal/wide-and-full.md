@@ -150,3 +150,9 @@ With real processes on one machine, service was back after 1.07 s before the cha
 
 **The instrument can't be much sharper there.** Steps of 204 ms had about 42 ms of noise that their neighbours don't share. That alone gives ± 2.6 points in 200 s. Turns twice as long would gain a tenth at best,
 and a median or a trimmed mean would hide stalls that steering causes. So ± 2 takes 400 s.
+
+## The fifth question, written before borrowing machines again
+
+The last run's records show two causes that one machine lacks: lost packets that waited 200 ms to be sent again, and ranks that answered only every second or fourth step after one dear period.
+Both have been changed, and so have the convoys that fell apart at long steps. On Small first, and then on Wide: is the load served within two steps and 100 ms, through the faults and beside the gather?
+Then, with turns long enough for an interval of two points, what does steering add on Wide, and on as many machines as can be had?
