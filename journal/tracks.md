@@ -86,6 +86,17 @@ With scattered patches a rank uses few samples of each line. The floor is then 1
 **A cost that short runs had hidden.** The first sweep comes at step 256, and took 190 ms of each core, which is about all that orders may owe. Over Saltmarsh's sockets each rank had broadcast its tiles to all the others.
 A communicator may now offer `send_parcels`, and Saltmarsh's passes them on by powers of two. A sweep takes 55 ms, or 0.2 ms a step. Never sweeping small tracks would, by estimate, cost as much in larger snapshots.
 
+**The target is still missed on Apart.** One run of `python -m bench apart` on a quiet machine, at b24343fa:
+
+| | Step, ms | Served | Added | Status | Of that, orders | Gaps and missed steps |
+|---|---|---|---|---|---|---|
+| The standard load | 139 | 100% | 5.9 ± 4.0 | 4.4 | | |
+| With the gauges and tracks | 117 | 22% | 3.9 ± 2.0 | 4.4 | 2.4 | 0 |
+
+The load's 4.4 points and the floor's 0.85 already pass 5. With orders as they are, the load would have to take about 2.5.
+On the busy machine, two runs of a third of that size, with steps of 121 and 125 ms, charged orders 2.7 and 2.8. That is over their half, so tracks missed 57 and 63 steps, and one run's gauges had a gap.
+Commands then waited 8 to 14 s at the 99th percentile.
+
 Not tried: not reading a static field again, which would save a sixth of the lines, but would trust it between its audits.
 
 ## Checkpoints
