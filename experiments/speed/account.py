@@ -5,7 +5,7 @@
 CASE is one of `bench table`'s or `stencil`, on NODES nodes, with the budget lifted. A RATE of 0 means no client.
 Unlike timers, samples add nothing to small functions. Kernel time goes to the place that entered the kernel.
 SEALED=1 makes the links as they are between machines. ROLES, SHOWN_US_MIN and BY_LINE say what to print.
-COMMAND_RATE and REACH are as in the load, and PAD_MS and WORK as in the solver.
+COMMAND_RATE, MIX and REACH are as in the load, and PAD_MS and WORK as in the solver.
 TREES lists built copies of src/, which MPICH's ranks use in turn, so that one run compares them under the same noise.
 """
 
@@ -105,7 +105,7 @@ def main(case: str, rate: str, seconds: str = "12", ranks: str = "4", cores: str
             if float(rate):
                 load = Load(1, float(seconds), warm_up_s=4, rate=float(rate), exact=False)
                 load = replace(load, processes=1 + int(rate) // 600, clients=max(int(rate) // 10, 40))
-                load = replace(load, command_rate=COMMAND_RATE, reach=REACH)
+                load = replace(load, command_rate=COMMAND_RATE, reach=REACH, mix=os.environ.get("MIX", "standard"))
                 load = replace(load, solver=case) if case == "stencil" else load
                 span = run_load(served.connection, load, folder / "load").header.measured
             else:

@@ -2,7 +2,7 @@
 
     python -m experiments.speed.pair OLD NEW [CASE] [LOAD] [SECONDS]
 
-Each has two ranks and three cores. They run twice, and exchange cores in between.
+Each has two ranks, three cores and twice the budget. They run twice, and exchange cores in between.
 """
 
 from __future__ import annotations
@@ -16,7 +16,7 @@ from pathlib import Path
 
 
 def start(tree: str, cores: list[int], out: Path, case: str, load: str, seconds: str) -> subprocess.Popen[bytes]:
-    size = "--work 4 --step-ms 25 --nodes 1 --ranks-per-node 2 --patches 976 --turns 0 --no-replay"
+    size = "--work 4 --step-ms 25 --nodes 1 --ranks-per-node 2 --patches 976 --turns 0 --no-replay --budget 0.1"
     command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m", "bench", "table", *size.split()]
     command += ["--case", case, "--load", load, "--steady", seconds, "--json", str(out)]
     quiet = subprocess.DEVNULL
@@ -32,7 +32,7 @@ def main(old: str, new: str, case: str = "ordinary", load: str = "standard:150",
                 run.wait()
             for out in outs:
                 row = json.loads(out.read_text())
-                print(out.name, {name: row.get(name) for name in ("step_ms", "served", "p99", "cpu_us")})
+                print(out.name, {name: row.get(name) for name in ("step_ms", "p99", "confirm_p99", "cpu_percent")})
 
 
 if __name__ == "__main__":
