@@ -34,6 +34,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [A native ballot, and what is left of a boundary](native-ballot.md)
 - [A courier for the agent's usual step](courier.md)
 - [Native lending, and the pins of second tries](native-lending.md)
+- [The last cuts to a step's cost, and why some musts stay missed](last-microseconds.md)
 - [Very short steps, and compiled solvers](short-steps.md)
 - [What a kept frame costs](frames-cost.md)
 - [Which frames a rank keeps, and where](frames-memory.md)
