@@ -72,5 +72,35 @@ Seeds 1 to 3 ran before packs were read from etcd's file, and mended each cut af
 | Both members, but no gateway | 6 | All, after 10 to 20 s |
 | One member only | 6 | One, after 14 s |
 
-**A cut of one link can keep the log closed until it is mended**, though two members hear each other. It was whole within 6 s of that. The likely cause is that the member in the middle sees all three stopped, and gives up its pair so that all can compare disks, which the other two cannot do. This is open.
-Reopening is also slow, probably because each round of reports waits 1 s for the silent member.
+Reopening is slow, probably because each round of reports waits 1 s for the silent member.
+
+## One cut link
+
+In the last row, the member in the middle saw all three stopped, and gave up its pair so that all could compare disks. The other two each waited for the one that they couldn't hear.
+
+| Option | Verdict |
+|---|---|
+| Give a pair up only once all three say that they hear each other | It changes the rules of founding, and does nothing for killed members, which have no pair |
+| Each report carries the last reports that its member heard | Those may be from an earlier life of the third, and the rules were shown safe only for fresh ones |
+| **A waiting member relays the question** | Chosen. The answer is made between the question and its return, as if the network had routed it, so no rule changes |
+
+A member asks through the others after 0.2 s, within the same 1 s, so a dead host makes no round longer.
+With seeds 4 and 5, and `3 "from the next member"` for the last arguments, all six rounds acked again while cut, after 5.4 to 12.0 s. None of 3,202 acks was lost.
+A running etcd relays nothing. So with five members, a joiner that can't reach the leader may still hold up the others for half a minute. That was read from the code, and not tried.
+
+## Killed members need a person's word
+
+The manual's cure for [bug 38](bugs/bug-38-two-members-cannot-reopen.md) was to replace the third, "as `tend` does". That could never work: a gateway had to log the replacement, and the log was closed.
+Its test had written the new addresses by hand, and so passed.
+
+`livesteer replace` and `livesteer spare --replace` now ask the members when no gateway can log the move. If the old one is unreachable, and all others are up, and those that have stopped have sound disks, they write the folder, as for a lone gateway.
+The check of the disks keeps a second replacement from leaving two empty ones. The other members need no restart, and their disks may be local. `livesteer backup` also reads the two disks, where it can see them.
+`test_one_command_reopens_a_log_whose_killed_members_wait_for_a_lost_one` runs both commands and then resumes.
+
+`tend` doesn't do this. It knows only that a host is silent, so it would be the rule of bug 620 again: the silent host has the only copy of an ack if one killed member's disk has gone back. Its message names the command.
+
+| Weighed again for kills, on paper | Why not |
+|---|---|
+| A member whose etcd alone was killed seals its disk | It is safe, but does nothing for a lost machine or a scheduler's SIGKILL, which take the member too |
+| An unchanged boot id vouches for a killed member's disk | A file system can be rolled back with no reboot |
+| Remove a silent member after 5 s, not 60 | It shortens this wait's window, and opens another: a member that was only frozen no longer votes when a second is lost |
