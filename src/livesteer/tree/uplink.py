@@ -181,7 +181,7 @@ class Uplink:
                 answered.set_result(None)
                 beat = message if isinstance(message, tree.Beat) else tree.Beat()
                 lag_s = beat.lag_s + link_s
-                if not self.link or (not beat.orphaned and is_worth(lag_s, self.lag_s)):
+                if not self.link or at == self._at or (not beat.orphaned and is_worth(lag_s, self.lag_s)):
                     self.lag_s = beat.lag_s
                     self._adopt(link, at)
                     self._receive(link, message)
@@ -199,6 +199,8 @@ class Uplink:
         try:
             async with asyncio.timeout(allowed_s):
                 link = await dial(self._addresses[at], _downward, first, closed, secure.tree_keys(self._cluster))
+            if self.link and at == self._at and not self._troubled:
+                return False  # A greeting would make this parent drop the link that has just recovered.
             link.send(tree.Hello(self._name, protocol=tree.PROTOCOL))
             async with asyncio.timeout(allowed_s + delays.SETTLED_S * measure):
                 await answered
