@@ -119,11 +119,16 @@ class Uplink:
                     await self._compare()
                 if (left_s := again_at - self._loop.time()) > 0:
                     await asyncio.sleep(left_s)
-            elif not await self._try(turn % count, lambda *_: self._troubled):
+            elif not await self._replace_with(turn % count):
                 turn, failures = turn + 1, failures + 1
                 # Once a few have failed, nothing may be started yet; don't have every node dial every station.
                 if failures >= min(count, 3):
                     await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.link else 0.5)))
+
+    async def _replace_with(self, at: int) -> bool:
+        """Only a doubt is called off if the parent speaks meanwhile. One that is dialled again drops its old link."""
+        only_doubted = self._in_doubt
+        return await self._try(at, lambda *_: self._troubled or not only_doubted)
 
     async def _compare(self) -> None:
         if self.link and not self._troubled:
