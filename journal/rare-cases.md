@@ -201,8 +201,6 @@ The [views and commands](../docs/concepts/views.md) are those of boxes, except `
   Neither depends on how the mesh is cut up.
 - **Holes.** A sample in no cell is masked, and the reply is complete. An incomplete reply also has `unreachable`, which flags the masked samples that a missing node may hold.
   Cells can move, so that is all of them unless the node had reported that step.
-- **Overlaps.** If a cell has two owners, or is folded over a neighbour on its rank, sums, means and areas are refused, and the status names the cell. The ranks check that at the vote after `set_topology`, but no more often than
-  every 2 s, nor for over 0.2% of the time. Until then the last verdict stands. A sample that lies in two cells is always refused. `vertex_ghost` is not checked, and integrals don't depend on it.
 - **Mixed expressions.** A sample's expression is worked out from its fields' values at that sample. A sum that reads both kinds of field, in `field` or `where`, goes by cells,
   and takes the mean of each cell's corners. So does a maximum, unless its `field` is wholly on vertices: that is refused.
 - **Finding a cell.** A probe gives its `rank`, and its `row` in that rank's arrays, counted from 0. A gather's `patches` has those too, the centre as `position`, and the corners as `x` and `y`.

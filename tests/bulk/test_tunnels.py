@@ -1,4 +1,4 @@
-"""docs/security.md reaches a gateway through `ssh -L`, which takes in 2 MiB before the far end has any of it."""
+"""docs/how-to/security.md reaches a gateway through `ssh -L`, which takes in 2 MiB before the far end has any of it."""
 
 from __future__ import annotations
 

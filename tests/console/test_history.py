@@ -1,4 +1,4 @@
-"""docs/log.md: after a resume has changed the past, the history shows the new version."""
+"""docs/how-to/resuming.md: after a resume has changed the past, the history shows the new version."""
 
 from __future__ import annotations
 

@@ -18,7 +18,7 @@ import livesteer
 from livesteer.front import tokens
 from tests.support.deployment import Deployment, deployment, until
 
-# docs/security.md: if a gateway with its own copy of the folder can't be reached, `token revoke` fails, naming it.
+# docs/how-to/security.md: if a gateway with its own folder can't be reached, `token revoke` fails, naming it.
 
 
 @pytest.mark.parametrize("state", ["down", "up"])

@@ -38,7 +38,7 @@ LOGIN = (
 
 @pytest.mark.parametrize("prefix", ["env", "nohup"])
 def test_a_closed_terminal_does_not_stop_the_solver(tmp_path, prefix):
-    """docs/operating.md: "A full disk or a closed terminal loses some of its output, and doesn't stop it." """
+    """docs/how-to/operating.md: "A full disk or a closed terminal loses some of its output, and doesn't stop it." """
     with deployment(tmp_path) as site:
         terminal, inside = pty.openpty()
         command = [prefix, "livesteer", "run", "--dir", site.folder, "--shm-dir", site.shm, "--", *SOLVER]

@@ -21,7 +21,7 @@ from tests.support.jobs import Job, applied, connect, patiently
 
 @pytest.mark.parametrize("attempts", [9, 10])
 def test_the_only_job_can_take_a_checkpoint(tmp_path, attempts):
-    """A chain of jobs that goes back to an earlier copy of its log, as docs/log.md describes."""
+    """A chain of jobs that goes back to an earlier copy of its log, as docs/how-to/log.md describes."""
     with deployment(tmp_path) as site:
         site.init()
         roles = site.roles()
@@ -43,7 +43,7 @@ def test_the_only_job_can_take_a_checkpoint(tmp_path, attempts):
 
 @pytest.mark.parametrize("agent", ["stays", "restarts"])
 def test_a_run_resumes_from_an_older_export_once_the_marks_are_deleted(tmp_path, agent):
-    """docs/log.md: lost commands are given up by deleting the marks, and restarting all roles.
+    """docs/how-to/log.md: lost commands are given up by deleting the marks, and restarting all roles.
 
     The solver has ended, and its checkpoint is older than the export.
     """
