@@ -313,7 +313,7 @@ INLINE unsigned met_at(const Sketches *it, int width, float x, float y, float do
     Ints not_within = {0}, beyond = {0};
     for (int at = 0; at < width; at++) {
         Floats depth = it->run[at] * (y - it->y[at]) - it->rise[at] * (x - it->x[at]), band = doubt * it->length[at];
-        not_within |= (Ints)(depth - band), beyond |= (Ints)(depth + band);
+        not_within |= depth < band, beyond |= depth < -band;
     }
     return unsigned_among(&beyond, &not_within);
 }

@@ -1,4 +1,4 @@
-/* The values of samples in triangles and quadrilaterals: interpolated between vertices, and rounded. */
+/* The values of samples in triangles and quadrilaterals: read, interpolated between vertices, and rounded. */
 #include "cell_shapes.h"
 
 #define BLOCK 256 /* points whose cells are read together, so that the reads overlap */
@@ -157,6 +157,25 @@ PyObject *py_blend(PyObject *module, PyObject *args) {
         blend(values->kind, 3, &values->view, corners, shares, count, to);
     else
         blend(values->kind, 4, &values->view, corners, shares, count, to);
+    return let_go(&held, 0);
+}
+
+/* As NumPy's `take` for doubles, but that would first widen the rows in a new array. */
+PyObject *py_take_rows(PyObject *module, PyObject *args) {
+    PyObject *given, *chosen, *out;
+    if (!PyArg_ParseTuple(args, "OOO", &given, &chosen, &out)) return NULL;
+    Held held = {0};
+    if (array_open_as(held.arrays, given, F8, 1, -1)) return NULL;
+    const Py_buffer *values = &held.arrays[held.count++].view;
+    const char *base = values->buf;
+    int64_t count = 0, size = values->shape[0], stride = values->strides[0];
+    const int32_t *rows = hold(&held, chosen, I4, -1, &count);
+    if (!PyErr_Occurred() && count && !size) malformed();
+    double *to = hold(&held, out, F8, count, NULL);
+    for (int64_t it = 0; to && it < count; it++) {
+        __builtin_prefetch(base + rows[least(it + BLOCK / 4, count - 1)] * stride);
+        to[it] = LOAD(double, base + within(rows[it], size) * stride);
+    }
     return let_go(&held, 0);
 }
 

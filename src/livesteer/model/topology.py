@@ -55,6 +55,13 @@ class Located(NamedTuple):
     def firm(self) -> int:
         return len(self.rows) - len(self.near)
 
+    def of(self, values: Any) -> np.ndarray:
+        """A field on cells, at each sample."""
+        if type(values) is not np.ndarray or values.dtype != np.float64:
+            return values[self.rows.astype(np.intp)]
+        _native.take_rows(values, self.rows, taken := np.empty(len(self.rows)))
+        return taken
+
     def samples(self) -> np.ndarray:
         """The numbers of all."""
         return np.concatenate([numbers_in(self.runs), self.near])

@@ -86,8 +86,7 @@ def _values(spec: ObjectSpec, part: CellsPart, places: Places, located: Located,
     def read(name: str) -> np.ndarray:
         values = unfetched(part.fields, name)
         if spec.fields[name].association != "vertex":
-            is_packed = type(values) is np.ndarray and values.flags.c_contiguous  # Else `take` would copy it all.
-            return values.take(located.rows) if is_packed else values[located.rows]
+            return located.of(values)
         return topology.kept(("blend", *places), lambda: topology.blend(located, *positions(places))).of(values)
 
     return read_field(spec, source, read)
