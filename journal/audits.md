@@ -30,3 +30,33 @@ That had been harmless while it only made one reply wait. Areas are now added on
 
 No check can tell points that move from points that are renumbered. But points that stay where they are can't have been renumbered, so gauges and the cells of a fixed mesh need no change.
 Raising in `set_rows` would have been simpler, but would end a long run at the first gauge that moved. The doubt travels with the rank's table of points instead, so a query is refused in either lane, and a command on all ranks.
+
+## Ghost flags of unstructured cells
+
+After `set_topology` the last verdict stood for 2 s or more, so forgotten ghosts gave an area of 68 for a true 60. `vertex_ghost` was never checked.
+
+| Option | Verdict |
+|---|---|
+| Each sum carries a hash of the oriented outline, to compare with the audited one | Not built. It fails if the outline moves, and a sum over a region reaches only some ranks |
+| Each sum carries the rims | Not built: [26 MB a query](solvers-testing.md#who-owns-a-cell) |
+| The ranks meet before every look | Not built. A mesh that never changes would make drifting ranks wait for nothing |
+| **New cells have no verdict, and the ranks meet before each look only once a mesh has changed** | Chosen |
+
+So the first change is audited after the next ballot. Meanwhile the gateway asks a sum or an extreme again at a later step, and a record has a gap. Later changes are audited inside the frame, answer or order that looks, and charged to it.
+That watch ends after 1,000 quiet looks, and twice as many as came before. One rank alone, a pause and the last step are always audited at once. All six cases of `test_slips.py` got 68 from the old code, and pass now.
+
+A doubled cell now stops extremes too, since its copy may be stale. A vertex with two owners or none is not refused, because a crack or a discontinuous element looks the same.
+Integrals never depended on it, extremes then read every corner, and replies leave out `count` and `plain`. `nonfinite` and an outcome's `pieces` still count by the flags.
+
+**What is left** has a test that is expected to fail. A cell that is a ghost on every rank looks like a halo beyond a wall. A copy whose coordinates differ looks like another cell.
+
+**The cost.** An audit of a million triangles takes 33 ms, or 58 with fields on vertices. Those were 48 and 70 before the rim and the centres were sifted natively.
+`experiments/cells/budget.py` asks for means without pause, with 100 ms steps on one rank. Each figure is one run on a busy machine.
+
+| Mesh | Before, CPU ms a step | After |
+|---|---|---|
+| New every 50 steps | Not run | 104.3, with the slower audit |
+| Declared at every look | 105.1, 104.3, 104.9 | 109.7, 109.2, 114.1 with the slower audit, and then 106.4 |
+
+**The last is over the 5%.** In the first 2.3 s the ranks try a frame at every step, before and after, seemingly because the first three frames' estimate leaves out binding. The rest of that run took 3.5%.
+Answers are also never spaced by more than 2 s for the sake of fetching, so a look that costs over 0.1 s can exceed the budget. The meeting has not been timed on many ranks.

@@ -8,7 +8,7 @@ another's branch in each. They now ask one table, `model/kinds.py`.
 
 The aim was that a window on a million triangles should cost a rank at most three times one on boxes. **That is met only for a window of the whole mesh that
 is asked again** (2.0 to 2.8 times, in the last two runs). Closer windows cost 2.8 to 7.5 times, since boxes send each cell once. New ones cost 20 to 60 times.
-[Later work](solvers-testing.md) changed the search, and added a check of ghosts.
+[Later work](solvers-testing.md) changed the search, and added a check of ghosts. [The last section](#new-windows-a-third-time) has the present costs.
 
 ## One answer on an edge
 
@@ -76,3 +76,40 @@ The index is built inside the first question that needs it, so it is charged as 
 | Frames, each one new | 100.6 | 100.5 | 77 | 0.12 |
 
 With four million triangles the first window took 0.67 s, which is nearly the 0.7 s after which a node counts as silent. An agent builds the index of more than a million cells in a thread.
+
+## New windows, a third time
+
+**Three times boxes is still missed.** A new window on cells fell from 12 to 27 times boxes to 9 or 10, and on vertices from 15 to 29 times to 13 to 17.
+`experiments/cells/compare.py` asks two checkouts the same windows in turn, and requires the same bytes. These are median CPU ms, old and new, on a machine whose load moved them by half. No mesh but the first and the third was tuned to.
+
+| A million cells | Whole | A tenth | A thousandth | Whole, on vertices | A tenth | A thousandth |
+|---|---|---|---|---|---|---|
+| Boxes | 0.42 | 0.18 | 0.08 | | | |
+| Graded triangles | 5.2, 3.7 | 3.0, 1.5 | 2.2, 0.81 | 6.4, 5.4 | 3.6, 2.3 | 2.4, 1.4 |
+| Shuffled | 6.9, 4.5 | 4.6, 2.1 | 2.8, 0.96 | 9.6, 7.1 | 6.1, 4.0 | 4.0, 1.9 |
+| Delaunay, along a coast | 7.0, 4.9 | 4.2, 2.2 | 2.1, 0.79 | 8.0, 6.5 | 5.7, 4.2 | 3.0, 1.7 |
+| Slanting slivers | 3.4, 2.9 | 3.3, 3.0 | 8.1, 3.2 | 2.4, 2.0 | 4.3, 3.7 | 9.1, 3.8 |
+| Quadrilaterals | 7.1, 4.7 | 3.3, 1.6 | 2.0, 0.71 | 9.8, 9.9 | 9.6, 8.5 | 8.4, 7.0 |
+| Mixed | 5.2, 3.8 | 3.9, 2.0 | 2.6, 0.90 | 9.2, 9.1 | 6.5, 5.7 | 4.5, 4.0 |
+| Rivers, a tenth of the cells | 1.3, 1.2 | 1.4, 0.98 | 0.54, 0.60 | 1.8, 1.5 | 1.5, 1.1 | 0.48, 0.56 |
+| Only 20,000 triangles | 2.5, 1.6 | 1.5, 1.3 | 1.2, 1.1 | 3.4, 2.1 | 2.9, 1.8 | 2.7, 1.8 |
+
+**The limit.** With its cells known, a window already costs 1.9, 3.1 and 4.4 times boxes. A scattered cache line takes 6 to 8 ns, and a search must read at least one more for each of 64,000 samples, so the whole mesh's floor is about three times.
+A lookup raster needs two such lines, which is four times before any arithmetic. A walk from the last sample crosses 4.4 triangles, and would notice no overlap. Neither was built.
+Of the whole mesh's window, about half is now testing leaves, a fifth descending, and a seventh reading values. Values in quadrilaterals are bound by Newton's method.
+
+| Change, on graded triangles | Before, ms | After | Verdict |
+|---|---|---|---|
+| List runs natively, with 32-bit rows; test in two stages, with no branch (`sample_by_sample.c`) | 3.9, 2.7, 1.7 | 2.9, 1.7, 1.4 | The runs stayed |
+| Cut lines by a leaf's sides and fill spans, if it has over 8 samples | 2.9, 1.7, 1.4 | 3.1, 1.3, 0.77 | Kept. With 4 or 16, the same |
+| Spans for every leaf | 3.1, 1.3, 0.77 | 4.9, 1.4, 0.74 | Dropped |
+| One stage of test again | 3.1, 1.3, 0.77 | 3.1, 1.4, 0.76 | Kept, as it is shorter |
+| Shares in blocks, on vectors (vertices) | 7.4, 3.1, 1.4 | 6.3, 2.4, 1.1 | Kept |
+| Keep only 4 MB of what was asked once (vertices, whole) | 5.3 | 4.1 | Kept. A question that comes back late is searched for twice |
+| Ask for each leaf's memory during the descent (whole) | 3.6 | 3.6 | No gain seen |
+| Align the index, and ask for child nodes early (whole) | 3.6 | 3.4 | Kept, though that is near the noise |
+| Read doubles natively (shuffled) | 5.1, 2.8, 1.1 | 4.5, 2.1, 0.96 | Kept |
+
+The guess that mispredicted branches were the limit was wrong: only doing less arithmetic helped. Page faults were the surprise, since each new window was kept in fresh memory.
+The untuned mixed mesh caught a negative zero, which sent its triangles to the exact test and made it half as slow again as before.
+`experiments/cells/digests.py` got the same cells and shares from the old code and the new, for 92,473 searches of 3,000 random meshes.

@@ -65,13 +65,13 @@ PyObject *py_weigh_cells(PyObject *module, PyObject *args) {
 }
 
 /* At each vertex, adds a hash of each edge that leaves it anticlockwise round a chosen cell, and takes off one of
- * each that arrives. These cancel except on the rim. */
+ * each that arrives. These cancel except on the rim. It then leaves chosen only the cells that touch the rim. */
 PyObject *py_sum_edges(PyObject *module, PyObject *args) {
     PyObject *connectivity, *coordset, *choice, *out;
     if (!PyArg_ParseTuple(args, "OOOO", &connectivity, &coordset, &choice, &out)) return NULL;
     Held held = {0};
     Topology topology = topology_of(&held, connectivity, coordset);
-    const uint8_t *chosen = hold(&held, choice, U1, topology.cells, NULL);
+    uint8_t *chosen = hold(&held, choice, U1, topology.cells, NULL);
     uint64_t *sums = hold(&held, out, U8, topology.count, NULL);
     for (int64_t row = 0; sums && row < topology.cells; row++) {
         if (!chosen[row]) continue;
@@ -84,6 +84,39 @@ PyObject *py_sum_edges(PyObject *module, PyObject *args) {
             sums[from] += hash, sums[to] -= hash, from = to;
         }
     }
+    for (int64_t row = 0; sums && row < topology.cells; row++) {
+        uint64_t any = 0;
+        for (int at = 0; at < topology.width; at++) any |= sums[within(corners_of(&topology, row)[at], topology.count)];
+        chosen[row] &= any != 0;
+    }
+    return let_go(&held, 0);
+}
+
+#define SIEVE_BITS 20
+
+INLINE uint64_t hash_of(Vertex at) {
+    double x = at.x + 0.0, y = at.y + 0.0; /* This makes the two zeros one. */
+    uint64_t hash = LOAD(uint64_t, &x) ^ __builtin_bswap64(LOAD(uint64_t, &y));
+    return (hash ^ hash >> 32) * 0x9e3779b97f4a7c15 >> (64 - SIEVE_BITS);
+}
+
+/* Leaves chosen the cells whose centres are among some places, and a few others. */
+PyObject *py_sift_centres(PyObject *module, PyObject *args) {
+    PyObject *connectivity, *coordset, *choice, *wanted;
+    if (!PyArg_ParseTuple(args, "OOOO", &connectivity, &coordset, &choice, &wanted)) return NULL;
+    Held held = {0};
+    Topology topology = topology_of(&held, connectivity, coordset);
+    int64_t count = 0;
+    const Vertex *places = hold(&held, wanted, F8, -1, &count);
+    uint8_t *chosen = hold(&held, choice, U1, topology.cells, NULL), *sieve = PyMem_Calloc(1 << SIEVE_BITS >> 3, 1);
+    if (!sieve) return PyErr_NoMemory(), let_go(&held, 0);
+    for (int64_t at = 0; at < count / 2; at++) sieve[hash_of(places[at]) / 8] |= 1 << hash_of(places[at]) % 8;
+    for (int64_t row = 0; chosen && row < topology.cells; row++) {
+        Cell cell = cell_of(&topology, row);
+        uint64_t hash = hash_of(centre_of(&cell));
+        chosen[row] &= sieve[hash / 8] >> hash % 8;
+    }
+    PyMem_Free(sieve);
     return let_go(&held, 0);
 }
 

@@ -148,11 +148,15 @@ class Topology:
 
         def find() -> tuple[np.ndarray, np.ndarray]:
             sums = np.zeros(len(self.coordset), np.uint64)
-            _native.sum_edges(self.connectivity, self.coordset, self.owned[False], sums)
-            on_rim = sums != 0
-            return np.flatnonzero(self._by_corners(np.bitwise_or, on_rim) & self.owned[False]), on_rim
+            _native.sum_edges(self.connectivity, self.coordset, chosen := self.owned[False].copy(), sums)
+            return np.flatnonzero(chosen), sums != 0
 
         return self._once("rim", find)
+
+    def own_centres_near(self, places: np.ndarray) -> np.ndarray:
+        """The centres of its own cells that are exactly at any of these places, and of a few others."""
+        _native.sift_centres(self.connectivity, self.coordset, chosen := self.owned[False].copy(), places)
+        return self.centres(np.flatnonzero(chosen))
 
     def own_corners(self) -> np.ndarray:
         """A flag for each vertex that is a corner of one of its own cells."""

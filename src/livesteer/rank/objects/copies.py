@@ -52,10 +52,9 @@ class _Received(NamedTuple):
     numbers: np.ndarray  # Which of them each item is, since several may be at one place.
     senders: np.ndarray  # Each item's rank.
 
-    def count_in(self, positions: np.ndarray, counted: np.ndarray) -> np.ndarray:
-        """For each item, how many of the flagged positions are at its place."""
-        rows, found = matches(positions, self.places)
-        return np.bincount(found[counted[rows]], minlength=len(self.places))[self.numbers]
+    def count_in(self, positions: np.ndarray) -> np.ndarray:
+        """For each item, how many of the positions are at its place."""
+        return np.bincount(matches(positions, self.places)[1], minlength=len(self.places))[self.numbers]
 
     def name_copy(self, is_copy: np.ndarray, noun: str, rank: int) -> str:
         for at in np.flatnonzero(is_copy):
@@ -84,7 +83,7 @@ def _doubled_cell(comm: Communicator, topology: Topology | None, bounds: np.ndar
     received = _trade(comm, topology.centres(topology.rim()[0]) if topology else _NOWHERE, bounds)
     if not (received and topology):
         return ""
-    counts = received.count_in(topology.positions(False), topology.owned[False])
+    counts = received.count_in(topology.own_centres_near(received.places))
     return received.name_copy(counts > (received.senders == comm.rank), "cell", comm.rank)
 
 
@@ -96,7 +95,7 @@ def _misflagged_vertex(comm: Communicator, topology: Topology | None, bounds: np
     at, is_owned, is_corner = topology.coordset, topology.owned[True], topology.own_corners()
     ghosts = at[is_corner & ~is_owned]
     if received := _trade(comm, at[is_owned & (topology.rim()[1] | ~is_corner)], bounds):
-        is_copy = (received.count_in(at, is_owned) > 0) & (received.senders != comm.rank)
+        is_copy = (received.count_in(at.compress(is_owned, 0)) > 0) & (received.senders != comm.rank)
         if fault := received.name_copy(is_copy, "vertex", comm.rank):
             return fault
         ghosts = np.delete(ghosts, matches(ghosts, received.places)[0], 0)
