@@ -25,7 +25,8 @@ def test_a_station_that_fails_under_load_delays_its_own_queries_by_under_a_secon
     world.run(0.3)
     assert not load.errors
     assert len(load.waits) == 6500
-    assert 0.6 < max(load.waits) < 0.95
+    sooner_s = 0 if fault == "deaf" else world.cluster.heartbeat_s  # A station that says nothing is left a beat early.
+    assert 0.6 < max(load.waits) + sooner_s < 0.95
     assert sum(wait > 0.15 for wait in load.waits) < 0.7 * 5000 * 0.8  # the other station's went on being served
 
 
