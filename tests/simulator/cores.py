@@ -39,6 +39,7 @@ class Costs:
     sway: float = 0.0  # Each node's steps are longer by this part for five, and then shorter for five, at other times.
     jitter: float = 0.0  # Each rank's step is longer by a random part, of this much on average.
     moods: float = 0.0  # The same, but the part is drawn anew only every twenty steps.
+    long_step: int = -1  # This one takes a hundred times as long, as one that writes output may.
     halos: bool = False  # A rank begins a step once the ranks on either side of it have come to that step.
     hot_spot: bool = False  # A step's queries cost time on only one node, which is drawn anew for each.
     upkeep_s: float = 4e-5  # of a ballot
@@ -54,7 +55,7 @@ class Costs:
     def work_s(self, rank: int, node: int, step: int) -> float:
         sway = self.sway * (-1) ** ((step + 3 * node) // 5)
         noise = self.jitter * _drawn(rank, step) + self.moods * _drawn(-1 - rank, (step + 7 * rank) // 20)
-        return self.step_s * (1 - node * self.imbalance + sway + noise)
+        return self.step_s * (1 - node * self.imbalance + sway + noise + 99 * (step == self.long_step))
 
 
 # Lockstep with a core for each rank. As on real cores, the standard load adds 4%, and half of it would add 3.

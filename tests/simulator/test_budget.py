@@ -320,3 +320,16 @@ def test_one_users_growing_load_never_makes_others_wait_for_a_shared_boundary(ra
         Stream(greedy, probe, rate)
         world.run(8)
     assert modest.served == 1 and p99([modest]) < 1.3 * calm_s
+
+
+@pytest.mark.parametrize("more", [0, 3000])
+def test_in_a_very_long_step_a_load_that_has_fitted_is_served_and_a_new_flood_is_held(more):
+    with CoreWorld(Costs(query_s=5e-6, wake_s=1e-5, long_step=100), lane="", nodes=2) as world:
+        world.boot()
+        queries = Stream(team := Team(world, "team", 10), probe, 700, burst=4)
+        world.run(9)
+        if more:
+            world.scheduler.later(3, lambda: Stream(team, probe, more))
+        assert measure(world, 12).added < BUDGET
+        assert world.job.step > 100
+    assert queries.served < 0.8 if more else queries.served == 1

@@ -6,9 +6,10 @@ import asyncio
 import math
 from collections.abc import Hashable
 
+from livesteer.budget.controller import RECENT_S
 from livesteer.budget.fading import Fading
 from livesteer.budget.lines import Lines, Turn
-from livesteer.budget.scheduler import DEAR, PATIENT, UNTIMED, Income, Job, Scheduler
+from livesteer.budget.scheduler import DEAR, PATIENT, PROMPT, UNTIMED, Income, Job, Scheduler
 from livesteer.budget.weights import Weights
 from livesteer.budget.window import BoundaryWindow, Window
 from livesteer.gateway.flight import Bill, Flight
@@ -27,6 +28,7 @@ _OLD_S = 0.25  # A query that starts again so long after it went has been held u
 _EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
 _HOGGED_S = 3.0  # A modest user may ask only so often.
 _FLOOD_S = 1.0  # The share that is refused is judged over about this long.
+_SWELL = 1.15  # A steady load's mean over a few seconds varies by about this factor.
 _RETRY_S_MAX = 30.0  # The budget may be raised meanwhile.
 _SMALL_BYTES = 64 << 10
 _SUBSCRIBERS = object()
@@ -47,6 +49,7 @@ class Admission:
         self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
         self._let_in, self._refused = Fading(_FLOOD_S), Fading(_FLOOD_S)
+        self._fitted = Fading(RECENT_S)  # the work that has been let in while the ranks could measure it
         self._explained: tuple[object, str] = None, ""
 
     @property
@@ -105,7 +108,9 @@ class Admission:
             rate = _SPARE * allowance.rate
         else:  # The ranks don't cut the rate for what agents' threads take, and can't while a step goes on and on.
             dear_rate = allowance.background_rate / self._gateways
-            rate = dear_rate if (flight.slow and from_frame) or run_state.stuck else allowance.rate
+            rate = dear_rate if flight.slow and from_frame else allowance.rate
+            if run_state.stuck:  # So only as much goes on as they have seen to fit.
+                rate = max(dear_rate, min(rate, _SWELL * self._fitted.per_s(self._fitted.added_at)))
         self.scheduler.weigh(job, rate, dear_rate)
         flight.slow |= job.cost_s > _SLOW_S or (not job.timed and any([it.derives for it in flight.items]))
         return job.user, job.tier, flight.slow, not from_frame and flight.bill.guessed_bytes > _SMALL_BYTES
@@ -129,6 +134,8 @@ class Admission:
             return Turn.WAIT
         scheduler.admit(job)
         self._let_in.add(1, now)
+        if job.tier is PROMPT and job.rate < math.inf and not self._run_state.stuck:
+            self._fitted.add(job.cost_s, now)
         bill.is_open = True
         if job.tier is DEAR:
             self._dear_bills[job.user] = bill
