@@ -290,3 +290,11 @@ def test_a_copy_is_made_at_once_on_request_and_the_next_when_that_is_paid_for():
             copies.append(period)
         run.period(0.0, Signals(wanted=True), frame_s=0.4, copy_s=0.4, copies=0.4 * copying)
     assert copies[0] == 1 and 3 < len(copies) < 1 + BUDGET * 100 * PERIOD_S / 0.4
+
+
+def test_a_backlog_of_dear_commands_is_slowed_before_it_is_stopped():
+    run, gaps = Run(), []
+    for _ in range(8):
+        run.period(0.0, commands=0.1)
+        gaps.append(run.rhythm.backlog_steps)
+    assert gaps[0] == 1 and 3 < gaps[4] < 6 and gaps[-1] == math.inf

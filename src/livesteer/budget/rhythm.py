@@ -48,7 +48,7 @@ class Rhythm:
         self.answer_steps = 1  # how many steps apart the ranks answer, at least
         self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
-        self.overdrawn = False  # commands have taken far more than their rate
+        self.backlog_steps = 1.0  # and for those of a backlog of dear ones
         self._lane = LaneChoice()
         self._shared_steps = 1  # the queries of so many steps share a boundary
         self._savings = 0.0
@@ -140,7 +140,9 @@ class Rhythm:
         self._commands_debt_s = max(self._commands_debt_s + reading.spent.commands - earned_s, 0.0)
         is_over = self._commands_debt_s and reading.spent.commands
         self.command_steps = math.ceil(_BATCH_GAP_S / step_s) if is_over else 1
-        self.overdrawn = self._commands_debt_s > _OVERDRAWN_S * allowance.budget
+        # A backlog that went at full speed for a period would then stand still for ten.
+        overdrawn = self._commands_debt_s / (_OVERDRAWN_S * allowance.budget)
+        self.backlog_steps = math.inf if overdrawn > 1 else PERIOD_S / step_s if overdrawn > 0.5 else 1.0
 
     def _plan_frames(self, reading: Reading, controller: Controller, step_s: float) -> None:
         """After a request has had to wait for a frame they are far apart, so that each outlasts a slow network."""

@@ -44,9 +44,9 @@ def are_answers_due(unanswered_steps: int, rhythm: Rhythm) -> bool:
 
 def decide(standing: Standing, rhythm: Rhythm) -> Due:
     # Entries wait only behind a backlog of dear ones, and never behind a single one.
-    held = rhythm.overdrawn and standing.unfinished > 1 and not standing.cancelling
-    early = standing.uncommanded_steps + 1 < rhythm.command_steps
-    last = standing.applied if held or early else standing.frontier
+    steps = standing.uncommanded_steps + 1
+    held = steps < rhythm.backlog_steps and standing.unfinished > 1 and not standing.cancelling
+    last = standing.applied if held or steps < rhythm.command_steps else standing.frontier
     answers = standing.asked and are_answers_due(standing.unanswered_steps, rhythm)
     # A command's result is shown at once, since every query waits for a frame that has the confirmed ones.
     commanded = standing.unframed_commands or last > standing.applied
