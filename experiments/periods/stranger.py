@@ -44,7 +44,7 @@ def main(rate: int = 4000, nodes: int = 4) -> None:
             steps, load = partial(Steps.read, folder / "steps"), Load(1, processes=len(cores))
             driver = Elsewhere(loaded.connection, steps, folder, load, bare.regrid_every, cores, follower)
             driver.timed = timed.connection
-            row = driver.by_turns(f"standard:{rate}", 40)
+            row = driver.by_turns(f"standard:{rate}", 40).row
     print({name: row[name] for name in ("bare_ms", "added", "within", "served", "served_per_s")})
 
 
