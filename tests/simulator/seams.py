@@ -140,7 +140,8 @@ class _Logs(logging.Handler):
     def emit(self, record: logging.LogRecord) -> None:
         world = self._world
         world.say(f"{record.levelname.lower()}: {record.getMessage()}")
-        if record.exc_info and record.levelno >= logging.WARNING and not record.name.endswith("applier"):
+        has_trace = record.exc_info or record.stack_info
+        if has_trace and record.levelno >= logging.WARNING and not record.name.endswith("applier"):
             world.scheduler.fail("exception", self.format(record))
 
 

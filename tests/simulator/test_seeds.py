@@ -19,7 +19,7 @@ from livesteer.frames.control import SLOTS
 from livesteer.frames.mailbox import STAGED
 from livesteer.frames.outbox import Outbox
 from livesteer.frames.reader import RankReader
-from livesteer.gateway.flight import Flight
+from livesteer.gateway.flight import DONE, Flight
 from livesteer.gateway.flights import Flights
 from livesteer.log.rules import Draft
 from livesteer.rank.boundary import voter
@@ -159,6 +159,7 @@ PLANTED = {
     ),
     "the log takes any number": ((Draft, "_last_seq", _forget_client), {"repeated", "order"}),
     "a rank waits for its agent": (_first(voter.Voter, "cast", _wait_for_agent), {"waiting"}),
+    "a query skips a state": (_first(Flights, "_land", lambda _, flight: flight.enter(DONE)), {"exception"}),
     "a client does not resend": ((Pipeline, "rewind", lambda it: None), {"stuck"}),
 }
 PLANTED_IN_LANES = {

@@ -12,7 +12,7 @@ from livesteer.budget.lines import Lines, Turn
 from livesteer.budget.scheduler import DEAR, PATIENT, PROMPT, UNTIMED, Income, Job, Scheduler
 from livesteer.budget.weights import Weights
 from livesteer.budget.window import BoundaryWindow, Window
-from livesteer.gateway.flight import Bill, Flight
+from livesteer.gateway.flight import BOARDING, Bill, Flight
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.status import explain_budget
 from livesteer.model.errors import Overloaded
@@ -183,7 +183,7 @@ class Admission:
             window, user, share = bill.share
             window.free(user, share)
             bill.share = None
-        if bill.is_open and not bill.sent:
+        if bill.is_open and flight.state is BOARDING and not flight.rounds:  # No node has seen it.
             self.scheduler.withdraw(bill.job)
         elif bill.is_open or bill.costs_s:
             self._settle(bill)

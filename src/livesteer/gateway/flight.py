@@ -1,8 +1,22 @@
-"""A query as the gateway holds it, from its arrival to its one response."""
+"""A query as the gateway holds it, from its arrival to its one response.
+
+A query is always in one `State`, which says what it waits for and so who holds it. Most take the straight way:
+
+    NEW -> BOARDING -> SENT -> LANDED -> DONE
+
+`queries` decides the moves up to BOARDING, and `flights` those from there on. All go through `Flight.enter`, and
+`TRANSITIONS` lists them. Two rules follow from that table:
+
+1. Nothing leaves DONE, so a query has one response.
+2. A query that has boarded can get back to the start only through RETURNED. There it drops its plans, and with them
+   all that its earlier rounds found. It keeps only what the try has taught it about where to ask.
+"""
 
 from __future__ import annotations
 
+import logging
 from collections.abc import Hashable
+from enum import IntEnum, auto
 from operator import attrgetter
 from typing import Any
 
@@ -24,7 +38,40 @@ from livesteer.wire import api, codec, tree
 
 _ASKED = attrgetter("object", "view", "args")
 _LIGHT_WEIGHT_MAX = 32  # A dearer expression could hold a rank up, so an agent's thread works it out.
-_LARGE_BYTES, _PLAIN_BYTES = 1 << 20, 256
+_LARGE_BYTES = 1 << 20  # A reply of more than this is large.
+_PLAIN_BYTES = 256  # An ordinary question is encoded in less than this.
+logger = logging.getLogger(__name__)
+
+
+class State(IntEnum):
+    NEW = auto()
+    PLANNING = auto()  # A view is making the query's plan, in a thread.
+    PARKED = auto()  # There is no step yet that its client may be shown.
+    QUEUED = auto()  # It is in its connection's line, until `admission` has room for it.
+    BOARDING = auto()  # It has been let in, and waits for the next batch of its lane.
+    FOLLOWING = auto()  # It will get the answer of an equal query, its leader.
+    SENT = auto()  # It has gone down the tree, and its tally collects the answers.
+    STRANDED = auto()  # It still collects them, but from nodes or ranks that are held up, so it has given up its room.
+    LANDED = auto()  # It has left its batch, to reply, go another round or start again.
+    RETURNED = auto()  # It starts again.
+    DONE = auto()
+
+
+NEW, PLANNING, PARKED, QUEUED, BOARDING, FOLLOWING, SENT, STRANDED, LANDED, RETURNED, DONE = State
+_PLACED = {PLANNING, PARKED, QUEUED, BOARDING, DONE}
+TRANSITIONS: dict[State, set[State]] = {
+    NEW: _PLACED,
+    PLANNING: _PLACED,
+    PARKED: _PLACED | {RETURNED},  # It returns if one of its objects has been declared anew.
+    QUEUED: _PLACED,
+    BOARDING: {SENT, STRANDED, FOLLOWING, RETURNED, DONE},  # It fails if a further round's plan can't be encoded.
+    FOLLOWING: {DONE, RETURNED},
+    SENT: {LANDED, STRANDED},
+    STRANDED: {LANDED},
+    LANDED: {DONE, BOARDING, RETURNED},  # It boards again for a further round.
+    RETURNED: _PLACED,
+    DONE: set(),
+}
 
 
 class NotReady(Exception):
@@ -38,8 +85,8 @@ class Item(Struct, eq=False, gc=False):
     key: str
     path: str
     kind: Hashable
-    plan: Plan  # of this round
-    derives: bool = False  # it calls the simulation's function for a derived field
+    plan: Plan  # Each round has its own.
+    derives: bool = False  # True if it calls the simulation's function for a derived field.
     number: int = 0
 
 
@@ -48,14 +95,13 @@ class Bill(Struct, eq=False, gc=False):
 
     job: Job
     guessed_bytes: float = 0.0
-    likely_bytes: float = 0.0  # as learned from others of its kind
-    is_open: bool = False  # from when it is let in, until it lands or is stranded
-    sent: bool = False
-    share: tuple[Window, Hashable, float] | None = None  # a window, its user there, and how much of it
-    costs_s: dict[int, float] = {}  # by question, on the busiest node
+    likely_bytes: float = 0.0  # Earlier answers of its kind suggest this size.
+    is_open: bool = False  # True while the scheduler counts the job as running.
+    share: tuple[Window, Hashable, float] | None = None  # This is a window, the user there, and how much it holds.
+    costs_s: dict[int, float] = {}  # Each question took so long on its busiest node.
     landed_bytes: int = 0
-    is_whole: bool = False  # all nodes' costs are in
-    is_settled: bool = False  # the scheduler has been told of those
+    is_whole: bool = False  # True if all nodes' costs are in.
+    is_settled: bool = False  # True if the scheduler has been told of the costs so far.
 
 
 _NO_BILL = Bill(Job("", None, None, 0.0))
@@ -69,26 +115,50 @@ class Flight(Struct, eq=False, gc=False):
     respond: Respond
     arrived_at: float
     deadline: float
-    path: str | None  # of a view that isn't declared, for the gateway's own use
+    path: str | None  # This names a view that isn't declared, for the gateway's own use.
+    state: State = NEW
+
+    # What `plan` has made of the request.
     items: list[Item] = []
-    name: bytes = b""  # equal for equal queries
-    stock: bool = True  # its views can share a batch, and ranks can answer them
-    slow: bool = False  # it may take too long for an agent's event loop, so it has a batch and a thread to itself
-    opaque: bool = False  # its plans can't tell what it costs
-    needs_frame: bool = False
-    followers: list[Flight] = []  # equal queries that will get the same answer
-    tally: Tally | None = None
-    tries: int = 0
-    let_in_at: float = 0.0  # from the queue, the last time
-    held_up: bool = False  # it has started again long after that, so it gives way to new queries
+    name: bytes = b""  # Equal queries have equal names.
+    stock: bool = True  # True if its views can share a batch, and ranks can answer them.
+    opaque: bool = False  # True if its plans can't tell what it costs.
+
+    # What belongs to this try.
+    bill: Bill = field(default_factory=lambda: _NO_BILL)
+    let_in_at: float = 0.0
+    work_s: float = 0.0  # This was its weight when it was let in.
+    reserved_bytes: int = 0  # So much of the gateway's memory is kept for its reply.
+    followers: list[Flight] = []
+    tally: Tally | None = None  # It has one while it is SENT or STRANDED.
     rounds: int = 0
-    losses: int = 0  # of frames
-    pin: int = tree.UNPINNED  # what those have shown that it needs
-    lost_serial: int = 0  # the newest frame that won't do
-    absent: int = 0  # the ranks that an earlier round went ahead without
-    bill: Bill = field(default_factory=lambda: _NO_BILL)  # of this try
-    reserved_bytes: int = 0  # for its reply
-    work_s: float = 0.0  # its weight when it was let in
+    absent: int = 0  # An earlier round went ahead without these ranks.
+
+    # What its plans and earlier tries have taught it.
+    tries: int = 0
+    held_up: bool = False  # True if it started again long after it was let in. Then it gives way to new queries.
+    slow: bool = False  # True if it may hold up an agent's event loop. Then it has a batch and a thread to itself.
+    needs_frame: bool = False
+    losses: int = 0  # So many frames have vanished under it.
+    lost_serial: int = 0  # This is the newest frame that won't do.
+    pin: int = tree.UNPINNED  # The agents must hold its frame in this way.
+
+    def enter(self, state: State) -> None:
+        """A move that the table lacks is a bug. It is logged and made anyway, so the client still gets a response."""
+        if state not in TRANSITIONS[self.state]:
+            logger.error("a query went from %s to %s", self.state.name, state.name, stack_info=True)
+        self.state = state
+        if state is RETURNED:
+            self.items = []
+            self.rounds = self.absent = 0
+
+    def learn_from(self, leader: Flight) -> None:
+        """Take over what a leader's try has taught it. Otherwise its followers would each learn the same in turn."""
+        self.slow |= leader.slow
+        self.needs_frame |= leader.needs_frame
+        self.losses = max(self.losses, leader.losses)
+        self.lost_serial = max(self.lost_serial, leader.lost_serial)
+        self.pin = max(self.pin, leader.pin)
 
     @property
     def reply_bytes(self) -> int:
@@ -102,9 +172,13 @@ class Flight(Struct, eq=False, gc=False):
         """Check it against the declarations as they are now. Raises BadRequest, or whatever a view's `plan` does."""
         request: Any = self.request
         questions = (request,) if type(request) is api.Query else request.questions
-        items, size, stock, opaque = [], 0, True, False
+        items = []
+        size = 0
+        stock = True
+        opaque = False
         name = b"" if self.path else codec.encode([run_state.undefinings, *map(_ASKED, questions)])
-        wordiness = (len(name) // (_PLAIN_BYTES * len(questions) or 1)).bit_length()  # as by a polygon's corners
+        # Long arguments, such as a polygon's corners, make a query dearer.
+        wordiness = (len(name) // (_PLAIN_BYTES * len(questions) or 1)).bit_length()
         for question in questions:
             spec, key, path, view = run_state.find_view(question.object, question.view, self.path)
             if question.key != key:
@@ -117,7 +191,8 @@ class Flight(Struct, eq=False, gc=False):
             # A field's function is the simulation's own code, and so is its own view: no plan knows what they cost.
             if not view.in_ranks:
                 items.append(Item(spec, key, path, (key, path, self.caller.user), plan))
-                stock, self.needs_frame, self.slow = False, True, True
+                stock = False
+                self.needs_frame = self.slow = True
                 continue
             read, region = plan.args.get("field"), args.get("region")
             derived, weight = _reads(spec, plan.args)
@@ -132,7 +207,9 @@ class Flight(Struct, eq=False, gc=False):
             # Only a mesh's reductions call that function on a few values at a time.
             if derived and (not spec.traits.boxes or plan.reply_bytes > _LARGE_BYTES):
                 self.slow = True
-        self.items, self.stock, self.rounds, self.absent, self.name = items, stock, 0, 0, name
+        self.items = items
+        self.name = name
+        self.stock = stock
         self.opaque = opaque or not stock
         if size > batches.QUERY_BYTES_MAX:
             raise BadRequest(batches.too_large(size, batches.QUERY_BYTES_MAX))

@@ -3,6 +3,10 @@
 A query is whole when every rank has answered or been ruled out, or when the areas add up. If a rank that can be heard
 has missed it, the query starts again and drops all that it had, so pieces of two steps never meet. If only silent
 ranks are lacking, it waits while a failover is likely, and then names the gaps.
+
+`launch` makes queries SENT, or FOLLOWING if an equal one is on its way to the same step. Whenever answers come, and at
+each sweep, `_fate` judges a query and `_settle` acts on that. Every fate but WAIT makes it LANDED. A query that waits
+for a silent node, or for ranks that are stuck, becomes STRANDED, so that it holds no other query up.
 """
 
 from __future__ import annotations
@@ -18,7 +22,7 @@ from msgspec.structs import replace
 
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.boarding import Boarding
-from livesteer.gateway.flight import Flight, Item
+from livesteer.gateway.flight import BOARDING, FOLLOWING, LANDED, SENT, STRANDED, Flight, Item
 from livesteer.gateway.lanes import Lanes
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies, Tally
@@ -30,22 +34,26 @@ from livesteer.wire import api, codec, tree
 
 CUT_OFF = "this gateway can reach none of the run's nodes"
 FOLLOWERS_MAX = 1024
-_TRIES_MAX, _SEARCHES_MAX, _ROUNDS_MAX, _BOUNDARY_ROUNDS_MAX = 4, 3, 4, 2
-_QUIET_S, _SLOW_S = 0.05, 0.6
-_STALE_S = 0.1  # an answer that took longer, and longer than a step, may be asked for again, once
-_UNANSWERED_S = 2.0  # with no word from ranks that can be heard, a batch is taken to have been dropped on its way
+_TRIES_MAX = 4
+_SEARCHES_MAX = 3  # An object that no rank seems to have is looked for at so many further steps.
+_ROUNDS_MAX = 4
+_BOUNDARY_ROUNDS_MAX = 2
+_QUIET_S = 0.05  # A node that says nothing for this long strands the queries that wait for it.
+_SLOW_S = 0.6  # After a query was stranded by mistake, none is for this long.
+_STALE_S = 0.1  # An answer that took longer, and longer than a step, may be asked for again, once.
+_UNANSWERED_S = 2.0  # With no word from ranks that can be heard, a batch is taken to have been dropped on its way.
 _UNANSWERED_STEPS = 4
-_FRESH_S = 0.05  # the time between two frames, if steps are shorter
-_PIN_S = 0.02  # a query that takes longer keeps its frame from the start
+_FRESH_S = 0.05  # Frames are this far apart, if steps are shorter.
+_PIN_S = 0.02  # A query that takes longer keeps its frame from the start.
 _LARGE_BYTES = 1 << 20
-_QUESTIONS_BYTES_MAX = 64 << 10  # of one query for the ranks
+_QUESTIONS_BYTES_MAX = 64 << 10  # A query with longer questions can't go to the ranks.
 
 
 class Fate(Enum):
     WAIT = auto()
     WHOLE = auto()
-    AGAIN = auto()  # from the beginning
-    PART = auto()
+    AGAIN = auto()  # The query starts from the beginning.
+    PART = auto()  # The query makes do with the answers that it has.
 
 
 class Owner(Protocol):
@@ -56,7 +64,9 @@ class Owner(Protocol):
 
     def fail(self, flight: Flight, error: BaseException) -> None: ...
 
-    def readmit(self, flight: Flight, next_round: bool = False) -> None: ...
+    def hold_for_ranks(self, flight: Flight) -> None: ...
+
+    def readmit(self, flight: Flight) -> None: ...
 
     def set_aside(self, flight: Flight, held_bytes: int) -> None: ...
 
@@ -67,14 +77,14 @@ class Flights:
     def __init__(
         self, run_state: RunState, tallies: Tallies, lanes: Lanes, counters: Counter[str], owner: Owner
     ) -> None:
-        self.open: dict[Flight, None] = {}  # oldest first
+        self.open: dict[Flight, None] = {}  # These are SENT or STRANDED, the oldest first.
         self._run_state, self._tallies, self._lanes = run_state, tallies, lanes
         self._counters, self._owner = counters, owner
         self._admission = owner.admission
         self._clock = asyncio.get_running_loop().time
         self._leaders: dict[bytes, Flight] = {}
         self._slow_until = self._stuck_at = 0.0
-        self._finished_sent_at = 0.0  # of the latest batch that has given a whole answer
+        self._finished_sent_at = 0.0  # The latest batch that has given a whole answer was sent then.
 
     def leader(self, flight: Flight, mark: tree.Mark) -> Flight | None:
         """An equal query that is under way to the same frame or boundary."""
@@ -102,9 +112,12 @@ class Flights:
                 covers[key] = tiles and covers[key] and tiles | covers[key] if key in covers else tiles
                 packed += batches.pack(number, key, item.path, item.plan)
             if serial < 0:
-                if len(packed) > min(room, _QUESTIONS_BYTES_MAX):
-                    flight.needs_frame = len(packed) > _QUESTIONS_BYTES_MAX
-                    self._owner.readmit(flight, next_round=not flight.needs_frame)
+                if len(packed) > _QUESTIONS_BYTES_MAX:
+                    flight.needs_frame = True
+                    self._owner.readmit(flight)
+                    continue
+                if len(packed) > room:
+                    self._owner.hold_for_ranks(flight)
                     continue
                 room -= len(packed)
             if flight.followers:
@@ -132,6 +145,7 @@ class Flights:
 
     def follow(self, flight: Flight, leader: Flight) -> None:
         self._owner.set_aside(flight, flight.reserved_bytes)
+        flight.enter(FOLLOWING)
         leader.followers.append(flight)
         self._counters["queries_shared"] += 1
 
@@ -144,8 +158,8 @@ class Flights:
             tally = flight.tally
             if tally and (tally.attempt != self._run_state.attempt or not (attempts_only or tally.mark)):
                 self._start_again(flight)
-            elif tally and tally.serial < 0 and self._run_state.stuck:
-                self._owner.set_aside(flight, flight.reserved_bytes)
+            elif tally and tally.serial < 0 and flight.state is SENT and self._run_state.stuck:
+                self._strand(flight, flight.reserved_bytes)
 
     def sweep(self, now: float) -> None:
         if self._run_state.stuck:
@@ -156,12 +170,16 @@ class Flights:
             if flight.followers and min([it.deadline for it in flight.followers]) < now < flight.deadline:
                 self._reply_in_part(flight, tally, [it for it in flight.followers if it.deadline < now])
             self._settle(flight, tally, now)
-            if flight.tally is tally and flight.bill.is_open and self._is_stranded(flight, tally, now):
+            if flight.tally is tally and flight.state is SENT and self._awaits_silent_node(flight, tally, now):
                 answers = filter(None, [tally.answers[item.number] for item in flight.items])
-                self._owner.set_aside(flight, sum([answer.size for answer in answers]))
+                self._strand(flight, sum([answer.size for answer in answers]))
 
-    def _is_stranded(self, flight: Flight, tally: Tally, now: float) -> bool:
-        """Then it waits for a node that is frozen or cut off, and must hold nobody else up."""
+    def _strand(self, flight: Flight, held_bytes: int) -> None:
+        self._owner.set_aside(flight, held_bytes)
+        flight.enter(STRANDED)
+
+    def _awaits_silent_node(self, flight: Flight, tally: Tally, now: float) -> bool:
+        """Whether the query waits for a node that is frozen or cut off."""
         since = tally.sent_at if tally.serial > 0 else tally.heard_at
         if not tally.mark or now < max(since + _QUIET_S + 3 * flight.work_s, self._slow_until):
             return False
@@ -188,7 +206,7 @@ class Flights:
         tally = self._tallies.ask(batch, mark if from_frame else None, answers, self._news, covers, flights)
         for flight in flights:
             flight.tally = tally
-            flight.bill.sent = True
+            flight.enter(SENT if flight.bill.is_open else STRANDED)  # A further round takes no room anew.
             flight.bill.is_whole = False
             self.open[flight] = None
             if flight.opaque or flight.slow:  # It may be given up, and still cost much.
@@ -225,7 +243,7 @@ class Flights:
             size += answer.size if answer else 0
         if size > batches.QUERY_BYTES_MAX:
             _condense(flight, tally)
-        if flight.absent & tally.answered:  # they missed an earlier round, on which this one was built
+        if flight.absent & tally.answered:  # These ranks missed an earlier round, on which this one was built.
             return Fate.AGAIN
         if proved or not (lacking := run_state.everyone & ~(tally.answered | tally.skipped)):
             return Fate.AGAIN if now - tally.sent_at >= _STALE_S and self._is_stale(flight, tally, now) else Fate.WHOLE
@@ -234,7 +252,7 @@ class Flights:
         if tally.slow:
             return Fate.AGAIN
         if lacking & run_state.heard & ~tally.missed:
-            if tally.lost and not flight.bill.is_open:  # it is stranded, and lacks another node's part already
+            if tally.lost and flight.state is STRANDED:  # It lacks another node's part already.
                 return Fate.AGAIN if flight.tries < _TRIES_MAX else Fate.WAIT
             late = now >= tally.sent_at + _UNANSWERED_S
             return Fate.AGAIN if late and self._is_dropped(flight, tally, now) else Fate.WAIT
@@ -266,7 +284,7 @@ class Flights:
         admission, mark = self._admission, tally.mark
         if not mark or run_state.vitals.ended or run_state.stuck or flight.path or admission.is_short:
             return False
-        was_stranded = not flight.bill.is_open  # It met a fault, so its next trip should be as quick as usual.
+        was_stranded = flight.state is STRANDED  # It met a fault, so its next trip should be as quick as usual.
         again_s = min(took_s, 2 * usual_s) if was_stranded else took_s
         if now + again_s >= flight.deadline or not flight.bill.job.timed:
             return False
@@ -300,10 +318,10 @@ class Flights:
             again = again or type(result) is Again
         if tally.sent_at > self._finished_sent_at:
             self._finished_sent_at = tally.sent_at
-        if not flight.bill.is_open and not flight.rounds:  # it seemed stranded, but was only behind on a node's link
+        if flight.state is STRANDED and not flight.rounds:  # Its answer was only behind others on a node's link.
             self._slow_until = tally.heard_at + _SLOW_S
-        elif flight.bill.is_open and tally.serial > 0 and not flight.slow:
-            self._lanes.trip_s = min(max(tally.heard_at - tally.sent_at, 0.0), _STALE_S)  # any more was a hold-up
+        elif flight.state is SENT and tally.serial > 0 and not flight.slow:
+            self._lanes.trip_s = min(max(tally.heard_at - tally.sent_at, 0.0), _STALE_S)  # Any more was a hold-up.
         self._bill(flight, tally, whole=True)
         if again:
             return self._next_round(flight, tally, results)
@@ -320,7 +338,7 @@ class Flights:
     def _finish_in_part(self, flight: Flight, tally: Tally, now: float) -> None:
         if tally.mark and now < flight.deadline and flight.rounds < _ROUNDS_MAX and self._run_state.heard:
             results = self._results_so_far(flight, tally)
-            if Again in map(type, results):  # what has come is only a first round, and answers nothing yet
+            if Again in map(type, results):  # What has come is only a first round, and answers nothing yet.
                 if not flight.stock:
                     flight.absent |= self._run_state.everyone & ~(tally.answered | tally.skipped)
                 return self._next_round(flight, tally, results)
@@ -363,10 +381,10 @@ class Flights:
 
     def _next_round(self, flight: Flight, tally: Tally, results: list[Any]) -> None:
         if flight.rounds == _ROUNDS_MAX:
-            if flight.stock:  # nodes have come and gone between its rounds
+            if flight.stock:  # Nodes have come and gone between its rounds.
                 return self._start_again(flight)
             raise BadRequest(f"the view asked for more than {_ROUNDS_MAX} further rounds")
-        if tally.serial < 0 and flight.rounds == _BOUNDARY_ROUNDS_MAX:  # the mesh keeps changing between rounds
+        if tally.serial < 0 and flight.rounds == _BOUNDARY_ROUNDS_MAX:  # The mesh keeps changing between rounds.
             flight.needs_frame = True
             return self._start_again(flight)
         flight.followers = self._land(flight)
@@ -374,15 +392,16 @@ class Flights:
         for item, result in zip(flight.items, results, strict=True):
             if type(result) is Again:
                 item.plan = result.plan
+        flight.enter(BOARDING)
         if tally.serial > 0 and tally.mark:
             self.launch([flight], tally.mark)
         else:
-            self._owner.readmit(flight, next_round=True)
+            self._owner.hold_for_ranks(flight)
 
     def _retry(self, flight: Flight, tally: Tally) -> None:
         run_state = self._run_state
         flight.slow |= tally.slow
-        if tally.serial < 0 and tally.lost and flight.tries and flight.is_large:  # the ranks may have no room for it
+        if tally.serial < 0 and tally.lost and flight.tries and flight.is_large:  # The ranks may have no room for it.
             flight.needs_frame = True
         if tally.serial > 0 and tally.lost:
             flight.lost_serial, flight.losses = tally.serial, flight.losses + 1
@@ -403,10 +422,8 @@ class Flights:
     def _start_again(self, flight: Flight) -> None:
         self._counters["queries_retried"] += 1
         flight.tries += 1
-        for it in (flight, *self._land(flight)):  # or followers would each have to learn the same in turn
-            it.needs_frame, it.losses = it.needs_frame or flight.needs_frame, max(it.losses, flight.losses)
-            it.lost_serial, it.slow = max(it.lost_serial, flight.lost_serial), it.slow or flight.slow
-            it.pin = max(it.pin, flight.pin)
+        for it in (flight, *self._land(flight)):
+            it.learn_from(flight)
             self._owner.readmit(it)
 
     def _results_so_far(self, flight: Flight, tally: Tally) -> list[Any]:
@@ -436,9 +453,11 @@ class Flights:
             if not tally.flights:
                 self._tallies.close(tally)
             del self.open[flight]
+            flight.tally = None
+            flight.enter(LANDED)
         if self._leaders.get(flight.name) is flight:
             del self._leaders[flight.name]
-        followers, flight.followers, flight.tally = flight.followers, [], None
+        followers, flight.followers = flight.followers, []
         return followers
 
 

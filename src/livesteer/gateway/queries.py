@@ -1,9 +1,8 @@
-"""A query's way to the tree. It is always in one of four places.
+"""A query's way from its arrival into a batch, and its response. `flight` names the states.
 
-1. Parked, until there is a step that its client may be shown.
-2. In its connection's line, until `admission` has room for it.
-3. Boarding: in the next batch of its lane, until that is due. One that finds none in flight may go at once instead.
-4. In flight, where `flights` decides its fate. One that has to start again goes back to the first.
+`_place` decides for a query that is new, has returned or has waited. The query is PARKED until there is a step that
+its client may be shown, QUEUED until `admission` has room for it, and then BOARDING until its lane's next batch is due.
+One that finds no other in flight may go at once. From there on, `flights` decides its fate.
 """
 
 from __future__ import annotations
@@ -18,7 +17,7 @@ from livesteer.budget.lines import Turn
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.boarding import AGENTS, RANKS, Boarding
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.gateway.flight import Flight, NotReady
+from livesteer.gateway.flight import BOARDING, DONE, PARKED, PLANNING, QUEUED, RETURNED, Flight, NotReady
 from livesteer.gateway.flights import CUT_OFF, Flights
 from livesteer.gateway.lanes import NEXT_BOUNDARY, Lanes
 from livesteer.gateway.run_state import RunState
@@ -28,9 +27,10 @@ from livesteer.model.errors import BadRequest, Ended, Overloaded, RankDied, Stee
 from livesteer.model.view import VIEW_ERRORS, blame
 from livesteer.wire import api, tree
 
-PARKED_MAX, FLIGHTS_MAX = 8192, 8192
+PARKED_MAX = 8192
+FLIGHTS_MAX = 8192
 SWEEP_S = 0.02
-_ANSWERS_FOLLOW_S = 1.0  # after the news that ranks have finished with the queries that held them up
+_ANSWERS_FOLLOW_S = 1.0  # Ranks that queries held up may say that they have finished so long before the answers come.
 _FEW_LINES = 16  # With more, going through them is worth doing only once in a pass of the loop.
 logger = logging.getLogger(__name__)
 
@@ -64,7 +64,7 @@ class Queries:
         now, timeout_s = self._loop.time(), request.timeout_s
         deadline = now + (timeout_s - 0.25 if timeout_s > 2.5 else 0.9 * timeout_s)
         flight = Flight(caller, request, respond, now, deadline, path)
-        if not (mark := self._place(flight, now, False)):
+        if not (mark := self._place(flight, now)):
             return flight
         if self._flights.open or mark is NEXT_BOUNDARY or not self.boarding.is_prompt:
             self._board(flight, mark)
@@ -111,6 +111,7 @@ class Queries:
 
     def respond(self, flight: Flight, response: api.Response) -> None:
         self.set_aside(flight, 0)
+        flight.enter(DONE)
         flight.respond(response)
 
     def fail(self, flight: Flight, error: BaseException) -> None:
@@ -123,15 +124,17 @@ class Queries:
         for follower in followers:
             self.readmit(follower)
 
-    def readmit(self, flight: Flight, next_round: bool = False) -> None:
-        """Start it again, or else put its next round in the next batch for the ranks."""
-        if next_round:
-            return self._board(flight, NEXT_BOUNDARY)
-        self.set_aside(flight, 0)
+    def hold_for_ranks(self, flight: Flight) -> None:
+        """Put a query that is BOARDING in the next batch for the ranks."""
+        self._board(flight, NEXT_BOUNDARY)
+
+    def readmit(self, flight: Flight) -> None:
+        """Start a query and its followers again."""
         followers, flight.followers = flight.followers, []
         for it in (flight, *followers):
             self.set_aside(it, 0)
-            self._admit(it, self._loop.time(), again=True)
+            it.enter(RETURNED)
+            self._admit(it, self._loop.time())
 
     def set_aside(self, flight: Flight, held_bytes: int) -> None:
         """Free its share of the window, settle its bill, and free all but so much of its memory."""
@@ -166,7 +169,11 @@ class Queries:
 
         self._lines.serve(offer, now)
         for flight, mark in taken:
-            self._board(flight, mark) if mark else self._park(flight)
+            if mark:
+                flight.enter(BOARDING)
+                self._board(flight, mark)
+            else:
+                self._park(flight)
         for flight in moved:
             self._admit(flight, now)
 
@@ -177,12 +184,12 @@ class Queries:
             return Turn.ALL_WAIT
         return self.admission.offer(flight, mark, user, now)
 
-    def _admit(self, flight: Flight, now: float, again: bool = False) -> None:
-        if mark := self._place(flight, now, again):
+    def _admit(self, flight: Flight, now: float) -> None:
+        if mark := self._place(flight, now):
             self._board(flight, mark)
 
-    def _place(self, flight: Flight, now: float, again: bool) -> tree.Mark | None:
-        """Where it may be asked now. Otherwise it is refused, parked or put in its line."""
+    def _place(self, flight: Flight, now: float) -> tree.Mark | None:
+        """Move a query as far as it can go now. If that is to BOARDING, return where it is to be asked."""
         run_state, lanes = self._run_state, self._lanes
         try:
             if not run_state.heard and run_state.cut_off:
@@ -190,20 +197,23 @@ class Queries:
             if not lanes.is_known(flight):
                 self._park(flight)
                 return None
-            if not flight.items or again:
+            if not flight.items:
                 flight.plan(run_state, self._nodes, can_wait=True)
         except NotReady:
+            flight.enter(PLANNING)
             self._loop.call_later(SWEEP_S, self._try_again, flight)
             return None
         except VIEW_ERRORS as error:
             self.fail(flight, error)
             return None
-        if not (mark := lanes.choose(flight, now)) or (again and now > flight.deadline):
+        if not (mark := lanes.choose(flight, now)) or (flight.state is RETURNED and now > flight.deadline):
             self._park(flight)
             return None
         user = self.admission.begin(flight, mark, now)
         if not self._lines.line(user, flight.caller) and self._offer(flight, mark, user, now) is Turn.GO:
+            flight.enter(BOARDING)
             return mark
+        flight.enter(QUEUED)
         self._refuse(self.admission.queue(flight, user, now))
         self._keep_sweeping()
         return None
@@ -220,7 +230,7 @@ class Queries:
 
     def _park(self, flight: Flight) -> None:
         run_state, request = self._run_state, flight.request
-        dead = run_state.dead and run_state.is_current  # or else a later attempt is starting
+        dead = run_state.dead and run_state.is_current  # Otherwise a later attempt is starting.
         if dead and request.step_min < 0 and request.seen.attempt <= run_state.attempt:
             self.fail(flight, RankDied(run_state.why_no_step()))
         elif run_state.ended_unkept and request.seen.attempt <= run_state.attempt:
@@ -230,15 +240,18 @@ class Queries:
         elif len(self._parked) >= PARKED_MAX:
             self.fail(flight, Overloaded("too many queries are waiting for a later step", 1.0))
         else:
+            flight.enter(PARKED)
             self._parked.append(flight)
             self._keep_sweeping()
 
     def _unpark(self) -> None:
         self.pump()
-        parked, self._parked, now = self._parked, [], self._loop.time()
+        now = self._loop.time()
+        parked, self._parked = self._parked, []
         for flight in parked:
-            stale = any([self._run_state.specs.get(item.spec.name) is not item.spec for item in flight.items])
-            self._admit(flight, now, again=stale)
+            if any([self._run_state.specs.get(item.spec.name) is not item.spec for item in flight.items]):
+                flight.enter(RETURNED)
+            self._admit(flight, now)
 
     def _board(self, flight: Flight, mark: tree.Mark) -> None:
         if not flight.rounds and (leader := self._flights.leader(flight, mark)):
