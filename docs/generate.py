@@ -16,7 +16,7 @@ import click
 import livesteer.cli
 import saltmarsh.cli
 from livesteer.client.declared import describe_param
-from livesteer.front import http, metrics, server
+from livesteer.front import http, metrics, routes, server
 from livesteer.model.kinds import TRAITS, code_at
 from livesteer.views import stock_views
 from livesteer.wire import api
@@ -168,7 +168,7 @@ def route_rows() -> Iterator[tuple[str, str, str]]:
     for (path, handler), verbs in methods.items():
         known = vars(http) | handler.__globals__
         options = next((known[it].__struct_fields__ for it in handler.__code__.co_names if it.endswith("Options")), ())
-        shown = "A command's" if options == http.CommandOptions.__struct_fields__ else quoted(options[1:])
+        shown = "A command's" if options == routes.CommandOptions.__struct_fields__ else quoted(options[1:])
         yield f"{' or '.join(verbs)} `{path}`", one_line(handler.__doc__), shown
 
 
@@ -178,7 +178,7 @@ def http_page() -> Iterator[str]:
     yield "## Routes"
     yield (
         f"Routes take a `timeout`, which is {http.Options().timeout:g} s by default and {api.TIMEOUT_S_MAX:g} at most. "
-        f"A command's options are {quoted(http.CommandOptions.__struct_fields__[1:])}. "
+        f"A command's options are {quoted(routes.CommandOptions.__struct_fields__[1:])}. "
         "The routes under `/api/console` are the console's own, and may change."
     )
     yield table("Route | What it does | Options", route_rows())

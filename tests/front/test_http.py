@@ -8,7 +8,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from livesteer import Overloaded
-from livesteer.front import http, text, tokens
+from livesteer.front import http, routes, text, tokens
 from livesteer.wire import api
 from tests.support import new_key
 
@@ -178,9 +178,9 @@ async def test_a_page_from_another_origin_is_refused(served, web, origin):
 
 
 async def test_only_the_consoles_files_are_served_and_with_a_strict_policy(served, web, tmp_path, monkeypatch):
-    monkeypatch.setattr(http, "STATIC", tmp_path / "static")
-    http.STATIC.mkdir()
-    (http.STATIC / "index.html").write_text("<p>hello")
+    monkeypatch.setattr(routes, "STATIC", tmp_path / "static")
+    routes.STATIC.mkdir()
+    (routes.STATIC / "index.html").write_text("<p>hello")
     (tmp_path / "private.txt").write_text("private")
     async with web.get("/", headers={"Authorization": ""}) as response:
         assert (await response.text(), response.content_type) == ("<p>hello", "text/html")

@@ -10,7 +10,7 @@ from typing import cast
 
 from aiohttp import web
 
-from livesteer.front import http
+from livesteer.front import http, routes
 from livesteer.front.bulk import BulkFront
 from livesteer.front.connections import Connection, Connections, Inner, Limits
 from livesteer.front.console import ConsoleRoutes
@@ -44,7 +44,7 @@ class Front:
         self.limits = limits or Limits()
         self.connections = Connections(gateway, self.folder, self.limits, self._choose)
         self._bulk = BulkFront(gateway, self._admit_stream)
-        app = http.make_app(self.connections)
+        app = routes.make_app()
         app.router.add_get(http.OBJECT + "/gather", TarRoute(gateway).handle, allow_head=False)
         GisRoutes(gateway).add_to(app)
         ConsoleRoutes(gateway).add_to(app)
