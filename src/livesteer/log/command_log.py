@@ -28,14 +28,15 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.log import chain, resume
-from livesteer.log.history import History, outcome_bytes
-from livesteer.log.records import BORN_FIRST, EPOCH_BITS, EPOCHS, Damaged, Refusal, tag_of
+from livesteer.log import resume
+from livesteer.log.committed import Committed, snapshot_state
+from livesteer.log.history import outcome_bytes
+from livesteer.log.records import EPOCHS, Damaged, Refusal, tag_of
 from livesteer.log.rules import MESSAGE_CHARS_MAX, Draft, Refused, Submission, answer_to, clip
 from livesteer.log.state import State
 from livesteer.log.store import SLOW_SYNC_S, RefusedStore, Store, cancel
 from livesteer.model.cluster import Restore, Topology
-from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Hold, Outcome, Progress
+from livesteer.model.entries import ENTRY_BYTES_MAX, Outcome, Progress
 from livesteer.model.errors import SteeringError, Unavailable
 
 if TYPE_CHECKING:
@@ -107,45 +108,23 @@ def _call(listener: Callable[..., None], *args: Any) -> None:
         logger.exception("the command log's listener failed")
 
 
-async def _snapshot_state(store: Store, run_id: str) -> State:
-    """The state at the snapshot, once the records up to it are known to be sound. The records can replace it."""
-    try:
-        snapshot = await store.load_snapshot()
-        state = State.restore(snapshot) if snapshot else None
-    except Damaged as error:
-        logger.warning("the command log is read from its start: %s", error)
-        state = None
-    if state is None:
-        return State.empty(run_id)
-    is_sound = state.crc is not None and (store.is_audited or await store.crc(state.position) == state.crc)
-    if not is_sound:
-        async for _ in chain.pages(store.read, run_id):  # This names the first record that is damaged.
-            pass
-    if tag_of(await store.record_at(state.position) or b"") == state.link:
-        return state if is_sound else State.empty(run_id)
-    raise Damaged(
-        f"the command log's snapshot follows a record {state.position} that the log lacks: it was lost or rolled back; "
-        "restore it, or start a new run"
-    )
+class CommandLog(Committed):
+    """Requests are queued in call order, and are carried out even if their futures are cancelled.
 
-
-class CommandLog:
-    """Properties show committed state, which may lag other gateways' until `refresh` returns.
-
-    Requests are queued in call order, and are carried out even if their futures are cancelled. Unavailable
-    always leaves a request's fate open, and every request is safe to repeat.
+    Unavailable always leaves a request's fate open, and every request is safe to repeat.
     """
 
     def __init__(self, store: Store, state: State, run_id: str, writer: int) -> None:
-        self.store, self.run_id = store, run_id
+        super().__init__(store, state, run_id)
+        self.store = store
+        self.run_id = run_id
         self.on_change: Callable[[], None] = lambda: None
         self.problem = ""  # why the last round failed, if it did
         self.refusal = ""  # why the store was not opened, if it wasn't
         self.marker: Marker | None = None  # which the log then owns
         self.courier: Courier | None = None
         self.conflicts = 0  # rounds lost to another gateway
-        self._state, self._writer = state, writer
-        self._history = History(store, state, run_id)
+        self._writer = writer
         self._loop = asyncio.get_running_loop()
         self._queue: deque[_Request] = deque()
         self._queue_bytes = 0
@@ -179,7 +158,7 @@ class CommandLog:
 
     @classmethod
     async def _read(cls, store: Store, run_id: str, writer: int) -> CommandLog:
-        log = cls(store, await _snapshot_state(store, run_id), run_id, writer)
+        log = cls(store, await snapshot_state(store, run_id), run_id, writer)
         try:
             await log._catch_up()
         except BaseException:
@@ -206,154 +185,6 @@ class CommandLog:
     @property
     def is_unread(self) -> bool:
         return self._vet is not None
-
-    @property
-    def position(self) -> int:
-        return self._state.position
-
-    @property
-    def branch(self) -> str:
-        return self._state.control.branch
-
-    @property
-    def epoch(self) -> int:
-        """A name that the newest restore drew at random, or 0."""
-        return self._state.control.epochs[-1]
-
-    @property
-    def birth(self) -> int:
-        """What a client that takes its name now gives as `born`. It is never 0, which stands for any epoch."""
-        return self.epoch << EPOCH_BITS | self.position or BORN_FIRST
-
-    def may_lack(self, progress: Progress) -> bool:
-        """Whether a restore can be why this checkpoint holds more commands than the log."""
-        control = self._state.control
-        return self.epoch > 0 and (control.restores[-1] == self.head or progress.attempt <= control.last_old_attempt)
-
-    def has_lost(self, epoch: int, index: int) -> bool:
-        """Whether a restore has dropped the entry that had this index in that epoch."""
-        return index > self._state.control.kept_from(epoch)
-
-    @property
-    def head(self) -> int:
-        return self._state.head
-
-    @property
-    def saved(self) -> int:
-        return self._state.saved
-
-    @property
-    def attempt(self) -> int:
-        return self._state.control.attempt
-
-    @property
-    def sealed(self) -> bool:
-        return self._state.control.sealed
-
-    @property
-    def budget(self) -> float | None:
-        return self._state.control.budget
-
-    @property
-    def budget_over(self) -> str:
-        return self._state.control.budget_over
-
-    @property
-    def budget_changes(self) -> int:
-        return self._state.control.budget_changes
-
-    @property
-    def skipped(self) -> list[int]:
-        return sorted(self._state.control.skipped)
-
-    @property
-    def with_arrays(self) -> list[int]:
-        """The entries that may name large arrays, in order."""
-        return self._state.with_arrays
-
-    @property
-    def with_orders(self) -> list[int]:
-        """The entries that may begin or end a record or an alarm, in order."""
-        return self._state.with_orders
-
-    @property
-    def origins(self) -> tuple[tuple[int, int, int], ...]:
-        return self._state.control.origins
-
-    @property
-    def last_step(self) -> int | None:
-        """At which the attempt closed."""
-        return self._state.control.last_step
-
-    @property
-    def skipping(self) -> dict[int, int]:
-        return self._state.control.skipping
-
-    @property
-    def scheduled(self) -> set[int]:
-        """The entries whose actions have yet to run."""
-        return self._state.scheduled
-
-    @property
-    def acted_step(self) -> int:
-        """The latest step at which an action has run or been cancelled, in any attempt."""
-        return self._state.acted_step
-
-    @property
-    def old_closings(self) -> int:
-        return self._state.last_closing
-
-    @property
-    def holds(self) -> tuple[Hold, ...]:
-        return self._state.control.holds
-
-    @property
-    def unsure(self) -> tuple[int, int]:
-        return self._state.unsure
-
-    @property
-    def upgraded(self) -> bool:
-        return self._state.upgraded
-
-    def actions_from(self, step: int) -> dict[int, Outcome]:
-        """The newest actions that ran, or were cancelled, at this step or later."""
-        return {index: it for index, it in self._state.actions.items() if it.step is not None and it.step >= step}
-
-    async def actions(self, indices: list[int]) -> dict[int, Outcome]:
-        """What became of the actions of these schedules, however old."""
-        return await self._history.actions(indices)
-
-    def at_end(self, outcome: Outcome) -> Outcome:
-        """A saved outcome, as clients are to see it once the run has ended."""
-        return self._state.control.at_end(outcome)
-
-    def action_of(self, index: int) -> Outcome | None:
-        """What became of the action that this entry scheduled, if it scheduled one."""
-        if index in self._state.scheduled:
-            return Outcome(index, None, "scheduled", action=True)
-        return self._state.actions.get(index)
-
-    async def entries(self, after: int, count_max: int, bytes_max: float = ENTRY_BYTES_MAX) -> list[Entry]:
-        """The entries that follow `after`. The first is returned whatever its size."""
-        return await self._history.entries(after, count_max, bytes_max)
-
-    def is_recent(self, index: int) -> bool:
-        """Whether this entry and its outcome can be had without reading the store, or are still to come."""
-        return self._history.is_recent(index)
-
-    async def hash_at(self, index: int) -> bytes:
-        return await self._history.hash_at(index)
-
-    async def outcomes(self, after: int, count_max: int) -> list[Outcome]:
-        """The saved outcomes that follow `after`, as they stand after any forks."""
-        return await self._history.outcomes(after, count_max)
-
-    async def saved_in_format_1(self) -> int:
-        return await self._history.saved_in_format_1()
-
-    def has_answered(self, client: str, seq: int) -> bool:
-        """If so, to submit it again logs nothing."""
-        return (known := self._state.clients.get(client)) is not None and seq <= known.seq
 
     def submit(self, submission: Submission, answered: Answered | None = None) -> asyncio.Future[int]:
         """Gives the entry's index. Raises Refused if that is final, and Unavailable if the fate is open.
@@ -451,14 +282,6 @@ class CommandLog:
     async def set_topology(self, topology: Topology) -> Topology:
         """Returns the one that stands, which is the first to be offered for each version."""
         return await self._enqueue(lambda draft: draft.set_topology(topology), alone=True, reserved=True)
-
-    @property
-    def topology(self) -> Topology | None:
-        return self._state.control.topology
-
-    @property
-    def is_abandoned(self) -> bool:
-        return self._state.control.abandoned == self.attempt
 
     async def begin_branch(self, run_id: str, skip: Sequence[int]) -> None:
         """Makes a copy of a backup another run's, which never applies these commands."""
