@@ -176,7 +176,7 @@ class Binding(Toy):
     def declare(self):
         super().declare()
         self.steering.parameters("knobs", gain=livesteer.Param(1.0))
-        self.steering._commands._reactions.clear()
+        self.steering._commands._reactions.by_effect.clear()
         self.dots, self.bound = self.steering.points("dots", domain=(0, 0, 1, 1), fields={}), 0
 
     def __array__(self, *_, **__):

@@ -301,10 +301,10 @@ class Steering:
             raise UsageError("apply was called in a child of the process that attached; attach after the fork")
         if time is None:
             self._time = math.nan
-            self._commands.untimed_call = True
+            self._commands.timeline.untimed_call = True
         else:
             self._time = time = time if type(time) is float else model_time(time)
-            self._commands.untimed_call = False
+            self._commands.timeline.untimed_call = False
         self.step, self._begun = step, True
         if not last:
             return self._boundary.apply(step, time)

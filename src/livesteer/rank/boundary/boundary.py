@@ -628,7 +628,7 @@ class Boundary:
     def _show_state(self, step: int, time: float) -> None:
         if node := self._node:
             self._follow_agent(node)
-            self._words[UNTIMED] = self._commands.untimed_call
+            self._words[UNTIMED] = self._commands.timeline.untimed_call
             node.follow_standing(clock.now_s())
             self._vote_on_standing()
             if node.speaks:

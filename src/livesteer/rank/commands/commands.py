@@ -1,10 +1,8 @@
 """A rank's commands: it applies a boundary's batch, replays saved ones, ends the log, and fills in checkpoints.
 
-Parameters follow their series first. A batch is then
-the entries that a resume has moved here, the scheduled actions that are due, the entries whose saved step
-this is, and then, once none of those are left, the entries that the ballot chose. What an earlier attempt refused
-is refused again. Any other command must end as the log says. If it doesn't, the attempt has gone *astray*: it raises,
-and nothing of it is shown or saved from then on. Only an outcome that `revise` names is replaced in the log.
+Parameters follow their series first. A batch then has, in this order: the entries that a resume has moved here, the
+scheduled actions that are due, the entries whose saved step this is, and, once none of those are left, the entries that
+the ballot chose. What an earlier attempt refused is refused again, and `outcomes` holds all else against the log.
 
 Every branch here depends only on what all ranks know alike, or on the result of a reduction, so all of them make the
 same collective calls.
@@ -16,8 +14,7 @@ import logging
 import math
 from binascii import crc_hqx
 from collections.abc import Callable, Sequence
-from time import perf_counter
-from typing import Any, NoReturn
+from typing import Any
 
 import numpy as np
 from msgspec.structs import astuple, replace
@@ -42,7 +39,6 @@ from livesteer.model.entries import (
     Progress,
     genesis,
     short_hash,
-    times_differ,
     unknown_kind,
 )
 from livesteer.model.errors import UsageError
@@ -51,22 +47,24 @@ from livesteer.model.series import NEEDS_TIME
 from livesteer.model.spec import name_in
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.collectives.comm import Communicator, Counting
-from livesteer.rank.collectives.failures import BrokenWord, Failures, describe
-from livesteer.rank.collectives.model_times import ModelTimes
+from livesteer.rank.collectives.failures import BrokenWord, Failures
 from livesteer.rank.commands.applier import VETTED_FORMAT, Applier, Arrays
+from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
 from livesteer.rank.commands.overruns import Stopwatch
 from livesteer.rank.commands.pauses import Pauses
 from livesteer.rank.commands.plans import Plans
+from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.schedules import Moment, Pace, Schedules
+from livesteer.rank.commands.timeline import Timeline
 from livesteer.rank.commands.verdicts import Result, refusal
 from livesteer.rank.log.ending import Sealer, cannot_pass
-from livesteer.rank.log.fates import Fates, shared
+from livesteer.rank.log.fates import Fates
 from livesteer.rank.log.ledger import Ledger, decode_command
 from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.log.payloads import Payloads
 from livesteer.rank.log.repeats import FINAL, Repeats
 from livesteer.wire import codec
-from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt, may_have_raised
+from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
@@ -84,56 +82,58 @@ class Commands:
     ) -> None:
         script = opening.script
         self.resumed = resumed = opening.progress or Progress(script.run_id, -1, 0, genesis(script.run_id))
-        self.incarnations = dict(resumed.incarnations)  # by name: how often an object has been deleted
-        self.untimed_call = False  # True if the last `apply` was given no time.
-        self.is_last = False  # `apply_rest` follows this `apply`, and raises or returns for both.
-        self.habits = 0  # a short hash of what must be alike on all ranks for them to apply the same batches
-        self.changes = 0  # grows whenever a command has run, so that a frame is no longer up to date
-        self._comm, self._attempt = Counting(comm), opening.attempt
+        self.incarnations = dict(resumed.incarnations)  # The object of each name has been deleted so often.
+        self.timeline = Timeline(comm, resumed.step, resumed.time)
+        self.pace = Pace()
+        self.habits = 0  # This short hash covers what must be alike on all ranks for them to apply the same batches.
+        self.changes = 0  # It grows whenever a command has run, so that a frame is no longer up to date.
+        self._comm = Counting(comm)
+        self._uncounted = comm
+        self._bindings = bindings
+
+        # The log, and what earlier attempts made of it.
+        self._attempt = opening.attempt
         self._forks_seen = script.attempt
+        self._of_format_1 = script.of_format_1
         self._payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
-        known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # format 1's are only roughly known
+        known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # Format 1's are only roughly known.
         self._fates = Fates(comm, writer.control.receipts if writer else None, known)
         self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold, self._fates)
         mailbox = writer.mailbox if writer else None
         self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self._payloads, mailbox)
-        self.failures = Failures(self._comm)
-        self._applier = Applier(self._comm, bindings, self._react, self.incarnations, self.failures, self._attempt == 1)
-        self._bindings, self.agree = bindings, self._applier.verdicts.agree
-        self.targets, self.values_elsewhere = self._applier.targets, self._applier.values_elsewhere
-        self._uncounted, self._of_format_1 = comm, script.of_format_1
-        dropped = resumed.schedules.keys() & script.skipped
-        self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
-        self.orders: Orders = codec.decoder(Orders).decode(resumed.orders) if resumed.orders else Orders()
-        self._times = ModelTimes(comm)
-        self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
-        self._plans_time: float | None = None  # The least of the ranks' times, as of `_plans_step`.
-        self._plans_step = -math.inf
-        self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
         self._repeats = Repeats(script, resumed.index, opening.revise)
-        self._repeated: list[tuple[Receipt, Outcome]] = []  # in this batch, with what the log has saved
-        self._step = self._step_before = resumed.step
-        self._time = self._time_before = resumed.time  # the second is the last that was given
-        self._to_retime: list[tuple[Receipt, float]] = []  # otherwise as saved, with the model time that was saved
-        self._first: Moment | None = None  # that had a time
-        self._held_until = -math.inf  # the next entry comes after this step
-        self._repeated_at = -math.inf  # a new command's sender may have seen what ran then, effects and all
+        dropped = resumed.schedules.keys() & script.skipped
         self._skipped = {*resumed.skipped, *dropped}
-        self._kinds = set(resumed.kinds)  # Those of the entries that the state is made of.
-        self._acting = 0  # The index of the schedule whose action is running.
-        self._warned_of: int | None = None  # the step of a closing
-        self._astray = ""  # why this attempt is not the run's, so that nothing of it may be saved
-        self._reactions: dict[str, tuple[Callable[[], None], int]] = {}
-        self._reacted: dict[str, int] = {}  # in this batch
-        self._effects = set(resumed.effects) - {STOP}  # that the solver has yet to be given
-        self.applying = self.batch_full = self._closing = self._outlived = False
-        self._draining = False  # the log has been sealed, and no batch stops short of its end
-        self._published = False  # at this boundary
-        self._vouched = False  # The solver has called `vouch_for_writes`.
-        self._alike: list[float | None] = []  # The least of the ranks' model times, once this batch has needed them.
-        self._actions = 0
-        self._lapped_at = 0.0
-        self.pace = Pace()
+        self._outcomes = Outcomes(self._comm, comm, self._fates, self._repeats, self.timeline, self._skipped)
+        self._kinds = set(resumed.kinds)  # The state is made of entries of these kinds.
+        self._held_until = -math.inf  # The next entry comes after this step.
+        self._repeated_at = -math.inf  # A new command's sender may have seen what ran at this step, effects and all.
+
+        # What runs commands, and what they have left in force.
+        self.failures = Failures(self._comm)
+        self._reactions = Reactions(self.failures, set(resumed.effects) - {STOP})
+        self._applier = Applier(
+            self._comm, bindings, self._reactions.run, self.incarnations, self.failures, self._attempt == 1
+        )
+        self.agree = self._applier.verdicts.agree
+        self.targets = self._applier.targets
+        self.values_elsewhere = self._applier.values_elsewhere
+        self.orders: Orders = codec.decoder(Orders).decode(resumed.orders) if resumed.orders else Orders()
+        self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
+        self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
+        self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
+        self._plans_time: float | None = None  # This was the least of the ranks' times at `_plans_step`.
+        self._plans_step = -math.inf
+
+        # Where the solver's calls have got to.
+        self.is_last = False  # True if `apply_rest` follows this `apply`, and raises or returns for both.
+        self.applying = False
+        self._acting = 0  # The action of the schedule with this index is running.
+        self._published = False  # True once `publish` has been called at this boundary.
+        self._vouched = False  # True once the solver has called `vouch_for_writes`.
+        self._draining = False  # True once the log has been sealed. No batch then stops short of its end.
+        self._closing = False
+
         self._payloads.skipped = frozenset(script.skipped)
         self._payloads.expect_script(resumed.index + len(script.entries))
         if not self.ledger.take(script.entries):
@@ -150,17 +150,18 @@ class Commands:
     def may_use_objects(self) -> bool:
         """Whether what is expected may read or write the solver's arrays. Nothing says what the next step will be."""
         schedules = self._schedules
-        reacts = self._reactions and (schedules.waiting or self._plans.may_cause(self._reactions))
+        reactions = self._reactions.by_effect
+        reacts = reactions and (schedules.waiting or self._plans.may_cause(reactions))
         return bool(self._repeats.steps or schedules.for_fields or reacts or self.pauses.pending)
 
     @property
     def busy(self) -> bool:
         """Whether the next boundary needs `apply` even if no entry is due. Ranks may differ in this."""
-        return bool(self.expecting or self._astray or self._effects or self._fates.unwritten)
+        return bool(self.expecting or self._outcomes.astray or self._reactions.effects or self._fates.unwritten)
 
     @property
     def step(self) -> int:
-        return int(self._step)
+        return int(self.timeline.step)
 
     @property
     def index(self) -> int:
@@ -171,20 +172,16 @@ class Commands:
         return self._applier.rules
 
     @property
+    def batch_full(self) -> bool:
+        return self._reactions.is_exhausted
+
+    @property
     def timed(self) -> bool:
         """Whether the ranks compare their model times at each boundary."""
         return self._schedules.timed
 
-    @property
-    def _now(self) -> Moment:
-        return Moment.after(self._before, self._step, self._time, self.untimed_call)
-
-    @property
-    def _before(self) -> Moment:
-        return Moment(self._step_before, self._time_before)
-
     def react(self, effect: str, reaction: Callable[[], None], per_step: int) -> None:
-        self._reactions[effect] = reaction, per_step
+        self._reactions.by_effect[effect] = reaction, per_step
         self._note_habits()
 
     def vouch(self, commands: Sequence[str]) -> None:
@@ -194,12 +191,10 @@ class Commands:
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
-        if self._time is not None:
-            self._time_before = self._time
-            self._first = self._first or Moment(self._step, self._time)
-        if self._effects and self._step == self.resumed.step:
+        if self._reactions.effects and self.timeline.step == self.resumed.step:
             self._repeated_at = step
-        self._step_before, self._step, self._time, self._published = self._step, step, time, False
+        self.timeline.reach(step, time)
+        self._published = False
 
     def apply(self, last: int, allowed_s: float = math.inf) -> frozenset[str]:
         """Run what is due, and the entries up to `last`, and return their effects. Collective.
@@ -207,21 +202,21 @@ class Commands:
         It stops short of `last` once handlers have taken `allowed_s`, or a reaction has had its turns.
         While the run stands it may be called again, and keeps the effects until the run goes on.
         """
-        if self._astray or self._step > self._repeats.closing_step:
-            self._go_astray(self._astray or cannot_pass(self._repeats.next_closing()))
+        if self._outcomes.astray or self.timeline.step > self._repeats.closing_step:
+            self._outcomes.go_astray(self._outcomes.astray or cannot_pass(self._repeats.next_closing()))
         if self._fates.unwritten:
             self._fates.write(None)
-        self.pauses.reach(self._step, self.is_last)
-        if self._plans.running and self._plans_step != self._step:
+        self.pauses.reach(self.timeline.step, self.is_last)
+        if self._plans.running and self._plans_step != self.timeline.step:
             _native.without_traps(self._follow_plans, ())
         self._compare_times()
-        self.untimed_call |= self._time is None  # Another rank may have given none.
+        self.timeline.untimed_call |= self.timeline.time is None  # Another rank may have given none.
         if self._has_next(last) or self._due_actions():
             self._run_batch(last, allowed_s)
         if self.failures.held is not None and not self.is_last:
             self._raise_held()
         if self._schedules.waiting:
-            self._revise_actions(self._step + (not self.untimed_call))
+            self._revise_actions(self.timeline.step + (not self.timeline.untimed_call))
         return NOTHING if self.is_last or self.pauses.standing else self.take_effects()
 
     def note_cost(self, batch_s: float) -> None:
@@ -232,12 +227,12 @@ class Commands:
     def tell_standing(self) -> None:
         """Let the agent read the new receipts of a run that stands. They have cost its steps nothing."""
         self.note_cost(0.0)
-        self._fates.write(self._time)
+        self._fates.write(self.timeline.time)
 
     def take_effects(self) -> frozenset[str]:
-        if not self._effects:
+        if not self._reactions.effects:
             return NOTHING
-        effects, self._effects = frozenset(self._effects), set()
+        effects, self._reactions.effects = frozenset(self._reactions.effects), set()
         self._bindings.end_bounds()  # these effects may be those of an earlier boundary
         return effects
 
@@ -247,20 +242,20 @@ class Commands:
         Timed actions from before format 4 run here if `apply` was given no time. The next returns their effects.
         `aftermath_s` is what the solver has spent on those that the last one returned.
         """
-        if self._astray:
-            raise UsageError(self._astray)
+        if self._outcomes.astray:
+            raise UsageError(self._outcomes.astray)
         for receipt in self._fates.unwritten:
             receipt.cost_s += aftermath_s / len(self._fates.unwritten)
-        if self._time is None:
-            self._time = time
+        if self.timeline.time is None:
+            self.timeline.time = time
             self._compare_times()
             if self._due_actions():
                 self._run_batch(0)
                 self._raise_held()
         self._published = True
-        if self._to_retime:
-            self._revise_times()
-        if self._repeats.steps and self._repeats.follows_solver(self._step) and self._has_next(0):
+        if self._outcomes.to_retime:
+            self._outcomes.revise_times()
+        if self._repeats.steps and self._repeats.follows_solver(self.timeline.step) and self._has_next(0):
             self._run_batch(0)
             self._raise_held()
         if not self._fates.unwritten:
@@ -271,7 +266,7 @@ class Commands:
     @property
     def saves_together(self) -> bool:
         """The ranks meet even if no fate is open, so that a solver which saves on only some finds out at once."""
-        is_over = self._closing or self.is_last or self._astray or self.failures.spoiled
+        is_over = self._closing or self.is_last or self._outcomes.astray or self.failures.spoiled
         return self._vouched and self._comm.size > 1 and not (is_over or self.applying)
 
     def checkpoint(
@@ -282,7 +277,7 @@ class Commands:
     ) -> bytes:
         if self.applying:
             raise UsageError("a handler can't take a checkpoint; give the command an effect, and take it after apply")
-        if why := self._astray or self.failures.spoiled:
+        if why := self._outcomes.astray or self.failures.spoiled:
             raise UsageError(why)
         ledger = self.ledger
         self._fates.settle()
@@ -294,7 +289,7 @@ class Commands:
         return codec.encode(
             Progress(
                 self.resumed.run_id,
-                int(self._step),
+                int(self.timeline.step),
                 ledger.applied,
                 ledger.applied_hash,
                 skipped=sorted(self._skipped),
@@ -302,9 +297,9 @@ class Commands:
                 values=values,
                 outcomes=self._fates.outcomes(),
                 schedules=self._schedules.waiting,
-                time=self._time_before if self._time is None else self._time,
+                time=self.timeline.time_before if self.timeline.time is None else self.timeline.time,
                 attempt=self._forks_seen,
-                effects=sorted(self._effects),
+                effects=sorted(self._reactions.effects),
                 units=units,
                 kinds=sorted(self._kinds),
                 plans=self._plans.held,
@@ -323,21 +318,21 @@ class Commands:
 
     def close(self) -> None:
         """Repeat what an earlier `close` applied here, and apply what the last `apply` has not. Collective."""
-        if self._astray:
+        if self._outcomes.astray:
             return
         self._closing = True
         self._sealer.share_takeover()
         if self._has_next(0):
             self._run_batch(0)
-        if self._step > self.resumed.step:
+        if self.timeline.step > self.resumed.step:
             self._drain()
         else:
             self._sealer.seal_without_boundary(self.step)
         ledger, steps = self.ledger, self._repeats.steps
-        self._revise_actions(self._step + 1)
-        self._times.finish()
+        self._revise_actions(self.timeline.step + 1)
+        self.timeline.finish()
         self._fates.settle()
-        self._fates.write(self._time)
+        self._fates.write(self.timeline.time)
         if (steps or (self._sealer.sealed and ledger.pending)) and self._comm.rank == 0:
             logger.warning(
                 "the run ends before step %d, so its state lacks command %d and those after; resume it to apply them",
@@ -350,7 +345,7 @@ class Commands:
         self._sealer.finish(self._fates.outcomes())
 
     def _note_habits(self) -> None:
-        turns = sorted((name, it[1]) for name, it in self._reactions.items())
+        turns = sorted((name, it[1]) for name, it in self._reactions.by_effect.items())
         self.habits = crc_hqx(codec.encode((turns, sorted(self._applier.vouched))), self._vouched)
 
     def _drain(self) -> None:
@@ -361,15 +356,14 @@ class Commands:
             self._run_batch(self.ledger.have)
 
     def _raise_held(self) -> None:
-        if self.failures.held:  # no `publish` may follow
-            self._fates.write(self._time)
+        if self.failures.held:  # No `publish` may follow.
+            self._fates.write(self.timeline.time)
         self.failures.raise_held()
 
     def _compare_times(self) -> None:
-        """Collective. Afterwards the ranks find the same actions due, though their times may still differ."""
+        """Collective. Afterwards the ranks find the same actions due."""
         if self._schedules.timed:
-            own = self._time_before, self._time
-            self._time_before, self._time = self._times.compare(own, self._schedules.next_time)
+            self.timeline.compare(self._schedules.next_time)
 
     def _has_next(self, last: int) -> bool:
         """Whether the next entry is for this boundary."""
@@ -379,17 +373,17 @@ class Commands:
         if ledger.applied + 1 in self._payloads.skipped:
             return bool(repeats.steps) or ledger.applied < last
         if repeats.steps:
-            return repeats.is_due(self._step, self._closing) and not self._waits_for_publish()
+            return repeats.is_due(self.timeline.step, self._closing) and not self._waits_for_publish()
         if ledger.applied >= last:
             return False
-        if self._attempt > 1 and self._unseen_step > self._held_until:  # the first can't be behind a client
+        if self._attempt > 1 and self._unseen_step > self._held_until:  # The first can't be behind a client.
             self._held_until = repeats.held_until(ledger.pending[0])
         return self._is_past(self._held_until)
 
     @property
     def _unseen_step(self) -> int:
         """The first that no client can have seen. They see this one while the run stands or ends."""
-        return self._step + (self._draining or self.pauses.standing)
+        return self.timeline.step + (self._draining or self.pauses.standing)
 
     def _is_past(self, held_until: float) -> bool:
         return self._unseen_step > max(held_until, self._repeated_at, self._repeats.acted_step)
@@ -401,7 +395,7 @@ class Commands:
             if entry.index in skipped and entry.index not in repeats.skipping:
                 continue
             if place < len(repeats.steps):
-                is_due = repeats.steps[place] <= self._step
+                is_due = repeats.steps[place] <= self.timeline.step
             else:
                 is_due = entry.index <= last and self._is_past(repeats.held_until(entry))
             if is_due or entry.index not in skipped:
@@ -414,51 +408,47 @@ class Commands:
         No other may wait: after `apply`, a solver reads its parameters, and may take its fields back.
         """
         saved = self._repeats.peek()
-        if self._published or self._closing or not self._repeats.follows_solver(self._step):
+        if self._published or self._closing or not self._repeats.follows_solver(self.timeline.step):
             return False
         command = decode_command(self.ledger.pending[0].body)
         if not saved or saved.status not in RAN or not (command.key or command.name == GROUP):
             return False
         keys = sorted({part.key for part in command.parts or (command,)})
-        return not all(self._is_so_anywhere(key in self.targets) for key in keys)
-
-    def _is_so_anywhere(self, here: bool) -> bool:
-        self._uncounted.minimum(votes := np.array([-float(here)]))
-        return bool(votes[0])
+        return not all(is_so_anywhere(self._uncounted, key in self.targets) for key in keys)
 
     def _run_batch(self, last: int, allowed_s: float = math.inf) -> None:
         ledger = self.ledger
         ledger.batches += 1
         self.changes += 1
-        self._reacted.clear()
-        self._alike = []
-        trusting = self._vouched and not (self._repeats.steps or self._repeats.acted_step >= self._step)
+        self._reactions.begin_batch()
+        self.timeline.forget_least()
+        trusting = self._vouched and not (self._repeats.steps or self._repeats.acted_step >= self.timeline.step)
         self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps), trusting)
-        self.applying, self.batch_full = True, False
+        self.applying = True
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
-            self._fates.end_batch(may_wait=trusting and not (self._repeated or self._draining))
+            self._fates.end_batch(may_wait=trusting and not (self._outcomes.repeated or self._draining))
         except BrokenWord as broken:
-            self._go_astray(
+            self._outcomes.go_astray(
                 f"command {self.index} has failed on rank {self._comm.rank} ({broken}), though the solver has called "
                 "vouch_for_writes. Other ranks have gone on, so end the job, mend the cause and resume it"
             )
         finally:
             self.applying, self._acting = False, 0
-        if self._repeated:
-            self._revise()
+        if self._outcomes.repeated:
+            self._outcomes.compare_with_log()
 
     def _run_all(self, last: int, allowed_s: float) -> None:
         comm = self._comm
-        self._lapped_at = perf_counter() - comm.blocked_s
-        while self._repeats.steps and self._repeats.is_overdue(self._step):
+        self._outcomes.start_timing()
+        while self._repeats.steps and self._repeats.is_overdue(self.timeline.step):
             self._apply_entry(overdue=True)
         if self._schedules.waiting:
             self._run_actions()
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
         while self._has_next(last):
             command = self._apply_entry()
-            if self.batch_full and not self._draining:
+            if self._reactions.is_exhausted and not self._draining:
                 last = 0
             if command and not (command.key or self._draining) and self._outruns_pace(command):
                 last = 0
@@ -467,32 +457,32 @@ class Commands:
 
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""
-        pace, first = self.pace, self._first
+        pace, first = self.pace, self.timeline.first
         if command.name != SCHEDULE or not pace.budget:
             return False
-        known = pace.step_s and first and first.step < self._step_before
+        known = pace.step_s and first and first.step < self.timeline.step_before
         return not known and self._schedules.may_overload(pace)
 
     def _apply_entry(self, overdue: bool = False) -> Command | None:
         """Returns it, unless it is repeated at its saved step."""
         saved = self._repeats.take() if self._repeats.steps else None
         if saved and self._repeats.is_old_closing(saved) and saved.status != "skipped":
-            self._warn_of_closing(saved, overdue)
-            if not overdue and self._time is None:
-                self._time = saved.time  # closing came after `publish`
-                self._alike = []
+            self._outcomes.warn_of_closing(saved, overdue, self._closing)
+            if not overdue and self.timeline.time is None:
+                self.timeline.time = saved.time  # The closing came after `publish`.
+                self.timeline.forget_least()
                 self._compare_times()
                 self._run_actions()
         entry = self.ledger.advance()
         index, command = entry.index, decode_command(entry.body)
-        step = saved.step if saved and index in self._payloads.skipped else self._step
+        step = saved.step if saved and index in self._payloads.skipped else self.timeline.step
         if index in self._payloads.skipped:
             self._skipped.add(index)
             result, saved = Result("skipped", True), None
         elif saved and saved.status in FINAL and self._repeats.binds(saved):
             result = self._refuse_again(command, saved, self._rules_of(index, command))
         elif not command.key and command.name not in KINDS:
-            self._go_astray(f"the command log {unknown_kind(command.kinds)}")
+            self._outcomes.go_astray(f"the command log {unknown_kind(command.kinds)}")
         elif not command.key and command.name == SCHEDULE:
             result = self._schedule(index, command, saved)
         elif not command.key and command.name == FOLLOW:
@@ -508,35 +498,27 @@ class Commands:
         else:
             arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
-        self._repeated_at = self._step if saved else self._repeated_at
-        receipt = Receipt(ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self._time, *astuple(result))
+        self._repeated_at = self.timeline.step if saved else self._repeated_at
+        receipt = Receipt(
+            ENTRIES, index, index, short_hash(entry.hash), int(step or 0), self.timeline.time, *astuple(result)
+        )
         if saved and saved.closing and saved.status in FINAL and not self._repeats.is_old_closing(saved):
             receipt.step, receipt.time = saved.step or 0, saved.time  # It changes nothing, so it may be passed later.
         receipt.closing = saved.closing if saved else self._closing
-        self._note(receipt, saved)
+        self._outcomes.note(receipt, saved)
         if index in self._repeats.skipping and index <= self._repeats.last_saved:
-            self._note_revision(receipt)
+            self._outcomes.note_revision(receipt)
         if not command.key:
             self._kinds.update(command.kinds & KINDS)
-            self._run_actions(self._before if overdue else None)
+            self._run_actions(self.timeline.before if overdue else None)
         return None if saved else command
-
-    def _warn_of_closing(self, saved: Outcome, overdue: bool) -> None:
-        """Once for each closing that is repeated elsewhere. A replay has no history in which to say so."""
-        if saved.moved or saved.status not in RAN or self._comm.rank or self._warned_of == saved.step:
-            return
-        self._warned_of, which = saved.step, f"command {saved.index}, which close() applied at step {saved.step},"
-        if overdue:
-            logger.warning("%s is moved to step %d, as on a resume from before that close()", which, self._step)
-        elif not self._closing:
-            logger.warning("%s comes before the solver's work after that step's apply, so results may differ", which)
 
     def _rules_of(self, index: int, entry: Command) -> int:
         return entry.format or (3 if entry.after_step is not None else 1 if index <= self._of_format_1 else 2)
 
     def _run(self, command: Command, arrays: Arrays, saved: Outcome | None, rules: int) -> Result:
-        self._outlived = saved is not None and self._repeats.was_outlived(saved)
-        if rules < VETTED_FORMAT and (not saved or saved.status == "failed"):  # those releases gave them read-only
+        self._reactions.ignores_stop = saved is not None and self._repeats.was_outlived(saved)
+        if rules < VETTED_FORMAT and (not saved or saved.status == "failed"):  # Those releases gave them read-only.
             for array in arrays:
                 array.flags.writeable = False
         firm = saved if saved and saved.status == "failed" and self._repeats.is_firm(saved) else None
@@ -547,129 +529,58 @@ class Commands:
 
     def _refuse_again(self, command: Command, saved: Outcome, rules: int) -> Result:
         if saved.status == "deleted" and rules < VETTED_FORMAT and command.key and not command.checked:
-            self._outlived = self._repeats.was_outlived(saved)
-            if (error := self._react(command.effects)) is not None:  # as it did then
+            self._reactions.ignores_stop = self._repeats.was_outlived(saved)
+            if (error := self._reactions.run(command.effects)) is not None:  # Those releases reacted all the same.
                 self._applier.conclude_reactions(error)
         return Result(saved.status, True, 0, saved.ranks[:1], saved.error, saved.cause, saved.part)
 
     def _for_present_objects(self, command: Command, saved: Outcome | None, rules: int) -> Command:
         """Earlier releases could miscount deletions, so one of their commands that ran at this step goes by name."""
-        if rules > 3 or not (saved and not saved.moved and saved.step == self._step and self._repeats.binds(saved)):
+        if rules > 3 or not (
+            saved and not saved.moved and saved.step == self.timeline.step and self._repeats.binds(saved)
+        ):
             return command
         if name := name_in(command.key):
             return replace(command, key=f"{name}#{self.incarnations.get(name, 0)}")
         return replace(command, parts=tuple([self._for_present_objects(it, saved, rules) for it in command.parts]))
-
-    def _note(self, receipt: Receipt, saved: Outcome | None) -> None:
-        lapped_at, self._lapped_at = self._lapped_at, perf_counter() - self._comm.blocked_s
-        receipt.cost_s = max(self._lapped_at - lapped_at, 0.0)
-        self._fates.note(receipt)
-        if saved:
-            self._repeated.append((receipt, saved))
-
-    def _go_astray(self, why: str) -> NoReturn:
-        self._fates.unwritten.clear()
-        self._astray = why
-        raise UsageError(why)
-
-    def _disagree(self, saved: Outcome, now: str) -> NoReturn:
-        index, reason = saved.index, f" ({saved.error})" * (saved.status == "failed")
-        skips = ", but the skips that it has come to stay" * bool(self._repeats.skipping & self._skipped)
-        self._go_astray(
-            f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. "
-            f"No new outcome has been saved{skips}. Mend the cause and start again. Or leave it out for good with "
-            f"skip=[{index}], or accept the change "
-            f"with revise=[{index}]. LIVESTEER_SKIP and LIVESTEER_REVISE do the same, and "
-            f"LIVESTEER_REVISE={index}-{max(self._repeats.last_saved, index)} accepts those of all later commands too"
-        )
-
-    def _revise(self) -> None:
-        """Compare a batch with the log, and tell it what may be changed. It finds that out by itself for actions."""
-        repeated, self._repeated = self._repeated, []
-        for receipt, saved in repeated:
-            now = shared(receipt)
-            differs = not saved.ends_like(now) or self._fails_elsewhere(receipt, saved)
-            if differs and self._repeats.is_firm(saved):
-                otherwise = " in another way, or on other ranks" * (now.status == saved.status)
-                self._disagree(saved, f"ends as {now.status}{otherwise}" + f" ({now.error})" * bool(now.error))
-            if differs and self._comm.rank == 0:
-                logger.warning(
-                    "%s was %s in an earlier attempt, and is %s now", saved.subject, saved.status, now.status
-                )
-            if saved.action:
-                continue
-            if differs or receipt.step != saved.step or saved.is_provisional:
-                self._note_revision(receipt)
-            elif self._skipped and saved.time is not None:
-                self._to_retime.append((receipt, saved.time))
-        self._revise_times()
-
-    def _fails_elsewhere(self, receipt: Receipt, saved: Outcome) -> bool:
-        """For two failures that agree about the first rank. Collective."""
-        if saved.status != "failed" or saved.ranks_in_all != self._comm.size or saved.pieces is None:
-            return False
-        rank = self._comm.rank
-        return self._is_so_anywhere((rank in receipt.raised) != may_have_raised(rank, saved.ranks))
-
-    def _revise_times(self) -> None:
-        """A skip may have changed the model time of later steps. Collective, and it waits until that is given."""
-        if self._to_retime and self._time is not None:
-            waiting, self._to_retime, time = self._to_retime, [], np.array([self._time])
-            self._uncounted.minimum(time)
-            for receipt, saved_time in waiting:
-                if receipt.step == self._step and times_differ(time[0], saved_time):
-                    self._note_revision(replace(receipt, time=self._time))
 
     def _revise_actions(self, step: int) -> None:
         """Those that an earlier attempt had run before this step, and that are still waiting in this one."""
         for saved_step, index in self._repeats.take_actions_before(step):
             if schedule := self._schedules.waiting.get(index):
                 if self._repeats.has_firm_step(saved := self._repeats.actions[index], self._rules_of(index, schedule)):
-                    untimed = self.untimed_call and "at_time" in schedule.args
-                    self._disagree(saved, "is not due there" + ", since apply is given no time" * untimed)
-                self._note_revision(Receipt(ACTIONS, 0, index, 0, saved_step, None, "scheduled", True))
-
-    def _note_revision(self, receipt: Receipt) -> None:
-        self._actions += 1
-        self._fates.note(replace(receipt, series=ACTIONS, number=self._actions, revises=True))
+                    untimed = self.timeline.untimed_call and "at_time" in schedule.args
+                    self._outcomes.disagree(saved, "is not due there" + ", since apply is given no time" * untimed)
+                self._outcomes.note_revision(Receipt(ACTIONS, 0, index, 0, saved_step, None, "scheduled", True))
 
     def _schedule(self, index: int, schedule: Command, saved: Outcome | None) -> Result:
         if "at_time" in schedule.args:
-            self._time_before, self._time = self._least_times()[:2]
-            self.untimed_call |= self._time is None
+            self.timeline.adopt_least()
         schedule = self._for_present_objects(schedule, saved, self._rules_of(index, schedule))
         if self._repeats.binds(saved):
             self._schedules.add(index, schedule)
             return Result("applied", True)
-        if reason := self._schedules.objection(schedule, self._before):
+        if reason := self._schedules.objection(schedule, self.timeline.before):
             return refusal(Cause.SCHEDULE, reason)
-        if "at_time" in schedule.args and self.untimed_call:
+        if "at_time" in schedule.args and self.timeline.untimed_call:
             reason = "an action can be scheduled for a model time only if the simulation calls apply(step, time)"
             return refusal(Cause.SCHEDULE, f"{reason}; schedule it for a step instead")
         (action,) = schedule.parts
-        first, before = None, self._before
+        first, before = None, self.timeline.before
         if "at_time" in schedule.args or self.timed:  # All ranks must come to the same answer.
-            time_before, _, first_step, first_time = self._least_times()
-            first, before = Moment(int(first_step or 0), first_time), Moment(before.step, time_before)
-        overload = self._schedules.overload(schedule, first, before, self._step, self.pace)
+            first, before = self.timeline.least_first_and_before()
+        overload = self._schedules.overload(schedule, first, before, self.timeline.step, self.pace)
         if refused := self._applier.vet_action(action.parts or (action,), overload):
             return refused
         self._schedules.add(index, schedule)
-        self._note_action(index, Result("scheduled", True))
+        self._outcomes.note_action(index, Result("scheduled", True))
         return Result("applied", True)
-
-    def _least_times(self) -> list[float | None]:
-        """Of the last boundary and this one, and then the step and time of the first. Collective, once in a batch."""
-        if not self._alike:
-            first = self._first[:2] if self._first else (None, None)
-            self._alike = [*self._times.least((self._time_before, self._time)), *self._times.least(first)]
-        return self._alike
 
     def _begin_plan(self, index: int, command: Command) -> Result:
         uploaded = zip([it.param for it in command.uploads], self._payloads.take(index, command.uploads), strict=True)
         columns = command.args | dict(uploaded)
         plan = Plan(command.parts[0], np.asarray(columns["times"]).tobytes(), np.asarray(columns["values"]).tobytes())
-        if self._plans_step != self._step:
+        if self._plans_step != self.timeline.step:
             self._time_plans()
         if self._plans_time is None:
             return refusal(Cause.SCHEDULE, NEEDS_TIME)
@@ -679,8 +590,8 @@ class Commands:
         return self._move_plan(index, self._plans_time, anyway=True)
 
     def _time_plans(self) -> bool:
-        self._plans_step = self._step
-        self._plans_time, is_assigned = self._plans.compare(None if self.untimed_call else self._time)
+        self._plans_step = self.timeline.step
+        self._plans_time, is_assigned = self._plans.compare(None if self.timeline.untimed_call else self.timeline.time)
         return is_assigned
 
     def _follow_plans(self) -> None:
@@ -699,11 +610,11 @@ class Commands:
     def _move_plan(self, index: int, time: float, anyway: bool) -> Result:
         if not (command := self._plans.move(index, time, anyway)):
             return Result("applied", True)
-        self._outlived = False
+        self._reactions.ignores_stop = False
         if (result := self._applier.run(command, ())).fate not in RAN:
             self._plans.remove(index)
             if self._comm.rank == 0:
-                logger.warning("the series of command %d ends at step %d: %s", index, self._step, result.error)
+                logger.warning("the series of command %d ends at step %d: %s", index, self.timeline.step, result.error)
         return result
 
     def _pause(self, command: Command, saved: Outcome | None) -> Result:
@@ -728,7 +639,7 @@ class Commands:
             return refusal(
                 Cause.SCHEDULE, f"command {index} has no action that is still to run, and no series in force"
             )
-        self._note_action(index, Result("cancelled", True))
+        self._outcomes.note_action(index, Result("cancelled", True))
         return Result("applied", True)
 
     def _order(self, index: int, command: Command, saved: Outcome | None) -> Result:
@@ -751,7 +662,7 @@ class Commands:
         return None if group.parts else Result("applied", True)
 
     def _due_actions(self) -> Sequence[int]:
-        return self._schedules.due(self._now) if self._schedules.waiting else ()
+        return self._schedules.due(self.timeline.now) if self._schedules.waiting else ()
 
     def _run_actions(self, moment: Moment | None = None) -> None:
         for index in self._schedules.due(moment) if moment else self._due_actions():
@@ -762,39 +673,14 @@ class Commands:
         saved, rules, action = self._repeats.actions.get(index), self._rules_of(index, schedule), schedule.parts[0]
         if saved:
             self._repeats.note_run(index)
-            self._repeated_at = self._step
+            self._repeated_at = self.timeline.step
         if saved and saved.status in FINAL:
             if saved.status != "cancelled":  # which its cancellation will say
-                receipt = self._note_action(index, self._refuse_again(action, saved, rules))
+                receipt = self._outcomes.note_action(index, self._refuse_again(action, saved, rules))
                 receipt.step, receipt.time = saved.step or 0, saved.time
             return
-        if saved and saved.step != self._step and self._repeats.has_firm_step(saved, rules):
-            self._disagree(saved, f"is due at step {self._step}")
+        if saved and saved.step != self.timeline.step and self._repeats.has_firm_step(saved, rules):
+            self._outcomes.disagree(saved, f"is due at step {self.timeline.step}")
         self._acting = index if schedule.format else 0  # Earlier formats gave it the index of the last entry.
-        self._note_action(index, self._run(action, (), saved, rules), saved)
+        self._outcomes.note_action(index, self._run(action, (), saved, rules), saved)
         self._acting = 0
-
-    def _note_action(self, index: int, result: Result, saved: Outcome | None = None) -> Receipt:
-        self._actions += 1
-        self._note(receipt := Receipt(ACTIONS, self._actions, index, 0, self.step, self._time, *astuple(result)), saved)
-        return receipt
-
-    def _react(self, declared: Sequence[str]) -> str | None:
-        """None if no reaction has run, and otherwise why one has failed here, or nothing."""
-        error = None
-        if self._outlived:
-            declared = [it for it in declared if it != STOP]
-        self._effects.update(effects := ("applied", *declared))
-        for effect in dict.fromkeys(effects) if self._reactions else ():
-            if effect in self._reactions:
-                reaction, per_step = self._reactions[effect]
-                error = error or ""
-                try:
-                    reaction()
-                except BaseException as failure:
-                    self.failures.hold(failure)
-                    self.failures.watch(describe(failure))
-                    error = error or f"the reaction to {effect!r} raised {describe(failure)}"
-                self._reacted[effect] = self._reacted.get(effect, 0) + 1
-                self.batch_full |= self._reacted[effect] >= per_step
-        return error

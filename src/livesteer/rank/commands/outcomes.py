@@ -1,0 +1,148 @@
+"""Notes what became of each command, and holds that against what earlier attempts have saved in the log.
+
+A command that is repeated must end as the log says. If it doesn't, the attempt has gone *astray*: it raises, and
+nothing of it is shown or saved from then on. Only an outcome that `revise` names is replaced in the log.
+"""
+
+from __future__ import annotations
+
+import logging
+from time import perf_counter
+from typing import NoReturn
+
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from livesteer.model.entries import (
+    RAN,
+    Outcome,
+    times_differ,
+)
+from livesteer.model.errors import UsageError
+from livesteer.rank.collectives.comm import Communicator, Counting
+from livesteer.rank.commands.timeline import Timeline
+from livesteer.rank.commands.verdicts import Result
+from livesteer.rank.log.fates import Fates, shared
+from livesteer.rank.log.repeats import Repeats
+from livesteer.wire.receipts import ACTIONS, Receipt, may_have_raised
+
+logger = logging.getLogger(__name__)
+
+
+def is_so_anywhere(comm: Communicator, here: bool) -> bool:
+    """Collective."""
+    comm.minimum(votes := np.array([-float(here)]))
+    return bool(votes[0])
+
+
+class Outcomes:
+    def __init__(
+        self,
+        comm: Counting,
+        uncounted: Communicator,
+        fates: Fates,
+        repeats: Repeats,
+        timeline: Timeline,
+        skipped: set[int],
+    ) -> None:
+        self.astray = ""  # This says why the attempt is not the run's, if it isn't.
+        self.repeated: list[tuple[Receipt, Outcome]] = []  # This batch's repeats stand beside what the log has saved.
+        self.to_retime: list[tuple[Receipt, float]] = []  # These ended as saved, but perhaps not at this model time.
+        self._comm = comm
+        self._uncounted = uncounted
+        self._fates = fates
+        self._repeats = repeats
+        self._timeline = timeline
+        self._skipped = skipped
+        self._actions = 0
+        self._lapped_at = 0.0
+        self._warned_of: int | None = None  # The closing at this step has had its warning.
+
+    def start_timing(self) -> None:
+        self._lapped_at = perf_counter() - self._comm.blocked_s
+
+    def note(self, receipt: Receipt, saved: Outcome | None) -> None:
+        lapped_at, self._lapped_at = self._lapped_at, perf_counter() - self._comm.blocked_s
+        receipt.cost_s = max(self._lapped_at - lapped_at, 0.0)
+        self._fates.note(receipt)
+        if saved:
+            self.repeated.append((receipt, saved))
+
+    def note_action(self, index: int, result: Result, saved: Outcome | None = None) -> Receipt:
+        self._actions += 1
+        timeline = self._timeline
+        receipt = Receipt(ACTIONS, self._actions, index, 0, int(timeline.step), timeline.time, *astuple(result))
+        self.note(receipt, saved)
+        return receipt
+
+    def note_revision(self, receipt: Receipt) -> None:
+        self._actions += 1
+        self._fates.note(replace(receipt, series=ACTIONS, number=self._actions, revises=True))
+
+    def compare_with_log(self) -> None:
+        """Compare a batch with the log, and tell it what may be changed. It finds that out by itself for actions."""
+        repeated, self.repeated = self.repeated, []
+        for receipt, saved in repeated:
+            now = shared(receipt)
+            differs = not saved.ends_like(now) or self._fails_elsewhere(receipt, saved)
+            if differs and self._repeats.is_firm(saved):
+                otherwise = " in another way, or on other ranks" * (now.status == saved.status)
+                self.disagree(saved, f"ends as {now.status}{otherwise}" + f" ({now.error})" * bool(now.error))
+            if differs and self._comm.rank == 0:
+                logger.warning(
+                    "%s was %s in an earlier attempt, and is %s now", saved.subject, saved.status, now.status
+                )
+            if saved.action:
+                continue
+            if differs or receipt.step != saved.step or saved.is_provisional:
+                self.note_revision(receipt)
+            elif self._skipped and saved.time is not None:
+                self.to_retime.append((receipt, saved.time))
+        self.revise_times()
+
+    def revise_times(self) -> None:
+        """A skip may have changed the model time of later steps. Collective, and it waits until that is given."""
+        if self.to_retime and self._timeline.time is not None:
+            waiting, self.to_retime = self.to_retime, []
+            time = np.array([self._timeline.time])
+            self._uncounted.minimum(time)
+            for receipt, saved_time in waiting:
+                if receipt.step == self._timeline.step and times_differ(time[0], saved_time):
+                    self.note_revision(replace(receipt, time=self._timeline.time))
+
+    def go_astray(self, why: str) -> NoReturn:
+        self._fates.unwritten.clear()
+        self.astray = why
+        raise UsageError(why)
+
+    def disagree(self, saved: Outcome, now: str) -> NoReturn:
+        index = saved.index
+        reason = f" ({saved.error})" * (saved.status == "failed")
+        skips = ", but the skips that it has come to stay" * bool(self._repeats.skipping & self._skipped)
+        self.go_astray(
+            f"{saved.subject} ended as {saved.status} at step {saved.step}{reason}, and in this attempt it {now}. "
+            f"No new outcome has been saved{skips}. Mend the cause and start again. Or leave it out for good with "
+            f"skip=[{index}], or accept the change "
+            f"with revise=[{index}]. LIVESTEER_SKIP and LIVESTEER_REVISE do the same, and "
+            f"LIVESTEER_REVISE={index}-{max(self._repeats.last_saved, index)} accepts those of all later commands too"
+        )
+
+    def warn_of_closing(self, saved: Outcome, overdue: bool, closing: bool) -> None:
+        """Once for each closing that is repeated elsewhere. A replay has no history in which to say so."""
+        if saved.moved or saved.status not in RAN or self._comm.rank or self._warned_of == saved.step:
+            return
+        self._warned_of = saved.step
+        which = f"command {saved.index}, which close() applied at step {saved.step},"
+        if overdue:
+            logger.warning(
+                "%s is moved to step %d, as on a resume from before that close()", which, self._timeline.step
+            )
+        elif not closing:
+            logger.warning("%s comes before the solver's work after that step's apply, so results may differ", which)
+
+    def _fails_elsewhere(self, receipt: Receipt, saved: Outcome) -> bool:
+        """For two failures that agree about the first rank. Collective."""
+        if saved.status != "failed" or saved.ranks_in_all != self._comm.size or saved.pieces is None:
+            return False
+        rank = self._comm.rank
+        return is_so_anywhere(self._uncounted, (rank in receipt.raised) != may_have_raised(rank, saved.ranks))
