@@ -71,7 +71,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     survey = Survey(cluster, gateway.index, gateway.children)
     state, (pieces, pieces_step) = _state(run_state), run_state.counts()
     deaths = [death for it in run_state.members for death in it.dead] if state == "dead" else []
-    problems = [
+    troubles = [
         gateway.recorder.broken,
         log.problem,
         gateway.blobs.problem,
@@ -80,7 +80,8 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         _mismatch(gateway.children.mismatched()),
     ]
     slow = survey.slow | log.store.slow_disks
-    faults = [it for it in problems if it and it not in slow.values()] + run_state.problems()
+    faults = [*filter(None, troubles), *run_state.problems()]  # These need a person.
+    problems = [*troubles, *log.store.slow_disks.values()]
     applied = min(log.saved, run_state.applied) if run_state.published else log.saved
     logged = log.head
     problems += gateway.past.problems()

@@ -276,7 +276,7 @@ class EtcdStore(Store):
 
     @property
     def ailments(self) -> list[str]:
-        return self._health.ailments + super().ailments
+        return self._health.ailments
 
     @property
     def syncs_s(self) -> dict[str, float]:
