@@ -6,7 +6,8 @@ from contextlib import AsyncExitStack
 
 from livesteer.launch.claims import Claims
 from livesteer.launch.plan import plan_cluster
-from livesteer.log.member import Member, member_folder
+from livesteer.log.etcd_process import member_folder
+from livesteer.log.member import Member
 from livesteer.log.member_disk import Disk
 from livesteer.model.cluster import LogPlace
 

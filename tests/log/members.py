@@ -18,8 +18,7 @@ import msgspec
 import psutil
 
 from livesteer.log.etcd_client import connect
-from livesteer.log.etcd_process import QUOTA_BYTES
-from livesteer.log.member import etcd_pid, member_folder, require_etcd
+from livesteer.log.etcd_process import QUOTA_BYTES, member_folder, require_etcd
 from livesteer.model.cluster import FILE_NAME, Cluster, LogPlace
 from livesteer.model.errors import Unavailable
 from tests import ports
@@ -29,6 +28,16 @@ from livesteer.log import etcd_process, member
 etcd_process._SETTINGS["quota-backend-bytes"] = {}
 member.main()
 """
+
+
+def etcd_pid(cluster: Cluster, folder: str | Path, index: int) -> int | None:
+    """The etcd process of a member on this machine, if it is running."""
+    home = member_folder(cluster, folder, index)
+    with suppress(OSError, ValueError, psutil.Error):
+        pid = int((home / "etcd.pid").read_text())
+        if any(word.startswith(f"{home}/") for word in psutil.Process(pid).cmdline()):
+            return pid
+    return None
 
 
 def free_ports(count: int) -> list[int]:

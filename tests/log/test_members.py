@@ -16,8 +16,7 @@ from msgspec.structs import replace
 from livesteer.log import Submission, export_run, open_log, read_script, wal
 from livesteer.log.certificates import AUTHORITY, CERTIFICATE, KEY, write_certificates
 from livesteer.log.etcd_client import NoSpace
-from livesteer.log.etcd_process import _SETTINGS
-from livesteer.log.member import require_etcd
+from livesteer.log.etcd_process import _SETTINGS, require_etcd
 from livesteer.model.cluster import LogPlace
 from livesteer.model.entries import Outcome
 from livesteer.model.errors import Unavailable, UsageError

@@ -155,7 +155,7 @@ class LocalCluster:
         if (self.folder / HOSTS / "agent").exists() and (self.folder / FILE_NAME).exists():
             raise UsageError(f"{self.folder} holds a run made by `livesteer init`; choose another --dir")
         if self.gateways > 1 and not self._etcd.endpoints and not self.resume:
-            from livesteer.log.member import require_etcd
+            from livesteer.log.etcd_process import require_etcd
 
             require_etcd()
         raise_descriptor_limit()

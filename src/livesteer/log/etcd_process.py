@@ -14,12 +14,10 @@ import subprocess
 import sys
 from collections import deque
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from functools import cache
 from pathlib import Path
 from urllib.parse import urlsplit
-
-import psutil
 
 from livesteer.log import certificates, wal
 from livesteer.model.cluster import Cluster
@@ -94,16 +92,6 @@ def _inherited() -> dict[str, str]:
 def member_folder(cluster: Cluster, folder: str | Path, index: int) -> Path:
     """All that member `index` keeps on disk."""
     return Path(folder).absolute() / f"log-{cluster.log_id}-member{index}"
-
-
-def etcd_pid(cluster: Cluster, folder: str | Path, index: int) -> int | None:
-    """The etcd process of a member on this machine, if it is running."""
-    home = member_folder(cluster, folder, index)
-    with suppress(OSError, ValueError, psutil.Error):
-        pid = int((home / "etcd.pid").read_text())
-        if any(word.startswith(f"{home}/") for word in psutil.Process(pid).cmdline()):
-            return pid
-    return None
 
 
 def _listen_url(url: str, host: str | None) -> str:

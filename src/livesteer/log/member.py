@@ -36,7 +36,7 @@ from msgspec.structs import replace
 from livesteer.log import founding, wal
 from livesteer.log.certificates import tls_context
 from livesteer.log.etcd_client import connect
-from livesteer.log.etcd_process import EtcdProcess, etcd_pid, member_folder, require_etcd
+from livesteer.log.etcd_process import EtcdProcess, member_folder
 from livesteer.log.founding import STOPPED, MemberReport, Sighting
 from livesteer.log.member_copy import OwnCopy, Reading, Tags, Trials, to_the_end
 from livesteer.log.member_disk import Disk
@@ -48,8 +48,6 @@ from livesteer.log.records import Damaged
 from livesteer.log.store import cancel
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
-
-__all__ = ["Member", "etcd_pid", "member_folder", "require_etcd"]
 
 TICK_S = 0.1
 CHECK_S = 0.25

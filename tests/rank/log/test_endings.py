@@ -16,8 +16,8 @@ import pytest
 import livesteer
 from livesteer import Field, Param, UsageError
 from livesteer.launch import LocalCluster
-from livesteer.log.member import etcd_pid
 from livesteer.wire import bulk
+from tests.log.members import etcd_pid
 from tests.rank.test_misuse import MESH, keep_stepping
 from tests.support import wait_until
 
