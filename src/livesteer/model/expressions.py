@@ -119,6 +119,7 @@ def _plain_condition(spec: ObjectSpec, where: str) -> Formula | None:
         if name not in spec.fields and (name := name.strip("`")) not in spec.fields:
             return None
         terms.append(syntax.compared(builder, builder.field(name), sign, builder.number(syntax.number_in(number))))
+        syntax.check_length(where, 2 * len(terms) - 1)
     program = builder.program(reduce(partial(builder.apply, Op.AND), terms)).pack()
     return _formula(spec, program, program, Field(writable=False, derive=where))
 

@@ -47,6 +47,11 @@ def is_plain(name: str) -> bool:
     return bool(re.fullmatch(_NAME, name)) and name not in ("and", "or", "not")
 
 
+def check_length(text: str, operations: int) -> None:
+    if operations > OPERATIONS_MAX:
+        raise BadRequest(f"the expression {brief(text)} has more than {OPERATIONS_MAX} operations")
+
+
 def number_in(word: str) -> float:
     """A whole number stays exact."""
     if math.isinf(value := float(word)):
@@ -154,8 +159,7 @@ class Parser(Generic[Term]):
 
     def _operator(self) -> str:
         self._operations += 1
-        if self._operations > OPERATIONS_MAX:
-            raise BadRequest(f"the expression {brief(self._text)} has more than {OPERATIONS_MAX} operations")
+        check_length(self._text, self._operations)
         return self._tokens.pop()[0]
 
     def _expect(self, mark: str, why: str = "") -> None:
