@@ -51,7 +51,9 @@ logger = logging.getLogger(__name__)
 
 class Agent:
     def __init__(self, cluster: Cluster, node: str, listen: str | None = None) -> None:
-        self.cluster, self.node, self.listen = cluster, node, listen
+        self.cluster = cluster
+        self.node = node
+        self.listen = listen
         self._parents = cluster.parents(node)
         self._wanted: int | None = None  # the station will send what follows this index
         self._asked = 0  # in the latest Want, whose answers start there or later
@@ -60,11 +62,14 @@ class Agent:
         self._wariness = Wariness(lambda: self._ranks.state().step_s)
         self._backlog = Backlog()
         self._ticks_from = math.inf  # A boundary after this brings the next tick forward.
-        self._noted_at, self._unnoted = -math.inf, False
-        self._survey_at, self._survey_s = 0.0, _SURVEY_S_MIN
+        self._noted_at = -math.inf
+        self._unnoted = False
+        self._survey_at = 0.0
+        self._survey_s = _SURVEY_S_MIN
 
     async def start(self) -> None:
-        cluster, self._loop = self.cluster, asyncio.get_running_loop()
+        cluster = self.cluster
+        self._loop = asyncio.get_running_loop()
         sweep(cluster.shm_dir, cluster.run_id)
         self.folder = NodeFolder(cluster.node_dir(self.node))
         self._box = Mailbox(self.folder.path)
@@ -166,7 +171,8 @@ class Agent:
         self._look(in_full=True, is_rung=is_rung)
 
     def _survey(self) -> None:
-        now, frames = self._loop.time(), self.frames
+        now = self._loop.time()
+        frames = self.frames
         if self._uplink.lag_s > SLOW_S:
             self._ranks.note_slow_way()
         if self._box.removed:
@@ -183,7 +189,9 @@ class Agent:
 
     def _look(self, in_full: bool = False, is_rung: bool = False) -> None:
         """Catch up with the ranks."""
-        frames, ranks, courier = self.frames, self._ranks, self._courier
+        frames = self.frames
+        ranks = self._ranks
+        courier = self._courier
         is_usual = courier.has_usual_answers()
         courier.stop_sending()
         if not frames.readers:
@@ -191,7 +199,8 @@ class Agent:
         if self._unnoted:
             self._note_batches()
         if ranks.follow(frames.attempt, frames.readers) or self._placed != (frames.attempt, frames.ranks):
-            self._placed, self._survey_s = (frames.attempt, frames.ranks), _SURVEY_S_MIN
+            self._placed = (frames.attempt, frames.ranks)
+            self._survey_s = _SURVEY_S_MIN
             self._survey_at = self._loop.time() + _SURVEY_S_MIN
             self._reporter.forget()
             self._listener.forget_ranks()
@@ -239,7 +248,8 @@ class Agent:
             link.flush()
 
     def _want(self) -> None:
-        stager, frames = self._stager, self.frames
+        stager = self._stager
+        frames = self.frames
         if not frames.readers:
             return
         stager.follow(frames.least(control.HAVE), frames.least(control.APPLIED))
@@ -337,7 +347,8 @@ class Agent:
 
     def _note_batches(self) -> None:
         """Tell the ranks that the run is being watched, and what that has cost."""
-        self._noted_at, self._unnoted = self._loop.time(), False
+        self._noted_at = self._loop.time()
+        self._unnoted = False
         self._ranks.note_watched()
         self.meter.charge()
 

@@ -17,7 +17,9 @@ from livesteer.model.view import VIEW_ERRORS, Abort, TooSlow, blame
 from livesteer.views import batch as batches
 from livesteer.wire import codec, tree
 
-_PIN_S_MIN, _PIN_S_MAX, _PIN_COSTS = 0.25, 10.0, 4
+_PIN_S_MIN = 0.25
+_PIN_S_MAX = 10.0
+_PIN_COSTS = 4
 _HURRY_S = 0.1  # that a batch may take on the event loop, which sends no beat meanwhile
 logger = logging.getLogger(__name__)
 
@@ -29,14 +31,16 @@ class Later(Abort):
     """Raised by a service that has work in a thread. That gives its CPU time, and then `service` has the answer."""
 
     def __init__(self, work: asyncio.Future[float], service: Service) -> None:
-        self.work, self.service = work, service
+        self.work = work
+        self.service = service
 
 
 class Answerer:
     def __init__(self, node: str, frames: NodeFrames) -> None:
         self.services: dict[str, Service] = {}  # by view path
         self.answered = self.lost = 0
-        self._node, self._frames = node, frames
+        self._node = node
+        self._frames = frames
 
     def pin(self, batch: tree.Batch, frame: NodeFrame | None = None) -> None:
         """Keep the frame of a batch that may be too slow for it."""
@@ -52,7 +56,8 @@ class Answerer:
 
     def answer(self, batch: tree.Batch) -> list[tree.Answers]:
         """On the event loop. Raises Later."""
-        ask, until = batch.ask, monotonic() + _HURRY_S
+        ask = batch.ask
+        until = monotonic() + _HURRY_S
 
         def hurry() -> None:
             if monotonic() > until:
@@ -106,7 +111,8 @@ class Answerer:
         if answer is None:
             self.lost += 1
             return [self.refuse(batch)]
-        (records, ranks), numbers = answer, (batch.number, batch.number)
+        records, ranks = answer
+        numbers = (batch.number, batch.number)
         data = [memoryview(records)]
         messages = [tree.Answers(batch.gateway, batch.attempt, batch.serial, numbers, numbers, ranks, data)]
         if ranks != self._frames.ranks:

@@ -75,10 +75,15 @@ class NodeFrame:
         first = frames[0]
         self.mark = tree.Mark(first.serial, first.step, first.time, first.index, first.ordinal)
         self.by_rank = RankFrames(frames, inventory.readers)
-        self.fleeting, self.inventory, self.reads = fleeting, inventory, Reads()
-        self.ranks, self.keys, self.specs = inventory.ranks, inventory.keys, inventory.specs
+        self.fleeting = fleeting
+        self.inventory = inventory
+        self.reads = Reads()
+        self.ranks = inventory.ranks
+        self.keys = inventory.keys
+        self.specs = inventory.specs
         self._pieces: dict[str, Any] = {}
-        self._latest, self._holder = latest, next(_HOLDERS)
+        self._latest = latest
+        self._holder = next(_HOLDERS)
 
     @property
     def frames(self) -> list[RankFrame]:
@@ -96,7 +101,8 @@ class NodeFrame:
         """The object's pieces on this node, or None if no rank here has the object."""
         pieces = self._pieces.get(key)
         if pieces is None and key in self.specs:
-            holders, previous = self.inventory.holders[key], self._latest.get(key)
+            holders = self.inventory.holders[key]
+            previous = self._latest.get(key)
             pieces = read_pieces(self.specs[key], holders, self.by_rank, self.reads, self.mark, previous)
             self._pieces[key] = self._latest[key] = pieces
         return pieces
@@ -140,7 +146,8 @@ class NodeFrames:
         self.attempt = 0
         self.readers: list[RankReader] = []
         self.ranks = b""
-        self._folder, self._absence = folder, ""
+        self._folder = folder
+        self._absence = ""
         self._words = words_of([])
         self._frames: dict[int, NodeFrame] = {}
         self._last: NodeFrame | None = None  # the last that was made, if it has every rank
@@ -176,8 +183,15 @@ class NodeFrames:
     def outlive(self, attempt: int) -> None:
         """Let go of attempts before this one, even if it has no rank here. The next scan removes their files."""
         if attempt > self.attempt:
-            self.attempt, self.readers, self.ranks, self._words, self._last = attempt, [], b"", words_of([]), None
-            self._frames, self._latest, self._routing, self._inventory = {}, {}, {}, Inventory([])
+            self.attempt = attempt
+            self.readers = []
+            self.ranks = b""
+            self._words = words_of([])
+            self._last = None
+            self._frames = {}
+            self._latest = {}
+            self._routing = {}
+            self._inventory = Inventory([])
 
     def declared(self) -> Catalogue:
         """The objects of the last frame that was read, for when the ranks' lists are gone. Any list overrides it."""
@@ -270,5 +284,6 @@ class NodeFrames:
             return path.unlink()
         self.readers = sorted([*self.readers, RankReader(path, rank)], key=lambda reader: reader.rank)
         self.ranks = bits.pack(bits.of(reader.rank for reader in self.readers))
-        self._words, self._last = words_of(self.readers), None
+        self._words = words_of(self.readers)
+        self._last = None
         self._frames.clear()

@@ -38,14 +38,18 @@ class NodeRanks:
         self.board: Board | None = None
         self.outboxes: dict[int, Outbox] = {}  # by rank
         self.attempt = 0
-        self._folder, self._gateways = folder, gateways
-        self._catalogue, self._catalogue_word = Catalogue(), 0
+        self._folder = folder
+        self._gateways = gateways
+        self._catalogue = Catalogue()
+        self._catalogue_word = 0
 
     def follow(self, attempt: int, readers: list[RankReader]) -> bool:
         """Open what these ranks have made, and give each a place. True if anything has changed."""
         if attempt != self.attempt:
             self.close()
-            self.attempt, self._catalogue, self._catalogue_word = attempt, Catalogue(), 0
+            self.attempt = attempt
+            self._catalogue = Catalogue()
+            self._catalogue_word = 0
             for kind in ("board", "outbox", "objects", "standing"):
                 for path in self._folder.glob(f"{kind}-*"):
                     if int(path.name.split("-")[1]) < attempt:
@@ -62,13 +66,15 @@ class NodeRanks:
         if self.board and len(self.outboxes) > known:
             for place, rank in enumerate(sorted(self.outboxes)[: board.RANKS_MAX]):
                 self.outboxes[rank].ints[outbox.PLACE] = place + 1
-            self.board.ints[board.PLACES], self._catalogue_word = min(len(self.outboxes), board.RANKS_MAX), 0
+            self.board.ints[board.PLACES] = min(len(self.outboxes), board.RANKS_MAX)
+            self._catalogue_word = 0
         return len(self.outboxes) > known
 
     def close(self) -> None:
         for box in self.outboxes.values():
             box.close()
-        self.board, self.outboxes = None, {}
+        self.board = None
+        self.outboxes = {}
 
     def note_watched(self) -> None:
         if self.board:
@@ -136,11 +142,14 @@ class NodeRanks:
                     groups[label].append((rank, data))
         if not groups:
             return []
-        allowance, messages = self.state().allowance, []
+        allowance = self.state().allowance
+        messages = []
         for (gateway, *numbers, step, time, index, ordinal), left in groups.items():
             ranks, buffers = zip(*left, strict=True)
-            asked, answered = (numbers[0], numbers[1]), (numbers[2], numbers[3])
-            mark, members = tree.Mark(tree.BOUNDARY, step, time, index, ordinal), _packed(ranks)
+            asked = (numbers[0], numbers[1])
+            answered = (numbers[2], numbers[3])
+            mark = tree.Mark(tree.BOUNDARY, step, time, index, ordinal)
+            members = _packed(ranks)
             records = [memoryview(batches.join(batches.fit(buffers)))]
             serial = tree.TURN if gateway == tree.EVERY_GATEWAY else tree.STANDING if asked[0] < 0 else tree.BOUNDARY
             messages.append(

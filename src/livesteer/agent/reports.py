@@ -24,27 +24,37 @@ class Reporter:
         self._dead: tuple[tree.Death, ...] = ()
         self.bulk_address = self.stall = ""
         self.reported = 0  # the serial of the newest frame
-        self._node, self._frames, self._ranks, self._meter, self._stager = node, frames, ranks, meter, stager
+        self._node = node
+        self._frames = frames
+        self._ranks = ranks
+        self._meter = meter
+        self._stager = stager
         self._roster: tuple[object, ...] = ()
         self._vitals: tree.Vitals | None = None
         self._safe: tuple[int, tree.Mark | None] = (0, None)  # with its attempt
         self._problem = ""
         self._work_s = 0.0
-        self._ballots, self._moved_at = 0, 0.0
+        self._ballots = 0
+        self._moved_at = 0.0
 
     def forget(self) -> None:
         """The station knows nothing yet of these ranks."""
-        self._roster, self._vitals, self.reported = (), None, 0
+        self._roster = ()
+        self._vitals = None
+        self.reported = 0
 
     def watch(self, now: float, own_problem: str) -> None:
         """Look for a stall, and for anything that the ranks or the agent want clients to be told."""
         frames = self._frames
-        ballots, ended = frames.least(control.BALLOTS), frames.least(control.ENDED)
+        ballots = frames.least(control.BALLOTS)
+        ended = frames.least(control.ENDED)
         self._problem = frames.problem() or own_problem
         self._work_s = 0.0 if ended else max([it.floats[control.WORK_S] for it in frames.readers], default=0.0)
         self.deaths.follow(frames.attempt, frames.readers)
         if not frames.readers or ballots != self._ballots or ended:
-            self._ballots, self._moved_at, self.stall = ballots, now, ""
+            self._ballots = ballots
+            self._moved_at = now
+            self.stall = ""
         elif now - self._moved_at > tree.stall_s(self._ranks.state().step_s):
             states = {rank_state(reader) for reader in frames.readers}
             self.stall = next(
@@ -58,10 +68,13 @@ class Reporter:
         """Send what the station must know at once, or `in_full` any change. False if it needs another look."""
         if not in_full and self._has_reported_all():
             return True
-        frames, summaries = self._frames, []
+        frames = self._frames
+        summaries = []
         placed = frames.attempt, frames.ranks
         # In this order: a step that is reported as applied, or as fresh, has its frame and its objects before it.
-        ended, applied, state = frames.least(control.ENDED), frames.least(control.APPLIED), self._ranks.newest_state()
+        ended = frames.least(control.ENDED)
+        applied = frames.least(control.APPLIED)
+        state = self._ranks.newest_state()
         newest = frames.least(control.NEWEST)
         paused = frames.least(control.PAUSED) == state.step + 1 > 0
         for serial in range(max(self.reported + 1, newest - 1, 1), newest + 1):
@@ -70,7 +83,9 @@ class Reporter:
         safe = self._safe_mark(frames.most(control.SAFE))
         if placed != (frames.attempt, frames.ranks):  # reading a frame found ranks that the figures leave out
             return False
-        self.reported, first, before = newest, frames.readers[0], self._vitals
+        self.reported = newest
+        first = frames.readers[0]
+        before = self._vitals
         if (catalogue := self._ranks.catalogue()) == Catalogue() or not self._ranks.board:
             catalogue = frames.declared()
         if (roster := (placed, self.stall, self._problem, self._dead, catalogue)) != self._roster:
@@ -79,7 +94,8 @@ class Reporter:
                 self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem, dead=self._dead
             )
             uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
-        receipts, news = self.receipts.take(), (applied, bool(ended), state.regular_from)
+        receipts = self.receipts.take()
+        news = (applied, bool(ended), state.regular_from)
         urgent = summaries or receipts or not before or news != (before.applied, before.ended, before.regular_from)
         urgent = urgent or (before is not None and paused != before.paused)
         if not (urgent or in_full):
@@ -112,7 +128,8 @@ class Reporter:
 
     def _has_reported_all(self) -> bool:
         """Most boundaries leave only answers. News is what all ranks have done, so it takes one rank to rule it out."""
-        before, words = self._vitals, self._frames.readers[0].ints
+        before = self._vitals
+        words = self._frames.readers[0].ints
         return (
             before is not None
             and words[control.NEWEST] == self.reported

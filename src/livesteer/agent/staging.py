@@ -37,7 +37,8 @@ class Stager:
         """All ranks hold up to `have`. A relay can put that ahead of the mailbox, and a new attempt behind it."""
         if not self.last - len(self._staged) <= have <= self.last:
             self._staged.clear()
-            self.last, self._bytes = have, 0
+            self.last = have
+            self._bytes = 0
             self._box.restart()
         while self._staged and self._staged[0].index <= have:
             self._bytes -= len(self._staged.popleft().body)

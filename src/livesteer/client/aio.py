@@ -55,7 +55,9 @@ class Object(Declared):
     """A mesh, point set or parameters object. Its declared views and commands are its methods."""
 
     def __init__(self, run: Run, spec: ObjectSpec) -> None:
-        self.spec, self.run, self.session = spec, run, run.session
+        self.spec = spec
+        self.run = run
+        self.session = run.session
 
     async def query(
         self,
@@ -147,7 +149,8 @@ class Subscription:
     """An asynchronous iterator of replies. It can go on after an error, and ends when it is closed or dropped."""
 
     def __init__(self, follower: Follower, wrap: Callable[[api.Reply, int], Reply]) -> None:
-        self._follower, self._wrap = follower, wrap
+        self._follower = follower
+        self._wrap = wrap
         weakref.finalize(self, follower.close_soon).atexit = False
 
     def __aiter__(self) -> Subscription:
@@ -167,8 +170,11 @@ class Run:
     """A connection to one run, through any of its gateways."""
 
     def __init__(self, session: Session, timeout: float) -> None:
-        self.session, self.timeout = session, timeout
-        self.run_id, self.user, self.can_steer = session.run_id, session.welcome.user, session.welcome.can_steer
+        self.session = session
+        self.timeout = timeout
+        self.run_id = session.run_id
+        self.user = session.welcome.user
+        self.can_steer = session.welcome.can_steer
         self.known: dict[str, Object] = {}
         self._budgeting = asyncio.Lock()  # so that changes are made in the order of the calls
 
@@ -257,7 +263,8 @@ class Run:
         records: list[api.Record] = []
         after = 0
         while page := (await self._ask(api.History(0, after, scheduled=True), timeout)).records:
-            records, after = records + page, page[-1].index
+            records = records + page
+            after = page[-1].index
         return records
 
     def define(
@@ -416,7 +423,8 @@ class Run:
 
     def _send(self, call: api.Call, parts: dict[str, dict[str, Any]], timeout: float | None) -> asyncio.Future[Ticket]:
         """`parts` are the arguments within the call that may be uploaded, by the prefix of their uploads' names."""
-        session, places = self.session, {at + name: (args, name) for at, args in parts.items() for name in args}
+        session = self.session
+        places = {at + name: (args, name) for at, args in parts.items() for name in args}
         large = _bulky({label: args[name] for label, (args, name) in places.items()})
         arrays = {label: np.array(places[label][0].pop(places[label][1]), order="C") for label in large}
         size = sum(array.nbytes for array in arrays.values())

@@ -37,7 +37,8 @@ class Worker:
     """The loop's thread. It stops at `stop`, or when the run and all that came from it are garbage."""
 
     def __init__(self) -> None:
-        self._loop, self._pid = uvloop.new_event_loop(), os.getpid()
+        self._loop = uvloop.new_event_loop()
+        self._pid = os.getpid()
         self._lock = threading.Lock()
         self.closers: list[Callable[[], None]] = []  # run in the thread as it stops
         self._thread = threading.Thread(target=_serve, args=(self._loop, self.closers), name="livesteer", daemon=True)
@@ -115,7 +116,8 @@ def _serve(loop: asyncio.AbstractEventLoop, closers: list[Callable[[], None]]) -
 class Ticket(ticket.TicketBase):
     def __init__(self, worker: Worker, inner: ticket.Ticket) -> None:
         super().__init__(inner._order)
-        self._worker, self._inner = worker, inner
+        self._worker = worker
+        self._inner = inner
 
     def wait(self, timeout: float | None = None) -> Outcome:
         """What became of the command. After this, every query by this client shows its effect."""
@@ -134,7 +136,8 @@ class Items:
     """An asynchronous iterator, read from a blocking caller. Anything else that it offers is passed through."""
 
     def __init__(self, worker: Worker, inner: AsyncIterator[Any]) -> None:
-        self._worker, self._inner = worker, inner
+        self._worker = worker
+        self._inner = inner
 
     def __iter__(self) -> Iterator[Any]:
         return self
@@ -163,7 +166,9 @@ class Object(Declared):
     """A mesh, point set or parameters object. Its declared views and commands are its methods."""
 
     def __init__(self, worker: Worker, inner: aio.Object) -> None:
-        self.spec, self._worker, self._inner = inner.spec, worker, inner
+        self.spec = inner.spec
+        self._worker = worker
+        self._inner = inner
 
     def query(
         self,
@@ -176,7 +181,8 @@ class Object(Declared):
         **named: Any,
     ) -> Reply:
         """Ask for a view at the newest finished step. With `last_kept`, a hung or dead run may give an older one."""
-        given, run = compound.view_args(self, view, args, named, timeout), self._inner.run
+        given = compound.view_args(self, view, args, named, timeout)
+        run = self._inner.run
         request = api.Query(0, self.spec.name, view, given, last_kept=bool(last_kept), key=self._key)
         answer = self._worker.call(run.session.request, request, seconds(timeout, run.timeout))
         return whole(Reply(answer, self.spec, view, given), allow_partial)
@@ -238,8 +244,11 @@ class Run:
     """A connection to one run, through any of its gateways. Safe to share between threads."""
 
     def __init__(self, worker: Worker, inner: aio.Run) -> None:
-        self._worker, self._inner = worker, inner
-        self.run_id, self.user, self.can_steer = inner.run_id, inner.user, inner.can_steer
+        self._worker = worker
+        self._inner = inner
+        self.run_id = inner.run_id
+        self.user = inner.user
+        self.can_steer = inner.can_steer
         self._known: dict[str, Object] = {}
         self._listed_at = 0.0
 
@@ -462,18 +471,23 @@ class _Finder:
     """Looks up the objects of one call. It asks for their list once at most, out of that call's time."""
 
     def __init__(self, run: Run, timeout: float | None) -> None:
-        self._run, self._timeout, self._timeout_s = run, timeout, seconds(timeout, run.timeout)
-        self._asked, self._spent_s = False, 0.0
+        self._run = run
+        self._timeout = timeout
+        self._timeout_s = seconds(timeout, run.timeout)
+        self._asked = False
+        self._spent_s = 0.0
 
     def __call__(self, name: str) -> Object:
-        run, began = self._run, time.monotonic()
+        run = self._run
+        began = time.monotonic()
         if name not in run._known:
             run.objects(self._timeout_s - self._spent_s)
         elif not self._asked and began - run._listed_at > CATALOGUE_AGE_S_MAX:
             with suppress(Unavailable, Overloaded):
                 run.objects(min(REFRESH_S, self._timeout_s / 2))
             run._listed_at = time.monotonic()
-        self._asked, self._spent_s = True, min(self._spent_s + time.monotonic() - began, 0.99 * self._timeout_s)
+        self._asked = True
+        self._spent_s = min(self._spent_s + time.monotonic() - began, 0.99 * self._timeout_s)
         if (found := run._known.get(name)) is None:
             raise no_such_object(name, run._known)
         return found

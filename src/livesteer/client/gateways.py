@@ -97,10 +97,14 @@ class Gateways:
         self.welcome: api.Session | None = None  # the newest, always of the same run
         self.file: FileWatch | None = None
         self.dials = self.moves = 0
-        self._token, self._random = token, random
-        self._on_response, self._on_move, self._on_refusal = on_response, on_move, on_refusal
+        self._token = token
+        self._random = random
+        self._on_response = on_response
+        self._on_move = on_move
+        self._on_refusal = on_refusal
         self._loop = asyncio.get_running_loop()
-        self._closed, self._moved_at = False, 0.0
+        self._closed = False
+        self._moved_at = 0.0
         self._slowness = Slowness(random)
         self._lacking: Link | None = None  # the last to give a partial reply
         self._sought_at, self._sought = float("-inf"), set[Peer]()  # those that have still to answer about that
@@ -119,7 +123,8 @@ class Gateways:
 
     def go_by(self, places: list[Place]) -> None:
         """Take up new addresses. A gateway that has moved keeps its rank, and so its share of clients."""
-        known, wanted = [peer.place.address for peer in self.peers], [place.address for place in places]
+        known = [peer.place.address for peer in self.peers]
+        wanted = [place.address for place in places]
         gone = [peer for peer in self.peers if peer.place.address not in wanted]
         new = [Peer(place) for place in places if place.address not in known]
         for peer in gone:
@@ -159,7 +164,9 @@ class Gateways:
         """
         for peer in self.peers:
             if peer.link is not None and peer.link.received_bytes != peer.bytes_heard:
-                peer.bytes_heard, peer.quiet_s, peer.pinged = peer.link.received_bytes, 0.0, False
+                peer.bytes_heard = peer.link.received_bytes
+                peer.quiet_s = 0.0
+                peer.pinged = False
             elif peer.opening or peer.pinged or (peer.ready and (peer.link is self.link or peer.link in owing)):
                 peer.quiet_s += waited_s
             if peer.quiet_s >= peer.abandon_s:
@@ -182,7 +189,8 @@ class Gateways:
 
     def ask_another(self) -> None:
         """If a near gateway is in doubt. The others take turns, from the highest, for as long as its silence lasts."""
-        now, quiet = self._loop.time(), self.link
+        now = self._loop.time()
+        quiet = self.link
         if quiet and self.is_in_doubt(quiet) and any(peer.near for peer in self.peers if peer.link is quiet):
             others = [peer for peer in self.peers if peer.link is not quiet and peer.may_be_asked(now)]
             if others:
@@ -207,7 +215,8 @@ class Gateways:
         if lacking is not self.link:
             return self.link is not None and lacking is self._lacking and now < self._sought_at + SEEK_AGAIN_S
         if now > self._sought_at + SEEK_AGAIN_S:
-            self._lacking, self._sought_at = lacking, now
+            self._lacking = lacking
+            self._sought_at = now
             self._sought = {peer for peer in self.peers if peer.link is not lacking and not peer.hopeless}
             for peer in self.peers:
                 if peer in self._sought and not (peer.opening or peer.pinged):
@@ -243,7 +252,8 @@ class Gateways:
 
     def _move(self, chosen: Link | None) -> None:
         if chosen is not self.link:
-            self.link, self._moved_at = chosen, self._loop.time()
+            self.link = chosen
+            self._moved_at = self._loop.time()
             for peer in self.peers:
                 peer.fit = False
                 if chosen and peer.link is chosen:
@@ -266,7 +276,8 @@ class Gateways:
 
     def _time_login(self, peer: Peer, welcome: api.Session) -> None:
         if peer.timed and peer.link:
-            now, (sent_at, heard) = self._loop.time(), peer.timed
+            now = self._loop.time()
+            sent_at, heard = peer.timed
             peer.timed = None
             peer.trips_s.append((now - sent_at) * (peer.link.received_bytes - heard < QUEUED_BYTES))
             peer.lag_s = welcome.lag_s + peer.trips_s[-1]
@@ -300,7 +311,9 @@ class Gateways:
             return self._end(peer, Unavailable("it closed the connection; check the port"))
         except (OSError, UnicodeError) as error:
             return self._end(peer, Unavailable(str(error) or type(error).__name__))
-        peer.dial, peer.link, peer.asked_at = None, opened, self._loop.time()
+        peer.dial = None
+        peer.link = opened
+        peer.asked_at = self._loop.time()
         self._send_login(peer, opened)
         if opened.closed:
             self._lost(peer, opened)
@@ -316,7 +329,8 @@ class Gateways:
         elif isinstance(response, api.Moves):
             self.go_by(after_moves([it.place for it in self.peers], response))
         else:
-            peer.quiet_s, peer.pinged = 0.0, False
+            peer.quiet_s = 0.0
+            peer.pinged = False
 
     def _logged_in(self, peer: Peer, welcome: api.Session) -> None:
         if self.welcome is not None and welcome.run_id != self.welcome.run_id:
@@ -324,7 +338,10 @@ class Gateways:
             return self._end(peer, Unavailable(reason), hopeless=True)
         self.welcome = welcome
         peer.abandon_s = min(max(ABANDON_S_MIN, 3 * peer.quiet_s), ABANDON_S_MAX)
-        peer.ready, peer.quiet_s, peer.error, peer.hopeless = True, 0.0, None, False
+        peer.ready = True
+        peer.quiet_s = 0.0
+        peer.error = None
+        peer.hopeless = False
         self._time_login(peer, welcome)
         peer.pinged = False
         peer.fit = welcome.fit and self._slowness.may_return_to(peer.lag_s)
@@ -357,7 +374,8 @@ class Gateways:
     def _end(self, peer: Peer, error: SteeringError, hopeless: bool = False) -> None:
         now = self._loop.time()
         self._release(peer)
-        peer.error, peer.hopeless = error, hopeless
+        peer.error = error
+        peer.hopeless = hopeless
         self._sought.discard(peer)
         if now > peer.dialled_at + 4 * REDIAL_S_MAX:
             peer.redial_s = REDIAL_S_MIN
@@ -374,7 +392,8 @@ class Gateways:
         dial, old = peer.dial, peer.link
         peer.dial = peer.link = None
         peer.ready = peer.pinged = peer.fit = False
-        peer.quiet_s, peer.bytes_heard = 0.0, 0
+        peer.quiet_s = 0.0
+        peer.bytes_heard = 0
         if dial is not None and dial is not asyncio.current_task():
             dial.cancel()
         if old is not None:

@@ -49,7 +49,9 @@ class PendingCommand:
     """One command on its way to the log."""
 
     def __init__(self, submit: api.Submit, size: int, deadline: float, acked: asyncio.Future[Any]) -> None:
-        self.submit, self.size, self.deadline = submit, size, deadline
+        self.submit = submit
+        self.size = size
+        self.deadline = deadline
         self.acked = acked  # the caller's: gives the ticket, or raises, by the deadline
         self.ticket: Any = None
         self.upload: asyncio.Task[list[Blob]] | None = None  # of arrays that must be stored before the command is sent
@@ -65,13 +67,17 @@ class PendingCommand:
 
 class Pipeline:
     def __init__(self, gateways: Gateways, ids: Iterator[int], random: Random) -> None:
-        self._gateways, self._ids, self._random = gateways, ids, random
+        self._gateways = gateways
+        self._ids = ids
+        self._random = random
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[PendingCommand] = deque()  # not numbered yet
         self._flight: deque[PendingCommand] = deque()  # from the oldest that is unsettled
         self._copies: dict[int, PendingCommand] = {}
         self._waiting_bytes = self._flight_bytes = 0
-        self._name, self._born, self._seq = "", 0, 0
+        self._name = ""
+        self._born = 0
+        self._seq = 0
         self._acked = (0, "")  # the highest index, and its proof
         self._outdated: api.Session | None = None  # a welcome whose position is too old for a new name
         self._retry_at: float | None = None  # set after a setback, until the oldest command is settled
@@ -103,13 +109,15 @@ class Pipeline:
     def withdraw(self, order: PendingCommand) -> None:
         """Ask the log to refuse a command in doubt, unless it already has it."""
         if not order.settled.is_set():
-            order.submit.void, order.link = True, None
+            order.submit.void = True
+            order.link = None
             order.setback = Unavailable("the command was withdrawn before it was logged, and will never apply")
             self.rewind()
 
     def pump(self) -> None:
         """Number and send the waiting commands that may go now."""
-        link, flight = self._gateways.link, self._flight
+        link = self._gateways.link
+        flight = self._flight
         while self._waiting:
             order = self._waiting[0]
             if self._overload and self._is_too_late(order):
@@ -135,7 +143,8 @@ class Pipeline:
         link = self._gateways.link
         if link is None:
             return
-        self._retry_at, self._progress_at = None, self._loop.time()
+        self._retry_at = None
+        self._progress_at = self._loop.time()
         for order in list(islice(self._flight, self._window)):
             if order.link is link or order.settled.is_set():
                 continue
@@ -153,7 +162,8 @@ class Pipeline:
         newest = order.ids[-1] == response.id
         order.ids.remove(response.id)
         if isinstance(response, api.Ack):
-            self._acked, order.proof = max(self._acked, (response.index, response.proof)), response.proof
+            self._acked = max(self._acked, (response.index, response.proof))
+            order.proof = response.proof
             self._window = min(self._window + 1, FLIGHT_MAX)
             self._settle(order, response.index)
         elif response.final:
@@ -193,7 +203,8 @@ class Pipeline:
         self._flight.clear()
         self._waiting.clear()
         self._waiting_bytes = self._flight_bytes = 0
-        self._name, self._retry_at = "", None
+        self._name = ""
+        self._retry_at = None
         for order in orders:
             if order.live_copies:
                 self._settle(order, _doubt(order, f"{error}; look for it in the history"))
@@ -210,18 +221,23 @@ class Pipeline:
         submit = order.submit
         if not self._name:
             assert self._gateways.welcome is not None
-            self._name, self._born, self._seq = self._random.randbytes(12).hex(), self._gateways.welcome.position, 0
+            self._name = self._random.randbytes(12).hex()
+            self._born = self._gateways.welcome.position
+            self._seq = 0
         if not self._flight:
             self._progress_at = self._loop.time()
         self._seq += 1
-        submit.client, submit.born, submit.seq = self._name, self._born, self._seq
+        submit.client = self._name
+        submit.born = self._born
+        submit.seq = self._seq
         self._flight.append(order)
         self._flight_bytes += order.size
         self._send(order, link)
 
     def _send(self, order: PendingCommand, link: Link) -> None:
         submit = order.submit
-        submit.id, (submit.acked, submit.proof) = next(self._ids), self._acked
+        submit.id = next(self._ids)
+        submit.acked, submit.proof = self._acked
         if len(order.ids) > len(self._gateways.peers):
             del self._copies[order.ids.pop(0)]
         order.ids.append(submit.id)
@@ -235,11 +251,13 @@ class Pipeline:
         if not order.submit.void:
             order.setback = error
         if isinstance(error, Overloaded):
-            self._window, self._overload = 1, error
+            self._window = 1
+            self._overload = error
             self._calm_at = self._loop.time() + min(error.retry_after, OVERDUE_S)
         if order is not self._flight[0]:
             return
-        now, wait_s = self._loop.time(), max(self._retry_s, getattr(error, "retry_after", 0.0))
+        now = self._loop.time()
+        wait_s = max(self._retry_s, getattr(error, "retry_after", 0.0))
         self._retry_at = now + min(wait_s, OVERDUE_S)  # All later commands wait with it.
         again, self._retry_s = self._retry_s > RETRY_S_MIN, min(2 * self._retry_s, RETRY_S_MAX)
         if isinstance(error, Unavailable):
@@ -265,7 +283,8 @@ class Pipeline:
         elif order is self._flight[0]:
             self._refuse_oldest(error)
         else:  # Every copy was turned away, but its number must still be filled.
-            order.submit.void, order.setback = True, error
+            order.submit.void = True
+            order.setback = error
             order.acked.set_exception(error)
 
     def _refuse_oldest(self, error: SteeringError) -> None:
@@ -286,19 +305,25 @@ class Pipeline:
             if order.settled.is_set():
                 continue
             self._forget_copies(order)
-            order.submit.seq, order.live_copies, order.link = 0, 0, None
+            order.submit.seq = 0
+            order.live_copies = 0
+            order.link = None
             self._waiting.appendleft(order)
             self._waiting_bytes += order.size
         self._flight.clear()
-        self._name, self._retry_at, self._flight_bytes = "", None, 0
+        self._name = ""
+        self._retry_at = None
+        self._flight_bytes = 0
 
     def _advance(self) -> None:
-        flight, moved = self._flight, False
+        flight = self._flight
+        moved = False
         while flight and flight[0].settled.is_set():
             self._flight_bytes -= flight.popleft().size
             moved = True
         if moved:
-            self._retry_s, self._progress_at = RETRY_S_MIN, self._loop.time()
+            self._retry_s = RETRY_S_MIN
+            self._progress_at = self._loop.time()
             if self._retry_at is not None or self._window < FLIGHT_MAX or (flight and flight[0].link is None):
                 self._retry_at = None
                 return self.rewind()

@@ -29,16 +29,25 @@ class Reply:
     """
 
     def __init__(self, answer: api.Reply, spec: ObjectSpec, view: str, args: dict[str, Any], skipped: int = 0) -> None:
-        self.spec, self.view, self.args, self.skipped = spec, view, args, skipped
-        self.attempt, self.step, self.time, self.index = answer.attempt, answer.step, answer.time, answer.index
-        result, self.missing, self.ended = answer.result, answer.missing, answer.ended
+        self.spec = spec
+        self.view = view
+        self.args = args
+        self.skipped = skipped
+        self.attempt = answer.attempt
+        self.step = answer.step
+        self.time = answer.time
+        self.index = answer.index
+        result = answer.result
+        self.missing = answer.missing
+        self.ended = answer.ended
         self.complete = not answer.missing
         if "packed" in result and (path := spec.views[view].path) in PACKING:
             result = load_view(path).unpack(result)  # type: ignore[attr-defined]
         self.result = result
         self.value: Any = result.get("value")
         if "mask" in result:
-            value, mask = self.value, result["mask"]
+            value = self.value
+            mask = result["mask"]
             if isinstance(value, np.ndarray) and isinstance(mask, np.ndarray) and mask.shape == value.shape:
                 self.value = np.ma.masked_array(value, mask, fill_value=np.nan if value.dtype.kind == "f" else None)
 

@@ -76,11 +76,14 @@ class PendingRequest:
     )
 
     def __init__(self, message: Any, future: asyncio.Future[Any], now: float, timeout_s: float) -> None:
-        self.message, self.future, self.timeout_s = message, future, timeout_s
+        self.message = message
+        self.future = future
+        self.timeout_s = timeout_s
         self.deadline = self.overdue_at = now + timeout_s
         self.links: list[Link] = []  # those that owe an answer
         self.trusts: Link | None = None  # a query isn't repeated while this link is heard
-        self.retry_at, self.retry_s = now, RETRY_S_MIN
+        self.retry_at = now
+        self.retry_s = RETRY_S_MIN
         self.error: SteeringError | None = None
         self.partial: Any = None  # a reply that lacks some ranks, while another gateway may do better
 
@@ -99,7 +102,9 @@ class Opening(PendingRequest):
 
 class Session:
     def __init__(self, places: list[Place], token: str, random: Random) -> None:
-        self.places, self.token, self.random = places, token, random
+        self.places = places
+        self.token = token
+        self.random = random
         self.loop = asyncio.get_running_loop()
         self.seen = api.Seen()
         self.ids = count(1)
@@ -133,7 +138,9 @@ class Session:
         if len(self._calls) >= CALLS_MAX:
             raise Overloaded(f"this client already has {CALLS_MAX} requests unanswered; wait for some of them")
         loop = self.loop
-        now, id, future = loop.time(), next(self.ids), loop.create_future()
+        now = loop.time()
+        id = next(self.ids)
+        future = loop.create_future()
         if type(message) in _QUERIES:
             earlier, last = self._asked_at
             self._asked_at = last, now
@@ -204,12 +211,14 @@ class Session:
             self.request(api.Ping(0), timeout_s).add_done_callback(asyncio.Future.exception)
 
     def _send(self, id: int, call: PendingRequest, now: float) -> None:
-        link, message = self.gateways.link, call.message
+        link = self.gateways.link
+        message = call.message
         if link is None or link in call.links or (call.trusts and self.gateways.is_heard(call.trusts)):
             return
         if message is None:
             return self._finish(id, None)
-        message.id, is_query = id, type(message) in _QUERIES
+        message.id = id
+        is_query = type(message) in _QUERIES
         if is_query or hasattr(message, "timeout_s"):
             left_s = call.deadline - now
             left_s -= MARGIN_S if left_s > 10 * MARGIN_S else left_s / 10
@@ -217,7 +226,8 @@ class Session:
         if is_query:
             message.seen = self.seen
         elif isinstance(call, Opening):
-            message.seen, call.sent_on[link] = self.seen, None
+            message.seen = self.seen
+            call.sent_on[link] = None
         call.links.append(link)
         link.send(message)
         if not (is_query and message.step_min >= 0):
@@ -225,7 +235,8 @@ class Session:
             call.trusts = link if is_query else None
 
     def _receive(self, link: Link, response: Any) -> None:
-        id, kind = response.id, type(response)
+        id = response.id
+        kind = type(response)
         if id not in self._calls:
             if follower := self.followers.by_id.get(id):
                 return follower.receive(response) if link is follower.link else None
@@ -244,7 +255,10 @@ class Session:
         """Hold a partial reply back while other gateways say whether they reach every rank."""
         if call.partial or call.deadline - self.loop.time() < 2 * SEEK_S or not self.gateways.seek_whole(link):
             return False
-        call.partial, call.trusts, call.overdue_at, call.links = partial, None, call.deadline, [link]
+        call.partial = partial
+        call.trusts = None
+        call.overdue_at = call.deadline
+        call.links = [link]
         return True
 
     def _failed(self, link: Link, id: int, call: PendingRequest, error: SteeringError) -> None:
@@ -265,7 +279,8 @@ class Session:
             hurried = type(error) is Unavailable and getattr(call.message, "timeout_s", MARGIN_S) < MARGIN_S
             self._finish(id, call.error if hurried and isinstance(call.error, Unavailable) else error)
         else:
-            call.error, call.retry_at = error, now + call.retry_s
+            call.error = error
+            call.retry_at = now + call.retry_s
             call.retry_s = min(2 * call.retry_s, RETRY_S_MAX)
             if link is self.gateways.link:
                 self.gateways.shun(link)
@@ -287,7 +302,8 @@ class Session:
                 link.send(api.Unsubscribe(id))
 
     def _note_refusal(self, error: Overloaded, now: float) -> None:
-        self._refusal, self._retry_at = str(error), now + error.retry_after
+        self._refusal = str(error)
+        self._retry_at = now + error.retry_after
         if now < self._heedless_until:
             self._held_until = now + min(error.retry_after, HOLD_S_MAX)
 
@@ -297,7 +313,8 @@ class Session:
         self.followers.moved()
         for id, call in list(self._calls.items()):
             if self._copies >= 1 and self.gateways.is_in_doubt(call.trusts):
-                self._copies, call.trusts = self._copies - 1, None
+                self._copies = self._copies - 1
+                call.trusts = None
             self._send(id, call, now)
 
     def _fail_all(self, error: SteeringError) -> None:
@@ -330,7 +347,8 @@ class Session:
             elif call.partial and self.gateways.link in call.links[:1] and not self.gateways.is_seeking:
                 self._finish(id, call.partial)
             elif now >= call.overdue_at:
-                call.overdue_at, call.trusts = call.deadline, None
+                call.overdue_at = call.deadline
+                call.trusts = None
                 slow |= dict.fromkeys(call.links[-1:])
             elif now >= call.retry_at:
                 self._send(id, call, now)

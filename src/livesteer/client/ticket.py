@@ -46,7 +46,8 @@ class TicketBase:
 class Ticket(TicketBase):
     def __init__(self, order: PendingCommand, session: Session, timeout_s: float) -> None:
         super().__init__(order)
-        self._session, self._timeout_s = session, timeout_s
+        self._session = session
+        self._timeout_s = timeout_s
         submit = order.submit
         self._pausing = submit.command if not submit.object and submit.command in PAUSING else ""
         self._steps = submit.args["steps"] if self._pausing == ADVANCE else 0
@@ -69,7 +70,8 @@ class Ticket(TicketBase):
 
         After this, every query by this client shows the command's effect.
         """
-        clock, timeout_s = self._session.loop.time, self._seconds(timeout)
+        clock = self._session.loop.time
+        timeout_s = self._seconds(timeout)
         deadline = clock() + timeout_s
         index = self.index or await self.settle(timeout_s)
         try:

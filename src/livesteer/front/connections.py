@@ -99,7 +99,8 @@ class Connection(asyncio.Protocol, asyncio.Transport):
             data = self._first = self._first + data
             if len(data) < MAGIC_BYTES:
                 return
-            self._first, self._metered = b"", True
+            self._first = b""
+            self._metered = True
             self._inner = self.all.choose(self, data[:MAGIC_BYTES])
             self._inner.connection_made(self)
         self._received += 1
@@ -145,7 +146,9 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         if self._inner:
             self._inner.connection_lost(exc)
         # These lead back here. The collector runs so rarely that closed connections would pile up for many minutes.
-        self._inner, self.conversation, self.on_revoked = None, None, lambda: None
+        self._inner = None
+        self.conversation = None
+        self.on_revoked = lambda: None
         self.on_moves = None
 
     def reserve(self, size: int) -> bool:
@@ -216,7 +219,8 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
         """For a stream, whose bytes are passed on as they come."""
-        self._inner, self._metered = cast(Inner, protocol), False
+        self._inner = cast(Inner, protocol)
+        self._metered = False
 
     @staticmethod
     def with_bytes_waiting(connections: Iterable[Connection]) -> list[Connection]:
@@ -230,7 +234,8 @@ class Connection(asyncio.Protocol, asyncio.Transport):
             return 0.0
         progress = self._written, self.transport.get_write_buffer_size(), 0 if self.is_paused else self._received
         if progress != self._progress:
-            self._progress, self.moved_at = progress, now
+            self._progress = progress
+            self.moved_at = now
         return now - self.moved_at
 
     def _keep(self, pieces: tuple[Any, ...] | None, size: int) -> None:
@@ -246,7 +251,8 @@ class Connection(asyncio.Protocol, asyncio.Transport):
             if pieces is None:
                 self.release(queue.popleft()[1])
             else:
-                queue[0], self._written = (None, size), self._written + 1
+                queue[0] = (None, size)
+                self._written = self._written + 1
                 self.transport.writelines(pieces)
 
     def _resume(self) -> None:
@@ -270,7 +276,10 @@ class Connections:
         limits: Limits,
         choose: Callable[[Connection, bytes], Inner],
     ) -> None:
-        self.gateway, self.keyring, self.limits, self.choose = gateway, Keyring(folder), limits, choose
+        self.gateway = gateway
+        self.keyring = Keyring(folder)
+        self.limits = limits
+        self.choose = choose
         self.memory = memory.Memory(limits.memory_bytes_max)
         self.command_memory = memory.Memory(memory.COMMAND_BYTES)
         self.subscription_memory = memory.Memory()  # for their requests, which last
@@ -282,7 +291,8 @@ class Connections:
         self.moves: api.Moves | None = None
         self.counters: Counter[str] = Counter()
         self._strangers: dict[Connection, None] = {}  # oldest first
-        self._refusals, self._short_until = 0, 0.0
+        self._refusals = 0
+        self._short_until = 0.0
         self._permits = self.keyring.permits  # against which the open ones were last checked
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._open_max = descriptors * 3 // 4 if descriptors > 0 else 1 << 30
@@ -322,7 +332,8 @@ class Connections:
         if connection in self._strangers:
             self._give_place(connection)
         if permit != connection.permit:
-            connection.permit, connection.caller = permit, Caller(permit.user, permit.can_steer, connection.memory)
+            connection.permit = permit
+            connection.caller = Caller(permit.user, permit.can_steer, connection.memory)
             connection.caller.is_revoked = partial(self.keyring.revoked, permit)
             self._count(connection, connection.caller if connection in self.open else None)
         return connection.caller
@@ -359,12 +370,14 @@ class Connections:
         )
 
     def sweep(self) -> None:
-        now, limits = self.clock(), self.limits
+        now = self.clock()
+        limits = self.limits
         self.keyring.refresh(if_changed=True)
         for connection in [it for it in self._strangers if now - it.opened_at > limits.login_s]:
             self.drop(connection, "no_login")
         if self.memory.refusals != self._refusals:
-            self._refusals, self._short_until = self.memory.refusals, now + 2 * limits.stall_when_short_s
+            self._refusals = self.memory.refusals
+            self._short_until = now + 2 * limits.stall_when_short_s
         patience_s = min(limits.stall_when_short_s if now < self._short_until else math.inf, limits.stall_s)
         for connection in Connection.with_bytes_waiting(self.open):
             if connection.stalled_s(now) > patience_s:
@@ -380,7 +393,9 @@ class Connections:
         self.counters["dropped_revoked"] += 1
         self._count(connection, None)
         # A peer that won't take its farewell is a stranger past its time, and goes at the next sweep.
-        connection.permit, connection.opened_at, connection.caller.gone = None, -math.inf, True
+        connection.permit = None
+        connection.opened_at = -math.inf
+        connection.caller.gone = True
         self._strangers[connection] = None
         if connection.outlet:
             connection.outlet.close()

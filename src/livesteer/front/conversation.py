@@ -27,7 +27,8 @@ class Numbered(Struct):
     id: int = 0
 
 
-_DECODER, _NUMBERED = codec.decoder(api.Request | AskTicket), codec.decoder(Numbered)
+_DECODER = codec.decoder(api.Request | AskTicket)
+_NUMBERED = codec.decoder(Numbered)
 _DECODED_BYTES_MAX = 32 << 20
 _READS: frozenset[type] = frozenset((api.Query, api.QueryAll, api.Await, api.Describe, api.History, api.Inspect))
 _READS |= {api.ReadSeries, api.ReadRecorded, api.ListAlarms, api.ListOrders}
@@ -53,7 +54,8 @@ def array_bytes(result: dict[str, Any]) -> int:
 
 class Conversation:
     def __init__(self, connection: Connection) -> None:
-        self.connection, self.all = connection, connection.all
+        self.connection = connection
+        self.all = connection.all
         self._unanswered = 0
         self._seen = api.Seen()
 
@@ -80,10 +82,12 @@ class Conversation:
 
     def pass_on(self, request: Any, size: int, respond: Callable[[Any], None]) -> None:
         """Pass a request of `size` bytes to the gateway, if this client may make another."""
-        connection, connections = self.connection, self.all
+        connection = self.connection
+        connections = self.all
         if (permit := connection.permit) is None:
             return
-        caller, in_turn = connection.caller, connections.turnstile.call
+        caller = connection.caller
+        in_turn = connections.turnstile.call
         held = held_bytes(size) if type(request) in _READS else _REQUEST_BYTES + 2 * size
         if type(request) in _OF_COMMANDS and size <= _REQUEST_BYTES and connection.reserve_for_command(held):
             return in_turn(caller.user, self._hand_over, permit, caller, request, partial(self._settled, held, respond))
@@ -117,7 +121,9 @@ class Conversation:
 
     async def request(self, request: Any, size: int) -> Any:
         """The same, for a task. A reply stays counted until the task has it, so that no other takes its room."""
-        connection, answer, held = self.connection, self.all.loop.create_future(), 0
+        connection = self.connection
+        answer = self.all.loop.create_future()
+        held = 0
 
         def respond(response: Any) -> None:
             nonlocal held
@@ -125,7 +131,8 @@ class Conversation:
                 replies = response.replies if type(response) is api.Replies else [response]
                 held = sum(array_bytes(reply.result) for reply in replies if type(reply) is api.Reply)
                 if held and not connection.memory.can_keep(held):
-                    response, held = self.no_room(request.id), 0
+                    response = self.no_room(request.id)
+                    held = 0
                 connection.hold(held)
                 answer.set_result(response)
 

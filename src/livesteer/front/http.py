@@ -29,7 +29,8 @@ from livesteer.model.spec import Param
 from livesteer.wire import api
 
 OBJECT = "/api/objects/{object:[^/]+}"  # by default, a name with a brace would not match
-BINARY, JSON = "application/octet-stream", "application/json"
+BINARY = "application/octet-stream"
+JSON = "application/json"
 _DECODED_BYTES = {",": 32, "[": 64, "{": 96, '"': 32}  # about what each of these in JSON becomes in Python
 _DECODED_BYTES_MAX = 48 << 20
 _BUFFERED_BYTES = 256 << 10
@@ -87,7 +88,8 @@ def caller_of(request: web.Request) -> Caller:
 @web.middleware
 async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
     connection = connection_of(request)
-    connections, body_bytes = connection.all, 0
+    connections = connection.all
+    body_bytes = 0
     connections.counters["http_requests"] += 1
     connection.consume(
         len(request.raw_path) + sum(len(name) + len(value) + 8 for name, value in request.raw_headers) + 64

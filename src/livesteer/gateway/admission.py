@@ -25,7 +25,9 @@ _SLOW_S = 0.05  # A query that takes longer gets a thread of an agent's.
 _SPARE = 8.0  # An agent with a core to itself takes only caches from the ranks, so it may do so many times more.
 _IMPORT_S = 0.1  # The first call of a simulation's own view may take this long for that alone.
 _OLD_S = 0.25  # A query that starts again so long after it went has been held up by a fault.
-_EARN_EVERY_S, _SHORT_S, _RETRY_S_MIN = 0.01, 0.5, 0.1
+_EARN_EVERY_S = 0.01
+_SHORT_S = 0.5
+_RETRY_S_MIN = 0.1
 _HOGGED_S = 3.0  # A modest user may ask only so often.
 _FLOOD_S = 1.0  # The share that is refused is judged over about this long.
 _SWELL = 1.15  # A steady load's mean over a few seconds varies by about this factor.
@@ -48,7 +50,8 @@ class Admission:
         self._windows = Window(), Window(), self.boundary_window  # for agents' event loops, their threads, and ranks
         self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
-        self._let_in, self._refused = Fading(_FLOOD_S), Fading(_FLOOD_S)
+        self._let_in = Fading(_FLOOD_S)
+        self._refused = Fading(_FLOOD_S)
         self._fitted = Fading(RECENT_S)  # the work that has been let in while the ranks could measure it
         self._explained: tuple[object, str] = None, ""
 
@@ -60,7 +63,8 @@ class Admission:
     @property
     def shortage(self) -> int:
         """For a batch."""
-        now, is_short = self._clock(), self.is_short
+        now = self._clock()
+        is_short = self.is_short
         is_flooded = is_short and 4 * self._refused.read(now) > self._let_in.read(now)
         return tree.SHORT * is_short | tree.HOGGED * (now < self._hogged_at + _HOGGED_S) | tree.FLOODED * is_flooded
 
@@ -77,7 +81,8 @@ class Admission:
 
     def begin(self, flight: Flight, mark: tree.Mark, now: float) -> Hashable:
         """Start a try's bill, and return the user whose lines it belongs in."""
-        caller, first = flight.caller, flight.items[0]
+        caller = flight.caller
+        first = flight.items[0]
         kind = first.kind if len(flight.items) == 1 else tuple([it.kind for it in flight.items])
         guess_s = size = 0.0
         for item in flight.items:
@@ -99,7 +104,9 @@ class Admission:
         Each user has lines apart for each tier, and for large replies from the ranks. So what has to wait, for the
         budget or for the links, holds up none of the user's other queries.
         """
-        run_state, job, from_frame = self._run_state, flight.bill.job, mark.serial > 0
+        run_state = self._run_state
+        job = flight.bill.job
+        from_frame = mark.serial > 0
         allowance = run_state.allowance
         if run_state.is_idle or not allowance.period:
             rate = dear_rate = math.inf
@@ -117,8 +124,11 @@ class Admission:
 
     def offer(self, flight: Flight, mark: tree.Mark, user: Hashable, now: float) -> Turn:
         """Take what it needs of all three, or else nothing."""
-        bill, from_frame = flight.bill, mark.serial > 0
-        job, window, scheduler = bill.job, self._windows[flight.slow if from_frame else -1], self.scheduler
+        bill = flight.bill
+        from_frame = mark.serial > 0
+        job = bill.job
+        window = self._windows[flight.slow if from_frame else -1]
+        scheduler = self.scheduler
         person = job.user
         if flight.caller.is_patient and not flight.slow:  # However many they are, they fill one user's share of it.
             user = person = _SUBSCRIBERS
@@ -223,7 +233,8 @@ class Admission:
         return shed + self.lines.withdraw(is_late)
 
     def refusal(self, flight: Flight) -> Overloaded:
-        job, allowance = flight.bill.job, self._run_state.allowance
+        job = flight.bill.job
+        allowance = self._run_state.allowance
         wait_s = max(self.scheduler.wait_s(job), _RETRY_S_MIN)
         if job.tier is DEAR and wait_s > _RETRY_S_MIN:
             return refusal_for_debt(job, wait_s)

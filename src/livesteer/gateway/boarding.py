@@ -17,8 +17,11 @@ from livesteer.gateway.run_state import RunState
 from livesteer.wire import tree
 
 AGENTS, RANKS = LANES = (0, 1)
-_GAP_S_PER_NODE, _GAP_S_LARGE, _GAP_S_MIN = 2e-5, 0.01, 0.001
-_SHARED_GAP_S, _GAP_S_MAX = 0.004, 0.125
+_GAP_S_PER_NODE = 2e-5
+_GAP_S_LARGE = 0.01
+_GAP_S_MIN = 0.001
+_SHARED_GAP_S = 0.004
+_GAP_S_MAX = 0.125
 _FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 4  # in a step
 _BATCH_BYTES = 1 << 20
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
@@ -63,7 +66,8 @@ class Boarding:
 
     def follow(self, departures: tree.Departures) -> None:
         """Each station has its own timetable. All gateways keep to the earliest, and so send together."""
-        boundary, now = (departures.attempt, departures.ordinal), self._loop.time()
+        boundary = (departures.attempt, departures.ordinal)
+        now = self._loop.time()
         times = [now + it for it in departures.waits_s]
         if boundary > self._boundary or (boundary == self._boundary and times < self._departures):
             if boundary > self._boundary:
@@ -80,7 +84,8 @@ class Boarding:
             timer.cancel()
 
     def _frame_gap_s(self) -> float:
-        vitals, gap_s = self._run_state.vitals, self._nodes_gap_s
+        vitals = self._run_state.vitals
+        gap_s = self._nodes_gap_s
         if vitals.shared:
             gap_s = max(min(max(vitals.step_s / _FRAME_BATCHES, _SHARED_GAP_S), _GAP_S_MAX), gap_s)
         return gap_s if gap_s >= _GAP_S_MIN else 0.0
@@ -90,7 +95,8 @@ class Boarding:
 
         Where they are frequent, one that has passed is lost. A batch that took it would wake every node by itself.
         """
-        sent_at, step_s = self._sent_at[RANKS], self._run_state.vitals.step_s
+        sent_at = self._sent_at[RANKS]
+        step_s = self._run_state.vitals.step_s
         lost_until = self._loop.time() - _GAP_S_MIN if self._is_frequent else -math.inf
         for at in self._departures:
             if at > sent_at + _GAP_S_MIN / 2 and (at >= lost_until or at == self._awaited_at):
@@ -108,7 +114,8 @@ class Boarding:
                 self._awaited_at = due_at
 
     def _send_batch(self, lane: int) -> None:
-        flights, now = self._flights[lane], self._loop.time()
+        flights = self._flights[lane]
+        now = self._loop.time()
         self._flights[lane] = []
         self._timers[lane] = None
         if lane == AGENTS:

@@ -13,7 +13,8 @@ Respond = Callable[[api.Response], None]
 
 class Caller:
     def __init__(self, user: str, can_steer: bool, memory: Allowance | None = None) -> None:
-        self.user, self.can_steer = user, can_steer
+        self.user = user
+        self.can_steer = can_steer
         self.memory = memory or Allowance(Memory())
         self.gone = False
         self.is_patient = False  # It asks for subscriptions, which get what other queries leave.

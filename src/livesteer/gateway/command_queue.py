@@ -54,7 +54,8 @@ _WAITING_BYTES_MAX = 16 << 20
 # A command is overdue this long after it was first turned away, if so many of its sender's have been since.
 _OVERDUE_S, _OVERDUE_BACKLOG = 20.0, 8
 _TURNED_AWAY_MAX = 1 << 14
-_TICK_S, _RETRY_AFTER_S = 0.01, 0.05
+_TICK_S = 0.01
+_RETRY_AFTER_S = 0.05
 _TOO_FAST = "commands are coming faster than the budget lets them apply, and many are waiting"
 
 
@@ -178,7 +179,8 @@ class CommandQueue:
         return self._run_state.paused or self._bills.scheduler.has_room(job)
 
     def _is_within_bounds(self, caller: Caller, request: Request, job: Job | None) -> bool:
-        log, guess = self._log, request.guess
+        log = self._log
+        guess = request.guess
         if (unsaved := log.head + self._committing - log.saved) >= _UNSAVED_MAX:
             return False
         if request.upload_load and self._uploads >= _UPLOADS_ANY_SIZE and self._upload_load >= blobs.AHEAD_LOAD:
@@ -239,7 +241,8 @@ class CommandQueue:
             self._timer = self._loop.call_later(_TICK_S, self._tick)
 
     def _tick(self) -> None:
-        self._timer, now = None, self._loop.time()
+        self._timer = None
+        now = self._loop.time()
         self._refused_until = {caller: until for caller, until in self._refused_until.items() if until > now}
         self._serve()
         for queued_at, (caller, request) in self._lines.firsts():

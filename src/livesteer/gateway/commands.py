@@ -53,10 +53,15 @@ class Commands:
         tickets: Tickets,
     ) -> None:
         self.bills = bills = CommandBills(cluster, run_state)
-        self._bodies, self._tickets = BodyEncoder(log, run_state, blobs, bills), tickets
-        self._log, self._run_state, self._recorder, self._counters = log, run_state, recorder, counters
+        self._bodies = BodyEncoder(log, run_state, blobs, bills)
+        self._tickets = tickets
+        self._log = log
+        self._run_state = run_state
+        self._recorder = recorder
+        self._counters = counters
         self._queue = CommandQueue(log, run_state, bills)
-        recorder.on_poke, recorder.receipts.on_whole = self._queue.log_changed, bills.take
+        recorder.on_poke = self._queue.log_changed
+        recorder.receipts.on_whole = bills.take
         self._refresh: asyncio.Future[None] | None = None
 
     def submit(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
@@ -74,7 +79,8 @@ class Commands:
         command = body = refusal = None
         kinds: frozenset[str] = frozenset()
         if is_order:  # An earlier copy of it must not seem to have taken its name.
-            sent, name = self._run_state.orders_sent, (request.client, request.seq)
+            sent = self._run_state.orders_sent
+            name = (request.client, request.seq)
             sent[:] = [it for it in sent if it.index or (it.command.client, it.command.seq) != name]
         try:
             if request.void:
@@ -138,7 +144,8 @@ class Commands:
 
     def _check_log(self, request: api.Submit) -> None:
         """A log that is behind the tree or a client would give an index out twice."""
-        log, run_state = self._log, self._run_state
+        log = self._log
+        run_state = self._run_state
         if self._recorder.broken:
             raise Unavailable(self._recorder.broken)
         if not log.sealed and not (run_state.heard and run_state.published):

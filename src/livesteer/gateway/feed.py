@@ -20,7 +20,9 @@ _RETRY_S = 0.1
 
 class LogFeed:
     def __init__(self, log: CommandLog, recorder: Recorder, spawn: Callable[[Coroutine[Any, Any, None]], None]) -> None:
-        self._log, self._recorder, self._spawn = log, recorder, spawn
+        self._log = log
+        self._recorder = recorder
+        self._spawn = spawn
         self._wants: dict[int, list[Link]] = {}  # by the index that they hold
 
     def want(self, station: Link, after: int) -> None:

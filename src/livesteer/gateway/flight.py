@@ -194,7 +194,8 @@ class Flight(Struct, eq=False, gc=False):
                 stock = False
                 self.needs_frame = self.slow = True
                 continue
-            read, region = plan.args.get("field"), args.get("region")
+            read = plan.args.get("field")
+            region = args.get("region")
             derived, weight = _reads(spec, plan.args)
             # A stock view's cost also depends on these, which its plan may not allow for.
             options = bool(args.get("where")), region if type(region) is str else type(region)
@@ -216,7 +217,8 @@ class Flight(Struct, eq=False, gc=False):
 
     def accepts(self, attempt: int, mark: tree.Mark, is_last: bool) -> bool:
         """Whether its client may be shown this step. `is_last` says that the run has ended there."""
-        seen, step = self.request.seen, mark.step
+        seen = self.request.seen
+        step = mark.step
         if attempt < seen.attempt or mark.index < seen.index:
             return False
         return (step >= seen.step or attempt > seen.attempt > 0) and (step >= self.request.step_min or is_last)
@@ -224,7 +226,9 @@ class Flight(Struct, eq=False, gc=False):
 
 def _reads(spec: ObjectSpec, args: dict[str, Any]) -> tuple[tuple[str, ...], float]:
     """The fields that a stock view gets from the simulation's functions, and the weight of its expressions."""
-    read, listed, where = args.get("field"), args.get("fields", ()), args.get("where")
+    read = args.get("field")
+    listed = args.get("fields", ())
+    where = args.get("where")
     if listed == () and not where:
         formula = resolve(spec, read) if type(read) is str else None
         return (formula.calls, formula.weight) if formula else ((), 1.0)

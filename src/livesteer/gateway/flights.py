@@ -78,8 +78,11 @@ class Flights:
         self, run_state: RunState, tallies: Tallies, lanes: Lanes, counters: Counter[str], owner: Owner
     ) -> None:
         self.open: dict[Flight, None] = {}  # These are SENT or STRANDED, the oldest first.
-        self._run_state, self._tallies, self._lanes = run_state, tallies, lanes
-        self._counters, self._owner = counters, owner
+        self._run_state = run_state
+        self._tallies = tallies
+        self._lanes = lanes
+        self._counters = counters
+        self._owner = owner
         self._admission = owner.admission
         self._clock = asyncio.get_running_loop().time
         self._leaders: dict[bytes, Flight] = {}
@@ -96,10 +99,15 @@ class Flights:
 
     def launch(self, flights: list[Flight], mark: tree.Mark) -> None:
         """Send these in one batch. One that is `slow` must be alone, if it is for the agents."""
-        questions, sent, leaders, serial = [], [], self._leaders, mark.serial
+        questions = []
+        sent = []
+        leaders = self._leaders
+        serial = mark.serial
         answers: dict[int, None] = {}
         covers: dict[str, int] = {}
-        room, cost_s, pin = self._tallies.room_on_boards() if serial < 0 else 0, 0.0, tree.UNPINNED
+        room = self._tallies.room_on_boards() if serial < 0 else 0
+        cost_s = 0.0
+        pin = tree.UNPINNED
         for flight in flights:
             if flight.pin > pin:
                 pin = flight.pin
@@ -108,7 +116,9 @@ class Flights:
             packed = b""
             for item in flight.items:
                 number = item.number = next(self._tallies.question_numbers)
-                key, tiles, answers[number] = item.key, item.plan.cover or 0, None
+                key = item.key
+                tiles = item.plan.cover or 0
+                answers[number] = None
                 covers[key] = tiles and covers[key] and tiles | covers[key] if key in covers else tiles
                 packed += batches.pack(number, key, item.path, item.plan)
             if serial < 0:
@@ -193,7 +203,8 @@ class Flights:
         answers: dict[int, None],
         covers: dict[str, int],
     ) -> None:
-        from_frame, first = mark.serial > 0, flights[0]
+        from_frame = mark.serial > 0
+        first = flights[0]
         if from_frame and self._run_state.has_stations:
             batch.covers = {key: bits.pack(tiles) for key, tiles in covers.items()}
         elif from_frame and (batch.pin or first.slow):  # an agent looks only at the keys, and only to pin them
@@ -201,7 +212,8 @@ class Flights:
         if from_frame and first.slow:
             batch.wanted_s = max(first.deadline - self._clock(), _QUIET_S)
         if not first.stock:
-            item, args = first.items[0], Raw(codec.encode(first.items[0].plan.args))
+            item = first.items[0]
+            args = Raw(codec.encode(first.items[0].plan.args))
             batch.ask = tree.Ask(batch.attempt, mark.serial, item.number, item.key, item.path, args, batch.wanted_s)
         tally = self._tallies.ask(batch, mark if from_frame else None, answers, self._news, covers, flights)
         for flight in flights:
@@ -219,11 +231,13 @@ class Flights:
     def _news(self, tally: Tally) -> None:
         """While other ranks are still to answer, only a query that is proved, wrong or very large needs a look."""
         is_early = not tally.missed and self._run_state.heard & ~(tally.answered | tally.skipped)
-        answers, now = tally.answers, tally.heard_at or tally.sent_at
+        answers = tally.answers
+        now = tally.heard_at or tally.sent_at
         for flight in tally.flights.copy():
             if is_early and len(flight.items) == 1:
                 item = flight.items[0]
-                answer, needed = answers[item.number], item.plan.needed
+                answer = answers[item.number]
+                needed = item.plan.needed
                 if not answer:
                     continue
                 if (needed is None or answer.area < needed) and answer.size < _LARGE_BYTES and not answer.error:
@@ -233,9 +247,12 @@ class Flights:
 
     def _fate(self, flight: Flight, tally: Tally, now: float) -> Fate:
         """Raises a node's error."""
-        run_state, proved, size = self._run_state, not flight.absent, 0
+        run_state = self._run_state
+        proved = not flight.absent
+        size = 0
         for item in flight.items:
-            answer, needed = tally.answers[item.number], item.plan.needed
+            answer = tally.answers[item.number]
+            needed = item.plan.needed
             if answer and answer.error:
                 raise BadRequest(answer.error)
             if not answer or needed is None or answer.area < needed or item.key in run_state.overlapping:
@@ -267,7 +284,8 @@ class Flights:
 
     def _is_dropped(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether later batches have been answered, or many boundaries have passed, with no word of this one."""
-        run_state, late_at = self._run_state, max(tally.sent_at, tally.heard_at, self._stuck_at) + _UNANSWERED_S
+        run_state = self._run_state
+        late_at = max(tally.sent_at, tally.heard_at, self._stuck_at) + _UNANSWERED_S
         if (flight.slow and tally.serial > 0) or now < late_at:
             return False
         if tally.serial < 0 and run_state.stepped_at > late_at + _UNANSWERED_STEPS * run_state.vitals.step_s:
@@ -276,12 +294,14 @@ class Flights:
 
     def _is_stale(self, flight: Flight, tally: Tally, now: float) -> bool:
         """Whether something has held it up until its step is old, and there is time and room for another trip."""
-        run_state, took_s = self._run_state, now - tally.sent_at
+        run_state = self._run_state
+        took_s = now - tally.sent_at
         work_s = sum([it.cost_s for item in flight.items if (it := tally.answers[item.number])])
         usual_s = max(_STALE_S, run_state.vitals.step_s) + 3 * max(work_s, flight.work_s)
         if flight.tries or took_s < usual_s:
             return False
-        admission, mark = self._admission, tally.mark
+        admission = self._admission
+        mark = tally.mark
         if not mark or run_state.vitals.ended or run_state.stuck or flight.path or admission.is_short:
             return False
         was_stranded = flight.state is STRANDED  # It met a fault, so its next trip should be as quick as usual.
@@ -310,7 +330,9 @@ class Flights:
                 self._owner.fail(it, error)
 
     def _finish(self, flight: Flight, tally: Tally) -> None:
-        answers, results, again = tally.answers, [], False
+        answers = tally.answers
+        results = []
+        again = False
         for item in flight.items:
             if not (answer := answers[item.number]) and item.key not in tally.found:
                 return self._search_again(flight, tally, item)
@@ -365,7 +387,9 @@ class Flights:
         self._reply(tally, to, results, lacking, flight)
 
     def _reply(self, tally: Tally, to: list[Flight], results: list[Any], lacking: int, asked: Flight) -> None:
-        run_state, mark, attempt = self._run_state, tally.mark, tally.attempt
+        run_state = self._run_state
+        mark = tally.mark
+        attempt = tally.attempt
         assert mark
         ended = run_state.vitals.ended and run_state.ends_with(mark)
         gaps = [run_state.gaps(lacking, it.spec, mark.serial) for it in asked.items] if lacking else [[]] * len(results)
@@ -404,7 +428,8 @@ class Flights:
         if tally.serial < 0 and tally.lost and flight.tries and flight.is_large:  # The ranks may have no room for it.
             flight.needs_frame = True
         if tally.serial > 0 and tally.lost:
-            flight.lost_serial, flight.losses = tally.serial, flight.losses + 1
+            flight.lost_serial = tally.serial
+            flight.losses = flight.losses + 1
             flight.pin = tree.LEASED if flight.rounds or flight.losses > 1 else tree.WHILE_READ
             if not run_state.lasting or run_state.lasting.serial < tally.serial:
                 self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)
@@ -414,7 +439,8 @@ class Flights:
         # held up, so was the news of later steps.
         moving = run_state.regular and not (run_state.stuck or run_state.vitals.ended)
         if tally.serial > 0 and run_state.mark and moving and (tally.lost or not tally.missed):
-            trip_s, age_s = tally.heard_at - tally.sent_at, self._clock() - run_state.stepped_at
+            trip_s = tally.heard_at - tally.sent_at
+            age_s = self._clock() - run_state.stepped_at
             if not tally.lost or (run_state.vitals.step_s / 2 < min(trip_s, age_s) and trip_s < _STALE_S):
                 flight.lost_serial = run_state.mark.serial
         self._start_again(flight)
@@ -427,7 +453,8 @@ class Flights:
             self._owner.readmit(it)
 
     def _results_so_far(self, flight: Flight, tally: Tally) -> list[Any]:
-        run_state, results = self._run_state, []
+        run_state = self._run_state
+        results = []
         lacking = run_state.everyone & ~(tally.answered | tally.skipped)
         for it in flight.items:
             silent = run_state.cover_of(lacking, it.key, tally.serial) if lacking else None
@@ -435,7 +462,8 @@ class Flights:
         return results
 
     def _bill(self, flight: Flight, tally: Tally, whole: bool = False) -> None:
-        bill, size = flight.bill, 0
+        bill = flight.bill
+        size = 0
         for item in flight.items:
             if answer := tally.answers[item.number]:
                 bill.costs_s[item.number] = answer.cost_s

@@ -55,17 +55,24 @@ logger = logging.getLogger(__name__)
 
 class Gateway:
     def __init__(self, cluster: Cluster, index: int, log: CommandLog, folder: Path, listen: str | None = None) -> None:
-        self.cluster, self.index, self.log, self.folder, self.listen = cluster, index, log, folder, listen
+        self.cluster = cluster
+        self.index = index
+        self.log = log
+        self.folder = folder
+        self.listen = listen
         self.counters: Counter[str] = Counter()
         self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}  # for callers, by request
         self.seed: Path | None = None  # the backup that the run has been restored from
         self.presence = Presence(cluster, index)
         self._tasks: set[asyncio.Task[None]] = set()
-        self._settings, self._log_unread = tree.Settings(0, None), log.is_unread
+        self._settings = tree.Settings(0, None)
+        self._log_unread = log.is_unread
         self._histories = asyncio.Semaphore(2)  # each loads megabytes before its front can count them
 
     async def start(self) -> None:
-        cluster, log, self._loop = self.cluster, self.log, asyncio.get_running_loop()
+        cluster = self.cluster
+        log = self.log
+        self._loop = asyncio.get_running_loop()
         self.children = Children(cluster, self, self._called)
         self.run_state = RunState(self.children, cluster)
         self._convoy = Convoy(self.children, lambda departures: self.queries.boarding.follow(departures))
@@ -77,7 +84,8 @@ class Gateway:
         self.tracks = Tracks(self.index, self.run_state, self.queries, self.tallies)
         self.subscriptions = Subscriptions(self.run_state, self.standing, self.handle, self.counters)
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
-        self._confirmed, self._budgets = Confirmed(log, self.run_state), Budgets(log, cluster.budget_id)
+        self._confirmed = Confirmed(log, self.run_state)
+        self._budgets = Budgets(log, cluster.budget_id)
         self.gathers = Gathers(cluster, self.run_state, self.queries, self.tallies, self._confirmed, self.counters)
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
@@ -222,7 +230,9 @@ class Gateway:
         if type(message) is tree.Answers and message.serial == tree.TURN:
             self.past.collector.take(message)
         elif type(message) is tree.Answers:
-            mark, allowance, run_state = message.mark, message.allowance, self.run_state
+            mark = message.mark
+            allowance = message.allowance
+            run_state = self.run_state
             if not run_state.has_stations:
                 self._convoy.hear(message)
             current = message.attempt == run_state.attempt
@@ -273,7 +283,8 @@ class Gateway:
 
     def _awaits_budget(self, request: api.Submit) -> bool:
         """Whether an order would be judged by a budget that has been raised since the ranks last settled theirs."""
-        run_state, is_order = self.run_state, not request.object and request.command in (TRACK, RECORD, ALARM)
+        run_state = self.run_state
+        is_order = not request.object and request.command in (TRACK, RECORD, ALARM)
         is_stepping = is_order and run_state.is_whole and not run_state.is_idle
         return is_stepping and run_state.allowance.budget < 0.999 * self.budget()
 

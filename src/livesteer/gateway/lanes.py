@@ -10,7 +10,8 @@ from livesteer.wire import tree
 
 NEXT_BOUNDARY = tree.Mark(tree.BOUNDARY, -1, 0.0, 0)
 _LOSSES_MAX = 2  # of frames, after which the ranks answer, or keep one for the query
-_WANT_AGAIN_S, _RECENT_S = 0.25, 0.1
+_WANT_AGAIN_S = 0.25
+_RECENT_S = 0.1
 
 
 class Lanes:
@@ -23,7 +24,8 @@ class Lanes:
 
     def is_known(self, flight: Flight) -> bool:
         """Whether this gateway has heard of all that the client has, so that its list of objects will do."""
-        run_state, seen = self._run_state, flight.request.seen
+        run_state = self._run_state
+        seen = flight.request.seen
         if not run_state.is_current or run_state.attempt < seen.attempt:
             return False
         return run_state.applied >= seen.index or (flight.request.last_kept and run_state.stops_at(run_state.mark))
@@ -31,7 +33,8 @@ class Lanes:
     def choose(self, flight: Flight, now: float) -> tree.Mark | None:
         """A frame, NEXT_BOUNDARY, or None if the query has to wait."""
         run_state = self._run_state
-        mark, ended = run_state.mark, run_state.vitals.ended
+        mark = run_state.mark
+        ended = run_state.vitals.ended
         if flight.losses and flight.needs_frame:
             self._want(now)
         if flight.request.step_min >= 0 and now > self._followed_at + tree.FOLLOWED_S / 5:
@@ -65,7 +68,8 @@ class Lanes:
 
     def _last_kept(self, flight: Flight) -> tree.Mark | None:
         """The newest frame that the query has not found gone. No other will come."""
-        run_state, lost = self._run_state, flight.lost_serial
+        run_state = self._run_state
+        lost = flight.lost_serial
         marks = [it for it in (None if flight.path else run_state.mark, run_state.lasting, run_state.safe) if it]
         below = lost if lost in [it.serial for it in marks] else math.inf
         return next(
@@ -74,7 +78,8 @@ class Lanes:
 
     def _is_near(self, flight: Flight, now: float) -> bool:
         """Whether the step that it waits for may be the next."""
-        run_state, request = self._run_state, flight.request
+        run_state = self._run_state
+        request = flight.request
         if request.step_min <= run_state.step + 1:
             return True
         return (request.step_min - run_state.step - 1) * run_state.vitals.step_s <= now - run_state.stepped_at
@@ -92,7 +97,8 @@ class Lanes:
         return None
 
     def _want(self, now: float) -> None:
-        run_state, (before, wanted_at) = self._run_state, self._wanted
+        run_state = self._run_state
+        before, wanted_at = self._wanted
         serial = run_state.lasting.serial if run_state.lasting else 0
         if serial != before or now > wanted_at + _WANT_AGAIN_S:
             self._wanted = (serial, now)

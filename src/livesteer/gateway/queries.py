@@ -61,7 +61,8 @@ class Queries:
         self, caller: Caller, request: api.Query | api.QueryAll, respond: Respond, path: str | None = None
     ) -> Flight:
         """`path` names a view that isn't declared, for the gateway's own use."""
-        now, timeout_s = self._loop.time(), request.timeout_s
+        now = self._loop.time()
+        timeout_s = request.timeout_s
         deadline = now + (timeout_s - 0.25 if timeout_s > 2.5 else 0.9 * timeout_s)
         flight = Flight(caller, request, respond, now, deadline, path)
         if not (mark := self._place(flight, now)):
@@ -74,7 +75,8 @@ class Queries:
         return flight
 
     def run_state_changed(self) -> None:
-        run_state, now = self._run_state, self._loop.time()
+        run_state = self._run_state
+        now = self._loop.time()
         self.admission.earn(now)
         over = run_state.dead or run_state.vitals.ended
         still = run_state.stuck or over
@@ -190,7 +192,8 @@ class Queries:
 
     def _place(self, flight: Flight, now: float) -> tree.Mark | None:
         """Move a query as far as it can go now. If that is to BOARDING, return where it is to be asked."""
-        run_state, lanes = self._run_state, self._lanes
+        run_state = self._run_state
+        lanes = self._lanes
         try:
             if not run_state.heard and run_state.cut_off:
                 raise Unavailable(CUT_OFF)
@@ -229,7 +232,8 @@ class Queries:
             self.fail(flight, self.admission.refusal(flight))
 
     def _park(self, flight: Flight) -> None:
-        run_state, request = self._run_state, flight.request
+        run_state = self._run_state
+        request = flight.request
         dead = run_state.dead and run_state.is_current  # Otherwise a later attempt is starting.
         if dead and request.step_min < 0 and request.seen.attempt <= run_state.attempt:
             self.fail(flight, RankDied(run_state.why_no_step()))

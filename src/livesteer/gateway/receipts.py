@@ -38,7 +38,9 @@ def _outcome(receipt: Receipt, whole: bool) -> Outcome:
 class ReceiptCollector:
     def __init__(self, log: CommandLog, run_state: RunState, children: Children) -> None:
         self.on_whole: Callable[[Receipt], None] = lambda _: None
-        self._log, self._run_state, self._sums = log, run_state, ReceiptSums(children)
+        self._log = log
+        self._run_state = run_state
+        self._sums = ReceiptSums(children)
         self._loop = asyncio.get_running_loop()
         self._attempt = self._actions_saved = self._actions_seen = 0
         self._links_changed = False  # since the last rewind, while an action or a revision could have come
@@ -67,7 +69,9 @@ class ReceiptCollector:
 
         One that `is_enough` waits for no more ranks.
         """
-        after, held, run_state = self._after(), self._sums.held, self._run_state
+        after = self._after()
+        held = self._sums.held
+        run_state = self._run_state
         for key in [key for key in held if key[1] <= after[key[0]]]:
             del held[key]
         entries = self._in_order(ENTRIES, is_enough)
@@ -99,13 +103,16 @@ class ReceiptCollector:
     def _follow_attempt(self) -> None:
         self._sums.follow_attempt()
         if self._attempt != self._run_state.attempt:
-            self._attempt, self._actions_saved, self._actions_seen = self._run_state.attempt, 0, 0
+            self._attempt = self._run_state.attempt
+            self._actions_saved = 0
+            self._actions_seen = 0
 
     def _after(self) -> tuple[int, int]:
         return self._log.saved, self._actions_saved
 
     def _in_order(self, series: int, is_enough: Callable[[Receipt], bool]) -> list[tuple[int, Receipt]]:
-        after, held = self._after()[series], self._sums.held
+        after = self._after()[series]
+        held = self._sums.held
         keys = ((series, number) for number in range(after + 1, after + _BATCH_MAX))
         ready = takewhile(lambda key: key in held and (self._is_ready(*key) or is_enough(held[key][1])), keys)
         return [held[key] for key in ready]
@@ -125,7 +132,8 @@ class ReceiptCollector:
         return receipt.decided or ranks == self._run_state.everyone
 
     def _lacking(self) -> bool:
-        run_state, after = self._run_state, self._after()
+        run_state = self._run_state
+        after = self._after()
         if not run_state.heard or run_state.attempt != self._log.attempt:
             return False
         known = (run_state.vitals.applied, self._actions_seen)

@@ -25,7 +25,8 @@ from livesteer.wire import api, codec, tree
 THE_RUN = ObjectSpec("", "parameters")  # stands for an object, in a question about the run itself
 
 _decode_spec = codec.decoder(ObjectSpec).decode
-_SETTLING_SILENCES, _GRACE_SILENCES = 30, 3
+_SETTLING_SILENCES = 30
+_GRACE_SILENCES = 3
 _VIEWS_KEPT = 1024
 _REASONS = {
     "ok": "it did not answer in time, or could not keep the step",
@@ -41,7 +42,8 @@ class SentOrder(Struct, eq=False):
 
 class RunState:
     def __init__(self, children: Children, cluster: Cluster) -> None:
-        self.attempt, self.has_stations = 0, bool(cluster.stations)
+        self.attempt = 0
+        self.has_stations = bool(cluster.stations)
         self.newest_attempt = 0  # that the log knows
         self.everyone = self.heard = 0  # sets of ranks
         self.vitals = tree.Vitals()
@@ -55,7 +57,8 @@ class RunState:
         self._defined: frozenset[int] = frozenset()  # the indices of those in force
         self._orders_listed = b""
         self.find_view = lru_cache(_VIEWS_KEPT)(self._find_view)
-        self._children, self._cluster = children, cluster
+        self._children = children
+        self._cluster = cluster
         self._clock = asyncio.get_running_loop().time
         self.shrunk_at = self._started_at = self._clock()
         self._linked_at = math.inf if cluster.stations else self._started_at  # when every station had been heard
@@ -70,7 +73,9 @@ class RunState:
         self.mark: tree.Mark | None = None  # the newest frame
         self.lasting: tree.Mark | None = None  # the newest that the solver's writes don't spoil
         self.safe: tree.Mark | None = None  # the newest of those that no rank will drop if the run hangs
-        self.step, self.time, self.applied = -1, 0.0, 0
+        self.step = -1
+        self.time = 0.0
+        self.applied = 0
         self.step_time = 0.0  # the model time that a step has lately taken
         self.allowance = Allowance()
         self.overlapping: set[str] = set()  # the keys of meshes whose patches had more area than the domain
@@ -138,7 +143,8 @@ class RunState:
     @property
     def settled(self) -> bool:
         """Whether every node that is there has had the time to report to this gateway."""
-        now, silence_s = self._clock(), self._cluster.silence_s
+        now = self._clock()
+        silence_s = self._cluster.silence_s
         due_at = min(self._linked_at + 2 * silence_s, self._started_at + _SETTLING_SILENCES * silence_s)
         return self.is_whole or now > due_at
 
@@ -180,7 +186,8 @@ class RunState:
     @property
     def ended_unkept(self) -> bool:
         """Whether the run has ended, and its last frame is from before its last step or command, or may be gone."""
-        mark, kept = self.mark, self.lasting
+        mark = self.mark
+        kept = self.lasting
         if not (self.is_current and mark and self.ends_with(mark)):
             return False
         return not kept or kept.step < self.step or kept.index < self.applied
@@ -240,7 +247,9 @@ class RunState:
         if all(f"station{number}" in children.by_name for number in range(len(self._cluster.stations))):
             self._linked_at = min(self._linked_at, self._clock())
         if children.attempt != self.attempt:
-            self.attempt, self.everyone, self.shrunk_at = children.attempt, (1 << children.size) - 1, self._clock()
+            self.attempt = children.attempt
+            self.everyone = (1 << children.size) - 1
+            self.shrunk_at = self._clock()
             self._forget_steps()
         ways: dict[object, int] = {child: child.heard for child in children.current}
         heard = renewed = 0
@@ -249,7 +258,9 @@ class RunState:
             renewed |= ranks & ~self._ways.get(child, 0)
         if self.heard & ~heard:
             self.shrunk_at = self._clock()
-        self.heard, self._ways, self._members = heard, ways, None
+        self.heard = heard
+        self._ways = ways
+        self._members = None
         stalls = {
             it.stall
             for child in children.current
@@ -257,7 +268,8 @@ class RunState:
             for it in child.roster.members
             if it.state == "ok"
         }
-        self._stalls, self.dead = stalls, "dead" in stalls
+        self._stalls = stalls
+        self.dead = "dead" in stalls
         catalogue = children.catalogue  # a rank out of reach may have declared a deleted object again
         if (listed := catalogue.orders[1]) != self._orders_listed:
             self._orders_listed = listed
@@ -270,14 +282,19 @@ class RunState:
 
     def take_reports(self) -> None:
         """A frame is safe once the summaries account for every rank, or once any ballot has proved it."""
-        children, now = self._children.current, self._clock()
+        children = self._children.current
+        now = self._clock()
         vitals = self.vitals = self._children.vitals()
         newest = max([child.newest for child in children], default=0)
         for serial in range(newest, max(self.mark.serial if self.mark else 0, newest - 4), -1):
-            ranks, mark, lasts = 0, None, True
+            ranks = 0
+            mark = None
+            lasts = True
             for child in children:
                 if (holding := child.holdings.get(serial)) and tree.is_one_step(holding.mark, mark or holding.mark):
-                    ranks, mark, lasts = ranks | holding.ranks, holding.mark, lasts and holding.lasting
+                    ranks = ranks | holding.ranks
+                    mark = holding.mark
+                    lasts = lasts and holding.lasting
             if mark and (ranks == self.everyone or serial <= vitals.proved):
                 self.mark = mark
                 if ranks == self.everyone:
@@ -351,7 +368,9 @@ class RunState:
 
     def gaps(self, missing: int, spec: ObjectSpec, serial: int) -> list[api.Gap]:
         """Where a node's pieces may have moved since it was last heard, its region is the whole domain."""
-        gaps, key, vitals = [], query_key(spec), self.vitals
+        gaps = []
+        key = query_key(spec)
+        vitals = self.vitals
         for member in self.members:
             if ranks := bits.unpack(member.ranks) & missing:
                 missing &= ~ranks
@@ -373,7 +392,8 @@ class RunState:
             if own := bits.unpack(member.ranks) & ranks:
                 if key not in member.covers.get(serial, ()):
                     return None
-                ranks, tiles = ranks & ~own, tiles | bits.unpack(member.covers[serial][key])
+                ranks = ranks & ~own
+                tiles = tiles | bits.unpack(member.covers[serial][key])
         return None if ranks else tiles
 
     def _weigh_meshes(self, holdings: list[Holding], step: int) -> None:
@@ -402,7 +422,9 @@ class RunState:
             step, time = self.mark.step, self.mark.time
         if step > self.step:
             self.step_time = (time - self.time) / (step - self.step) if self.step >= 0 else 0.0
-            self.step, self.time, self.stepped_at = step, time, now
+            self.step = step
+            self.time = time
+            self.stepped_at = now
         self.watch(now)
 
     def _take_objects(self, objects: tuple[bytes, ...], deleted: tuple[bytes, ...]) -> None:
@@ -411,15 +433,19 @@ class RunState:
         self._listed = objects, deleted, self._defined
         self._deleted = {it.name: it for it in map(_decode_spec, deleted)}
         self._objects = {data: self._objects.get(data) or _decode_spec(data) for data in objects}
-        self.specs, self.keys, self.disputed = {}, {}, set()
+        self.specs = {}
+        self.keys = {}
+        self.disputed = set()
         self.find_view.cache_clear()
         for spec in sorted(self._objects.values(), key=lambda spec: spec.incarnation):
-            before, key = self.specs.get(spec.name), query_key(spec)
+            before = self.specs.get(spec.name)
+            key = query_key(spec)
             if before and before.incarnation == spec.incarnation:
                 if key != self.keys[spec.name]:
                     self.disputed.add(spec.name)
                 # Views and commands can be added during a run, and nodes report that at different moments.
                 spec = max(before, spec, key=lambda it: len(it.views) + len(it.commands))
-            self.specs[spec.name], self.keys[spec.name] = spec, key
+            self.specs[spec.name] = spec
+            self.keys[spec.name] = key
         if definitions := self.orders.of(DEFINE):
             self.specs = {name: with_definitions(spec, definitions) for name, spec in self.specs.items()}

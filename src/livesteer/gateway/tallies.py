@@ -58,7 +58,8 @@ class Tallies:
     def __init__(self, children: Children, gateway: int, send_to_ranks: Callable[[tree.Batch], None]) -> None:
         self.question_numbers = itertools.count(int(secrets.token_hex(7), 16))
         self.watched: dict[int, Callable[[int, float], None]] = {}  # by question
-        self._children, self._gateway = children, gateway
+        self._children = children
+        self._gateway = gateway
         self._send_to_ranks = send_to_ranks
         self._loop = asyncio.get_running_loop()
         self._open: dict[int, Tally] = {}
@@ -78,17 +79,22 @@ class Tallies:
 
         `answers` has None for each question's number, and `covers` is as `fanout.send` takes it.
         """
-        batch.gateway, batch.mark = self._gateway, mark
+        batch.gateway = self._gateway
+        batch.mark = mark
         if batch.serial == tree.BOUNDARY:
-            tallies, number = self._at_boundary, self._boundary_number + 1
+            tallies = self._at_boundary
+            number = self._boundary_number + 1
             batch.number = self._boundary_number = number
             self._send_to_ranks(batch)
-            skipped, found = 0, dict[str, int]()
+            skipped = 0
+            found = dict[str, int]()
         else:
-            tallies, number = self._open, self._number + 1
+            tallies = self._open
+            number = self._number + 1
             batch.number = self._number = number
             _, skipped, found = fanout.send(self._children, batch, covers)
-        now, size = self._loop.time(), len(batch.questions)
+        now = self._loop.time()
+        size = len(batch.questions)
         tally = tallies[number] = Tally(
             number, batch.attempt, batch.serial, mark, on_news, answers, now, size, flights, skipped, found
         )
@@ -142,16 +148,21 @@ class Tallies:
         if message.skipped:
             tally.skipped |= bits.unpack_known(message.skipped)
             tally.found |= dict.fromkeys(message.found)
-        ranks, mark, known = bits.unpack_known(message.ranks), message.mark, tally.mark
+        ranks = bits.unpack_known(message.ranks)
+        mark = message.mark
+        known = tally.mark
         first, last = message.answered
         if message.slow:
-            tally.missed, tally.slow = tally.missed | ranks, True
+            tally.missed = tally.missed | ranks
+            tally.slow = True
         elif not first <= tally.number <= last:
-            tally.missed, tally.lost = tally.missed | ranks, True
+            tally.missed = tally.missed | ranks
+            tally.lost = True
         elif ranks & tally.answered or (mark and known and not tree.is_one_step(mark, known)):
             tally.missed |= ranks
         else:
-            tally.mark, answers = known or mark, tally.answers
+            tally.mark = known or mark
+            answers = tally.answers
             tally.answered |= ranks
             for number, before in answers.items():
                 if number in found:
@@ -166,7 +177,8 @@ class Tallies:
 
         That is so for a station that has answered later batches, or has been quiet `since` while another has not.
         """
-        children, accounted = self._children.current, tally.answered | tally.skipped | tally.missed
+        children = self._children.current
+        accounted = tally.answered | tally.skipped | tally.missed
         if not any([child.heard and child.link.heard_at > since for child in children]):
             return False
         owing = [child for child in children if child.heard & ~accounted]
@@ -176,7 +188,8 @@ class Tallies:
         self, attempt: int, path: str, args: dict[str, Any], timeout_s: float, is_strict: bool = False
     ) -> tuple[Any, int]:
         """Put a question to every agent that can be heard. Returns the merged answer, if any, and who gave it."""
-        settled, number = asyncio.Event(), next(self.question_numbers)
+        settled = asyncio.Event()
+        number = next(self.question_numbers)
 
         def on_news(tally: Tally) -> None:
             if not any(child.heard & ~(tally.answered | tally.missed) for child in self._children.current):

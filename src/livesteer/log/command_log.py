@@ -152,7 +152,9 @@ class CommandLog(Committed):
     ) -> CommandLog:
         """For a shared store that is down. It shows nothing and fails every request, until `vet` has passed."""
         log = cls(store, State.empty(run_id), run_id, writer)
-        log.problem, log._vet, log._worker = why, vet, asyncio.create_task(log._work())
+        log.problem = why
+        log._vet = vet
+        log._worker = asyncio.create_task(log._work())
         store.watch(log._hear)
         return log
 
@@ -241,7 +243,8 @@ class CommandLog(Committed):
         for outcome in sorted(outcomes, key=lambda outcome: outcome.index):
             if size >= ENTRY_BYTES_MAX:
                 await self._save(attempt, batch, size)
-                batch, size = [], 0
+                batch = []
+                size = 0
             batch.append(replace(outcome, error=clip(outcome.error)))
             size += outcome_bytes(batch[-1])
         return await self._save(attempt, batch, size)
@@ -318,7 +321,8 @@ class CommandLog(Committed):
         errand: Struct | None = None,
     ) -> asyncio.Future[Any]:
         """The run's own requests are `reserved`: they have room that clients can't fill."""
-        request, room = _Request(decide, size, self._loop.create_future(), alone, answered), 1.25 if reserved else 1
+        request = _Request(decide, size, self._loop.create_future(), alone, answered)
+        room = 1.25 if reserved else 1
         if self._worker is None:
             request.settle(Unavailable(self.refusal or "the command log is closed"))
         elif len(self._queue) >= room * QUEUE_MAX or self._queue_bytes + size > room * QUEUE_BYTES_MAX:
@@ -361,8 +365,11 @@ class CommandLog(Committed):
                 self._fail_queue(self.problem)
 
     def _adopt(self, read: CommandLog) -> None:
-        self._state, self._history, self._written = read._state, read._history, read._written
-        self._snapshotter, self._vet = read._snapshotter, None
+        self._state = read._state
+        self._history = read._history
+        self._written = read._written
+        self._snapshotter = read._snapshotter
+        self._vet = None
         _call(self.on_change)
 
     async def _sleep(self, timeout_s: float | None) -> None:
@@ -390,7 +397,8 @@ class CommandLog(Committed):
                 request.errand_until = 0.0
 
     def _answers_to_errands(self) -> list[Any]:
-        answers, draft = [], Draft(self._state)
+        answers = []
+        draft = Draft(self._state)
         for request in takewhile(lambda it: it.errand_until, self._queue):
             try:
                 answer = request.decide(draft)
@@ -425,7 +433,8 @@ class CommandLog(Committed):
         The winner of a round hears first, so under load it would win every round. A loser therefore claims a turn.
         """
         await self._give_way()
-        deadline, losses = self._loop.time() + PATIENCE_S, 0
+        deadline = self._loop.time() + PATIENCE_S
+        losses = 0
         while self._loop.time() < deadline:
             if claiming := losses >= LOSSES_BEFORE_CLAIM:
                 self.store.claim(self.position, self._writer)

@@ -94,7 +94,9 @@ class Draft:
 
     def __init__(self, state: State) -> None:
         self.state = state
-        self.head, self.saved, self.control = state.head, state.saved, state.control
+        self.head = state.head
+        self.saved = state.saved
+        self.control = state.control
         self._decisions: list[Decision] = []
         self._outcomes: list[Outcome] = []
         self.actions: dict[int, Outcome] = {}
@@ -120,7 +122,9 @@ class Draft:
         return records.seal_bytes(Record(state.link, writer, state.head, state.saved, hash, *news, kinds, self.gap))
 
     def submit(self, submission: Submission) -> int:
-        client, seq, digest = submission.client, submission.seq, records.tag(submission.digest)
+        client = submission.client
+        seq = submission.seq
+        digest = records.tag(submission.digest)
         if seq < 1 or len(client) > CLIENT_CHARS_MAX:
             raise Refused(
                 BadRequest.code, f"seq starts at 1, and a client's name has {CLIENT_CHARS_MAX} letters at most"
@@ -151,7 +155,8 @@ class Draft:
 
     def _turn_away_old_name(self, submission: Submission) -> Unavailable:
         """The name is from before a restore, and the log lacks the command. Only a newer checkpoint could hold it."""
-        state, control = self.state, self.control
+        state = self.state
+        control = self.control
         has_resumed = control.attempt > control.last_old_attempt
         if control.sealed and not has_resumed:
             return Unavailable("the log has been restored from a backup, and the run has yet to resume")
@@ -213,7 +218,8 @@ class Draft:
 
     def save_skips(self, last: int) -> None:
         """Those up to this entry. A skipped schedule has no action, and that of a skipped cancellation is to run."""
-        state, control = self.state, self.control
+        state = self.state
+        control = self.control
         reached = {index: cancelled for index, cancelled in control.skipping.items() if index <= last}
         left = {index: cancelled for index, cancelled in control.skipping.items() if index > last}
         self.control = replace(control, skipped=control.skipped.union(reached), skipping=left)
@@ -224,7 +230,8 @@ class Draft:
                 self.actions[index] = Outcome(index, None, "skipped", action=True)
 
     def _revise(self, outcome: Outcome) -> None:
-        index, control = outcome.index, self.control
+        index = outcome.index
+        control = self.control
         if index in control.skipped or _same(self._revisions.get(index) or self.state.revised.get(index), outcome):
             return
         self._revisions[index] = outcome
@@ -233,7 +240,8 @@ class Draft:
 
     def _save_action(self, action: Outcome) -> None:
         """Once it has run or been cancelled, that stands until an attempt ends it otherwise, or passes its step."""
-        state, index = self.state, action.index
+        state = self.state
+        index = action.index
         known = self.actions.get(index) or state.actions.get(index)
         if index > self.head or index in self.control.skipped or _same(known, action):
             return
@@ -256,7 +264,8 @@ class Draft:
         return True
 
     def set_topology(self, topology: Topology) -> Topology:
-        known, layout = self.control.topology, topology.layout
+        known = self.control.topology
+        layout = topology.layout
         before = known.layout if known and known.layout.id == layout.id else Layout()
         if known and before.version >= layout.version:
             return known

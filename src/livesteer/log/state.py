@@ -137,7 +137,8 @@ class State(Struct):
             self.head += accepted
             self._remember(decision, self.head if accepted else 0)
         if entries:
-            self.head, self.hash = entries[-1].index, entries[-1].hash
+            self.head = entries[-1].index
+            self.hash = entries[-1].hash
         self.saved = (record.gap.saved if record.gap else self.saved) + len(record.outcomes)
         if stored[0] < records.FIRM_CLOSINGS_FORMAT:
             self.last_closing = max([it.index for it in record.outcomes if it.closing], default=self.last_closing)
@@ -158,7 +159,8 @@ class State(Struct):
         return record, entries
 
     def _note_older_format(self) -> None:
-        self.unmarked, self.first_old_skip = self.saved, min(self.control.skipped, default=0)
+        self.unmarked = self.saved
+        self.first_old_skip = min(self.control.skipped, default=0)
         self.upgraded = True
 
     @property
@@ -202,4 +204,6 @@ class State(Struct):
             if self.client_bytes <= CLIENT_BYTES_MAX * 3 // 4:
                 break
             self.client_bytes -= client.size
-            client.receipts, client.refusals, client.refusal_bytes = bytearray(), {}, 0
+            client.receipts = bytearray()
+            client.refusals = {}
+            client.refusal_bytes = 0

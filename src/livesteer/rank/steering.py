@@ -74,17 +74,21 @@ class Steering:
     """
 
     def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
-        self._comm, self._source = comm, source
+        self._comm = comm
+        self._source = source
         self._writer = self._open_writer(opening, node)
-        self._publisher, self._objects = Publisher(self._writer), Objects(comm.rank)
+        self._publisher = Publisher(self._writer)
+        self._objects = Objects(comm.rank)
         timed = Timed(comm)
         self._commands = Commands(timed, opening, source, self._writer, self._publisher.bindings)
-        self._ledger, progress = self._commands.ledger, self._commands.resumed
+        self._ledger = self._commands.ledger
+        progress = self._commands.resumed
         shelf = None
         if source.lookout and opening.cluster:
             shelf = Shelf(source.lookout.folder, opening.cluster.run_id, opening.attempt, comm.rank, comm.size)
         self._boundary = Boundary(timed, opening, self._writer, self._publisher, self._commands, self._objects, shelf)
-        self.step, self.attempt = progress.step, opening.attempt
+        self.step = progress.step
+        self.attempt = opening.attempt
         self._incarnations = self._commands.incarnations
         self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
         self._resuming = opening.progress is not None
@@ -92,7 +96,9 @@ class Steering:
         self._time = 0.0
         self._begun = self._closed = False
         self._closing_ran = False  # `close` has run commands.
-        self._unsaved, self._pid, self._upgraded = opening.unsaved, os.getpid(), opening.script.upgraded
+        self._unsaved = opening.unsaved
+        self._pid = os.getpid()
+        self._upgraded = opening.script.upgraded
         if self._writer:
             self._writer.appear(self._ledger.have, self._ledger.applied)
 
@@ -203,7 +209,8 @@ class Steering:
         spec = ObjectSpec(name, "parameters", params=typed, effects=effects)  # type: ignore[arg-type]
         with declaring(f"the parameters {name!r}"), self._boundary.upkeep():
             self._check_units(spec)
-            made, steering = self._declare(Parameters, spec), ref(self)
+            made = self._declare(Parameters, spec)
+            steering = ref(self)
             made.is_running = lambda: (it := steering()) is not None and it.step >= 0
             made.keeps_chosen_types = not self._upgraded
             made.restore(self._saved_values.pop(made.key, {}) | self._commands.values_elsewhere.pop(made.key, {}))
@@ -305,7 +312,8 @@ class Steering:
         else:
             self._time = time = time if type(time) is float else model_time(time)
             self._commands.timeline.untimed_call = False
-        self.step, self._begun = step, True
+        self.step = step
+        self._begun = True
         if not last:
             return self._boundary.apply(step, time)
         self._commands.is_last = True

@@ -15,7 +15,8 @@ from livesteer.model.entries import BACKLOG_MAX, Entry
 from livesteer.wire import tree
 from livesteer.wire.link import Link
 
-BATCH_BYTES, BATCH_MAX = 256 * 1024, 1024
+BATCH_BYTES = 256 * 1024
+BATCH_MAX = 1024
 _CACHE_BYTES_MAX = 16 << 20
 _LARGE_CELL = 8
 

@@ -20,7 +20,8 @@ from livesteer.wire.link import Link
 
 UNMERGED_MAX = 4  # so few buffers cost the gateway less to take apart than they would cost here to merge
 _OPEN_MAX = 4096
-_HOLD_S, _HOLD_BYTES = 0.004, 256 << 10
+_HOLD_S = 0.004
+_HOLD_BYTES = 256 << 10
 _Key = tuple[int, int, int]  # gateway, serial and last batch
 
 
@@ -30,7 +31,8 @@ class Collection:
     __slots__ = ("held", "questions", "size", "waiting")
 
     def __init__(self, waiting: set[Child], questions: bytes = b"") -> None:
-        self.waiting, self.questions = waiting, questions
+        self.waiting = waiting
+        self.questions = questions
         self.held: list[tree.Answers] = []
         self.size = 0
 
@@ -42,7 +44,8 @@ class Relay:
         self, children: Children, convoy: Convoy, before_answers: Callable[[], None], links: Callable[[], list[Link]]
     ) -> None:
         self._links = links
-        self._children, self._before_answers = children, before_answers
+        self._children = children
+        self._before_answers = before_answers
         self._loop = asyncio.get_running_loop()
         self._convoy = convoy
         self._gateways: dict[int, Link] = {}
@@ -56,11 +59,13 @@ class Relay:
             return self._convoy.add(batch)
         wanted = {key: bits.unpack(cover) for key, cover in batch.covers.items()}
         asked, skipped, found = fanout.send(self._children, batch, wanted)
-        key, numbers = (batch.gateway, batch.serial, batch.number), (batch.number, batch.number)
+        key = (batch.gateway, batch.serial, batch.number)
+        numbers = (batch.number, batch.number)
         collection = Collection({it for it in asked if it.heard}, batch.questions if batch.ask else b"")
         if skipped:
             ruled_out = tree.Answers(batch.gateway, batch.attempt, batch.serial, numbers, numbers, b"")
-            ruled_out.skipped, ruled_out.found = bits.pack(skipped), [key for key in wanted if key in found]
+            ruled_out.skipped = bits.pack(skipped)
+            ruled_out.found = [key for key in wanted if key in found]
             collection.held.append(ruled_out)
         if collection.waiting:
             self._begin(key, collection)
@@ -119,14 +124,18 @@ class Relay:
         self._open[key] = collection
 
     def _send_held(self) -> None:
-        holding, self._holding, self._timer = self._holding, {}, None
+        holding = self._holding
+        self._holding = {}
+        self._timer = None
         for key, collection in holding.items():
             self._send(collection)
             if key[1] < 0:  # a node whose ranks had no room says nothing, so this may never be complete
                 self._open.pop(key, None)
 
     def _send(self, collection: Collection) -> None:
-        held, collection.held, collection.size = collection.held, [], 0
+        held = collection.held
+        collection.held = []
+        collection.size = 0
         if not held:
             return
         gateways = self._links() if held[0].gateway == tree.EVERY_GATEWAY else [self._gateways.get(held[0].gateway)]

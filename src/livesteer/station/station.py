@@ -28,7 +28,9 @@ _CELL_S = 0.5  # between tables of the cell's timings
 
 class Station:
     def __init__(self, cluster: Cluster, index: int, listen: str | None = None) -> None:
-        self._cluster, self._index, self._listen = cluster, index, listen
+        self._cluster = cluster
+        self._index = index
+        self._listen = listen
         self._children = Children(cluster, self, partial(topology.answer, cluster), self._orphaned, self._above_s)
         self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
@@ -41,13 +43,15 @@ class Station:
         self._cell_due_at = [0.0] * len(cluster.gateways)
 
     async def start(self) -> None:
-        cluster, self._loop = self._cluster, asyncio.get_running_loop()
+        cluster = self._cluster
+        self._loop = asyncio.get_running_loop()
         self._linked_at = self._loop.time() + cluster.silence_s
         convoy = Convoy(self._children, self._tell)
         self._feed = Feed(convoy.take_along)
         self._relay = Relay(self._children, convoy, self._speak_first, self._links)
         await self._children.listen(cluster.all_stations[self._index], self._listen)
-        name, hear = f"station{self._index}", (self._opened, self._from_gateway, self._feed.forget)
+        name = f"station{self._index}"
+        hear = (self._opened, self._from_gateway, self._feed.forget)
         self._uplinks = [
             Uplink(cluster, name, [place.tree], *hear, striped=True, timings=partial(self._timings, number))
             for number, place in enumerate(cluster.gateways)
@@ -107,7 +111,8 @@ class Station:
         return min([it.lag_s for it in self._uplinks if it.link], default=0.0)
 
     def _timings(self, gateway: int, stamp: float) -> tree.Timings:
-        children, now = self._children, self._loop.time()
+        children = self._children
+        now = self._loop.time()
         if now < self._cell_due_at[gateway]:
             return tree.Timings(stamp)
         self._cell_due_at[gateway] = now + _CELL_S
@@ -151,7 +156,8 @@ class Station:
         children = self._children
         if self._roster_stale:
             self._send_roster()
-        vitals, before = children.vitals(), self._vitals
+        vitals = children.vitals()
+        before = self._vitals
         heard = [child.newest for child in children.current if not child.silent]
         newest = max(min(heard, default=0), min(vitals.proved, max(heard, default=0)))
         summaries = self._summaries(self._reported, newest) if newest > self._reported else []
@@ -159,12 +165,15 @@ class Station:
         proof = vitals.proved > before.proved and vitals.proved >= max(heard, default=0)
         now = self._loop.time()
         if summaries or proof or vitals.news != before.news or (now > self._report_due_at and vitals != before):
-            self._vitals, self._report_due_at = vitals, now + self._cluster.heartbeat_s
+            self._vitals = vitals
+            self._report_due_at = now + self._cluster.heartbeat_s
             self._tell(tree.Report(children.attempt, summaries, vitals))
 
     def _send_roster(self) -> None:
         """In a long step every agent reports a stall. That is only for status, so such changes go up together."""
-        children, before, now = self._children, self._roster, self._loop.time()
+        children = self._children
+        before = self._roster
+        now = self._loop.time()
         roster = tree.Roster(children.attempt, children.size, children.members(), children.catalogue)
         urgent = _without_stalls(roster) != _without_stalls(before)
         self._roster_stale = False
@@ -173,7 +182,8 @@ class Station:
         if urgent:
             self._reported = 0
         if roster != before:
-            self._roster, self._roster_due_at = roster, now + self._cluster.heartbeat_s
+            self._roster = roster
+            self._roster_due_at = now + self._cluster.heartbeat_s
             self._loop.call_at(self._roster_due_at, self._send_roster_now)
             for uplink in self._uplinks:
                 uplink.send_roster(roster)
@@ -187,7 +197,8 @@ class Station:
         for serial in range(max(after + 1, last - 1), last + 1):
             holdings = [child.holdings[serial] for child in self._children.current if serial in child.holdings]
             holdings = [it for it in holdings if tree.is_one_step(it.mark, holdings[0].mark)]
-            ranks, lasting = 0, all([it.lasting for it in holdings])
+            ranks = 0
+            lasting = all([it.lasting for it in holdings])
             covers: dict[str, int] = {}
             counts: Counter[str] = Counter()
             areas = total_areas(holdings)

@@ -22,10 +22,12 @@ from livesteer.wire.link import MESSAGE_BYTES_MAX, Link
 
 SUMMARIES_KEPT = 4
 _DROP_AFTER_SILENCES = 5
-_GREETING_S, _STRANGERS_MAX = 10.0, 4096
+_GREETING_S = 10.0
+_STRANGERS_MAX = 4096
 _ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat, tree.Timings))
 _MISMATCH_S = 3.0  # A child of another release may be dropped whenever it dials, so it is remembered for this long.
-_NEWEST, _SERIAL = attrgetter("newest"), attrgetter("serial")
+_NEWEST = attrgetter("newest")
+_SERIAL = attrgetter("serial")
 _OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged", "vitals.safe", "vitals.revised")
 _OF_HEARD = attrgetter("applied", "ended", "shared", "allowance.period")
 _upward = codec.decoder(tree.Upward)
@@ -57,7 +59,9 @@ def total_areas(holdings: list[Holding]) -> dict[str, int]:
 
 class Child:
     def __init__(self, link: Link, name: str, number: int, lag_s: Callable[[], float] = float) -> None:
-        self.link, self.name, self._number = link, name, number
+        self.link = link
+        self.name = name
+        self._number = number
         self.stamper = Stamper(link, lag_s)
         self.roster = tree.Roster(0, 0, [], Catalogue())
         self.ranks = self.ranks_ok = 0
@@ -116,7 +120,9 @@ class Children:
         self.catalogue = Catalogue()  # the newest that any child has given, whether it can still be heard or not
         self.attempt = self.size = self.registry_bytes = self.asked = self.skipped = 0
         self.lost: dict[str, tree.Member] = {}  # by node
-        self._cluster, self._owner, self._on_caller = cluster, owner, on_caller
+        self._cluster = cluster
+        self._owner = owner
+        self._on_caller = on_caller
         self._strangers: dict[Link, float] = {}
         self._joined = 0
         self._losses: dict[str, Loss] = {}  # by child
@@ -257,17 +263,24 @@ class Children:
 
     def _take_roster(self, child: Child, roster: tree.Roster) -> None:
         if roster.attempt != child.roster.attempt:
-            child.holdings, child.newest, child.vitals = {}, 0, tree.Vitals()
+            child.holdings = {}
+            child.newest = 0
+            child.vitals = tree.Vitals()
         listed = roster.catalogue is not None or roster.attempt != child.roster.attempt
         roster.catalogue = roster.catalogue or child.roster.catalogue
-        child.roster, child.ranks, child.ranks_ok = roster, 0, 0
+        child.roster = roster
+        child.ranks = 0
+        child.ranks_ok = 0
         for member in roster.members:
             if member.state != "lost":
                 child.ranks |= bits.unpack(member.ranks)
             if member.state == "ok":
                 child.ranks_ok |= bits.unpack(member.ranks)
         if roster.attempt > self.attempt:
-            self.attempt, self.size, self.lost, self.catalogue = roster.attempt, roster.size, {}, Catalogue()
+            self.attempt = roster.attempt
+            self.size = roster.size
+            self.lost = {}
+            self.catalogue = Catalogue()
         if listed:
             rosters = [it.roster for it in self.by_name.values() if it.roster.attempt == self.attempt]
             catalogue = newest([it.catalogue for it in rosters if it.catalogue])
@@ -319,7 +332,9 @@ class Children:
         self._owner.roster_changed(changed)
 
     def _tick(self) -> None:
-        now, cluster, orphaned = self._loop.time(), self._cluster, self._orphaned()
+        now = self._loop.time()
+        cluster = self._cluster
+        orphaned = self._orphaned()
         for child in list(self.by_name.values()):
             silence_s = self._pulse.silence_s(child.link.heard_at)
             if silence_s > cluster.silence_s * _DROP_AFTER_SILENCES:

@@ -15,7 +15,8 @@ from livesteer.tree.timetable import Timetable
 from livesteer.wire import tree
 from livesteer.wire.link import Link, frame
 
-_WAIT_STEPS, _WAIT_S_MAX = 0.05, 0.02
+_WAIT_STEPS = 0.05
+_WAIT_S_MAX = 0.02
 _LATELY_STEPS = 2
 _ALONG_BYTES_MAX = 256  # A convoy may come after a quick node has voted, and a ballot carries only a few entries.
 _ALONG_BYTES_MAX_LONG = 1024  # It carries more where steps are long.
@@ -44,7 +45,8 @@ class Convoy:
             self._tell(departures)
 
     def add(self, batch: tree.Batch) -> None:
-        children, now = self._children, self._loop.time()
+        children = self._children
+        now = self._loop.time()
         if not children.current or batch.attempt != children.attempt:
             return
         data = frame(batch)

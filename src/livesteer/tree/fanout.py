@@ -24,7 +24,9 @@ def send(children: Children, batch: tree.Batch, wanted: dict[str, int]) -> tuple
     """
     if batch.attempt != children.attempt:
         return [], 0, {}
-    asked, skipped, serial = [], 0, batch.serial
+    asked = []
+    skipped = 0
+    serial = batch.serial
     found: dict[str, int] = {}
     for child in children.current:
         holding = child.holdings.get(serial)

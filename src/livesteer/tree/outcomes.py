@@ -18,13 +18,15 @@ class ReceiptSums:
 
     def __init__(self, children: Children) -> None:
         self.held: dict[Key, tuple[int, Receipt]] = {}  # with the ranks that have been added
-        self._children, self._attempt = children, 0
+        self._children = children
+        self._attempt = 0
 
     def take(self, message: Receipts) -> list[Key]:
         self.follow_attempt()
         if message.attempt != self._attempt:
             return []
-        ranks, keys = bits.unpack(message.ranks), []
+        ranks = bits.unpack(message.ranks)
+        keys = []
         for receipt in message.receipts:
             keys.append(key := (receipt.series, receipt.number))
             added, total = self.held.get(key, (0, receipt))
@@ -39,7 +41,8 @@ class ReceiptSums:
 
     def follow_attempt(self) -> None:
         if self._attempt != self._children.attempt:
-            self._attempt, self.held = self._children.attempt, {}
+            self._attempt = self._children.attempt
+            self.held = {}
 
     def rewind(self, message: Rewind) -> None:
         """Ask every child again."""
@@ -53,7 +56,8 @@ class ReceiptRelay:
     """A station's part: it passes a sum on as soon as every rank that it can hear is in it."""
 
     def __init__(self, children: Children, send_up: Callable[[Receipts], None]) -> None:
-        self._children, self._send_up = children, send_up
+        self._children = children
+        self._send_up = send_up
         self._sums = ReceiptSums(children)
         self._ending = 0  # the attempt whose sums wait for nobody
 
@@ -71,7 +75,8 @@ class ReceiptRelay:
         self._pass_on(list(self._sums.held))
 
     def _pass_on(self, keys: Iterable[Key]) -> None:
-        held, heard = self._sums.held, 0
+        held = self._sums.held
+        heard = 0
         for child in self._children.current if self._ending != self._children.attempt else ():
             heard |= child.heard
         ready: dict[int, list[Receipt]] = {}

@@ -61,7 +61,8 @@ class Seen(Struct, frozen=True, array_like=True):
     def then(self, attempt: int, step: int, index: int) -> Seen:
         """Once that has been seen too."""
         if attempt < self.attempt or (attempt == self.attempt and step < self.step):
-            attempt, step = self.attempt, self.step
+            attempt = self.attempt
+            step = self.step
         return Seen(attempt, step, index if index > self.index else self.index)
 
     def after(self, response: Any) -> Seen:

@@ -30,13 +30,16 @@ UNSENT_BYTES_MAX = 96 << 20
 WORKING_S_MAX = 60.0
 STRIPED = 0xFFFF_FFFF  # in place of a length: the message comes by `wire.stripes`
 _STRIPED_BYTES_MIN = 64 << 10
-_READ_BYTES, _LARGE_BYTES = 128 << 10, 16 << 10
+_READ_BYTES = 128 << 10
+_LARGE_BYTES = 16 << 10
 _APART_BYTES_MIN = codec.LARGE_BYTES
 _GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
 _BUFFERS = frozenset((np.ndarray, memoryview, bytes))
 _SEARCHED, _SEARCHED_MAX = _BUFFERS | {dict, list}, 256
 
-_length_at, _put_length, _encode_into = LENGTH.unpack_from, LENGTH.pack_into, codec.encode_into
+_length_at = LENGTH.unpack_from
+_put_length = LENGTH.pack_into
+_encode_into = codec.encode_into
 _encode_small = codec.encode_small_into
 logger = logging.getLogger(__name__)
 
@@ -72,7 +75,8 @@ def frame_response(response: Any) -> tuple[tuple[Any, ...], int]:
     """The pieces of a frame for a client, and their bytes. Large arrays and a packed result's blocks aren't copied."""
     apart: list[Any] = []
     if type(response) is api.Reply:
-        data, result = bytearray(4), response.result
+        data = bytearray(4)
+        result = response.result
         blocks = "packed" in result and result.get("blocks")
         if type(blocks) is list and sum(map(length_hint, blocks)) >= _APART_BYTES_MIN:
             result = result | {"blocks": _set_values_apart(blocks, apart)}
@@ -168,7 +172,8 @@ class Link(asyncio.BufferedProtocol):
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._held and self._large is None and self._wanted - self._held > _LARGE_BYTES:
-            self._large, at = _blank(self._wanted), 0
+            self._large = _blank(self._wanted)
+            at = 0
             for chunk in self._chunks:
                 self._large[at : (at := at + len(chunk))] = chunk
             self._chunks = []
@@ -183,27 +188,35 @@ class Link(asyncio.BufferedProtocol):
             return self.data_received(self._scratch[:nbytes].tobytes())
         self._held += nbytes
         if self._held < self._wanted:
-            self.heard_at, self.received_bytes = self._loop.time(), self.received_bytes + nbytes
+            self.heard_at = self._loop.time()
+            self.received_bytes = self.received_bytes + nbytes
         else:
-            whole, self._large, self._held = self._large, None, 0
+            whole = self._large
+            self._large = None
+            self._held = 0
             self.received_bytes -= len(whole) - nbytes  # which are about to be counted again
             self.data_received(whole)
 
     def data_received(self, data: Any) -> None:
-        self.heard_at, end = self._loop.time(), len(data)
+        self.heard_at = self._loop.time()
+        end = len(data)
         self.received_bytes += end
         if self._held:
             self._chunks.append(data)
             self._held = end = self._held + end
             if end < self._wanted:
                 return
-            data, self._chunks, self._held = b"".join(self._chunks), [], 0
+            data = b"".join(self._chunks)
+            self._chunks = []
+            self._held = 0
         data = memoryview(data)
-        at, wanted = 0, 4
+        at = 0
+        wanted = 4
         if self._expects_magic and end >= 4:
             if data[:4] != MAGIC:
                 return self.close()
-            self._expects_magic, at = False, 4
+            self._expects_magic = False
+            at = 4
         while at + 4 <= end and not self.closed:
             (size,) = _length_at(data, at)
             if size > self.bytes_max:
@@ -228,7 +241,9 @@ class Link(asyncio.BufferedProtocol):
             if (at := stop) == end:
                 return
         if at < end:
-            self._chunks, self._held, self._wanted = [data[at:]], end - at, wanted
+            self._chunks = [data[at:]]
+            self._held = end - at
+            self._wanted = wanted
 
     @property
     def is_between_messages(self) -> bool:
@@ -262,7 +277,8 @@ class Link(asyncio.BufferedProtocol):
         if apart:
             pieces, size = _fill_gaps(data, apart)
         else:
-            pieces, size = (data,), len(data)
+            pieces = (data,)
+            size = len(data)
             _put_length(data, 0, size - 4)
         self.sent_messages += 1
         if not self.send_large or size < _STRIPED_BYTES_MIN:

@@ -48,8 +48,10 @@ class Receipt(Struct, array_like=True, gc=False):
     def absorb(self, other: Receipt) -> None:
         """Add what other ranks made of the same command."""
         if other.decided or (not self.decided and FATES.index(other.fate) < FATES.index(self.fate)):
-            self.fate, self.decided = other.fate, other.decided
-        self.pieces, self.cost_s = self.pieces + other.pieces, max(self.cost_s, other.cost_s)
+            self.fate = other.fate
+            self.decided = other.decided
+        self.pieces = self.pieces + other.pieces
+        self.cost_s = max(self.cost_s, other.cost_s)
         if other.raised:
             self.raised = tuple(sorted({*self.raised, *other.raised})[:_RANKS_NAMED_MAX])
         if other.error and (not self.error or other.raised[:1] == self.raised[:1]):

@@ -247,7 +247,8 @@ class Answers(Message, gc=False):
             other.slow,
         ):
             return False
-        mark, theirs = self.mark, other.mark
+        mark = self.mark
+        theirs = other.mark
         return (mark and (mark.step, mark.index)) == (theirs and (theirs.step, theirs.index))
 
 

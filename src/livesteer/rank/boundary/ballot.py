@@ -42,7 +42,8 @@ class Ballot:
     WIDTH = len(_ABSTAIN)
 
     def __init__(self, ledger: Ledger, comm: Communicator) -> None:
-        self._ledger, self._comm = ledger, comm
+        self._ledger = ledger
+        self._comm = comm
         self._fates = ledger.fates
         self.frontier = self.highest = self._lowest = ledger.have
         self.forked = False
@@ -52,9 +53,12 @@ class Ballot:
 
     def cast(self) -> list[float]:
         ledger = self._ledger
-        have, applied, votes = ledger.have, ledger.applied, _ABSTAIN.copy()
+        have = ledger.have
+        applied = ledger.applied
+        votes = _ABSTAIN.copy()
         votes[:4] = have, -(have * _RANKS_MAX + self._comm.rank), applied, -applied
-        compared, at = [have], 4
+        compared = [have]
+        at = 4
         if have > self.frontier:
             compared += self._rungs_up_to(have)
             carry.write(self.carried, ledger, self.frontier)
@@ -78,10 +82,12 @@ class Ballot:
         highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
         entries = carry.take(self.carried, self._ledger, self.frontier, lowest < highest)
         if lowest > self.frontier:
-            agreed, at = lowest, 4
+            agreed = lowest
+            at = 4
             if lowest < highest:
                 rungs = self._rungs_up_to(lowest)
-                agreed, at = rungs[-1], 4 + 2 * len(rungs)
+                agreed = rungs[-1]
+                at = 4 + 2 * len(rungs)
             if votes[at] != -votes[at + 1]:
                 self.forked = True
                 self._ledger.forget_after(self.frontier)
@@ -90,11 +96,13 @@ class Ballot:
             self.frontier = agreed
         if entries:
             self._ledger.take(entries)
-            self.frontier, lowest = max(self.frontier, entries[-1].index), max(lowest, entries[-1].index)
+            self.frontier = max(self.frontier, entries[-1].index)
+            lowest = max(lowest, entries[-1].index)
         if lowest > self._lowest:
             self._relays = 0
         self._behind = self._behind + 1 if lowest < self.highest else 0
-        self._lowest, self.highest = lowest, highest
+        self._lowest = lowest
+        self.highest = highest
         # A relay that didn't help, because a rank lacks a blob or has no room, is tried ever more rarely.
         return lowest < highest and self._behind >= min(1 << self._relays, _PATIENCE_MAX)
 

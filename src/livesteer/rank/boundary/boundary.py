@@ -145,7 +145,8 @@ class Boundary:
         self._join_node()
 
     def agree(self, value: float, step: int) -> float:
-        voter, sensor = self._voter, self._sensor
+        voter = self._voter
+        sensor = self._sensor
         self._agreed = True
         if voter.under_way:
             voter.finish()
@@ -203,7 +204,9 @@ class Boundary:
 
         False if some rank has been told that nothing is looking. Its objects may be stale, so this is no last boundary.
         """
-        excused, node, vote = self.excused, self._node, parting.LAST + int(step)
+        excused = self.excused
+        node = self._node
+        vote = parting.LAST + int(step)
         self.apply(step, time, last=True)
         self.catch_up()
         with parting.watched(vote, lambda: node is not None and node.ints[PASSED] > step):
@@ -218,9 +221,11 @@ class Boundary:
 
     def meet_to_save(self, step: int) -> None:
         """Raises unless all ranks are taking a checkpoint. A ballot that is under way stays so. Collective."""
-        voter, node = self._voter, self._node
+        voter = self._voter
+        node = self._node
         with parting.watched(parting.SAVING, lambda: node is not None and node.ints[PASSED] > max(step + 1, 0)):
-            short, alone = self._reduces and self._skips > 0, not (self._reduces or voter.under_way)
+            short = self._reduces and self._skips > 0
+            alone = not (self._reduces or voter.under_way)
             voter.part(parting.SAVING, 0.0, short, alone)
 
     def save_duties(self) -> dict[str, bytes]:
@@ -331,7 +336,9 @@ class Boundary:
 
     def _decide(self) -> None:
         """After a ballot."""
-        voter, rhythm, applied = self._voter, self._rhythm, self._ledger.applied
+        voter = self._voter
+        rhythm = self._rhythm
+        applied = self._ledger.applied
         self._voted = True
         if voter.eventful:
             self._settled |= voter.settled
@@ -379,7 +386,8 @@ class Boundary:
         """What the solver's calls to bind, borrow and edit arrays have taken since the last boundary."""
         publisher = self._publisher
         if publisher.binding_s or publisher.lending_s:
-            binding_s, lending_s = publisher.take_binding_s(), publisher.take_lending_s()
+            binding_s = publisher.take_binding_s()
+            lending_s = publisher.take_lending_s()
             if not self._binding_clock:
                 self._sensor.add(cause if self.lazy else UPKEEP, binding_s)
                 self._bound_s += binding_s * self.lazy
@@ -415,7 +423,10 @@ class Boundary:
 
     def _stand(self, step: int, time: float) -> frozenset[str]:
         """Until the pause ends. Returns the effects of all of this step's commands. Collective."""
-        voter, pauses, effects, changed = self._voter, self._commands.pauses, NOTHING, True
+        voter = self._voter
+        pauses = self._commands.pauses
+        effects = NOTHING
+        changed = True
         if voter.under_way:
             voter.finish()
             self._decide()
@@ -480,14 +491,17 @@ class Boundary:
         self._voter.use_sensor(sensor)
 
     def _apply_commands(self, last: int) -> frozenset[str]:
-        commands, sensor, budget = self._commands, self._sensor, self.accounts.controller.allowance.budget
+        commands = self._commands
+        sensor = self._sensor
+        budget = self.accounts.controller.allowance.budget
         self._take_outside_time(self._cause(COMMANDS if last > self._ledger.applied else UPKEEP))
         sensor.begin()
         if self._voter.compare_due:
             self._voter.compare_due = False
             self._objects.compare(self._comm, self._attempt > 0)
             sensor.end(UPKEEP)
-        changes, due = commands.changes, last > self._ledger.applied
+        changes = commands.changes
+        due = last > self._ledger.applied
         commands.pace = Pace(budget * (self._attempt > 0), self._rhythm.step_s)
         self._words[ANSWERING] = _AT_COMMANDS
         try:
@@ -528,7 +542,9 @@ class Boundary:
 
     def _show(self, step: int, time: float, commanded: bool) -> None:
         """Answer, keep a frame and tell the agent. The time since `Sensor.begin` goes to whatever has caused it."""
-        sensor, publisher, answering = self._sensor, self._publisher, self._answering
+        sensor = self._sensor
+        publisher = self._publisher
+        answering = self._answering
         keeping = self._keeping is not _NONE
         if publisher.binding_s or publisher.lending_s:
             self._take_outside_time(self._cause(UPKEEP))
@@ -610,7 +626,9 @@ class Boundary:
 
     def _announce(self, step: int, time: float, news: bool, listed: bool) -> None:
         """Apart from a new list of objects, all ranks have news at the same boundaries, so only the last rings."""
-        writer, node, regular = self._writer, self._node, self._rhythm.regular
+        writer = self._writer
+        node = self._node
+        regular = self._rhythm.regular
         new_lane = regular != (self._regular_from > 0) and bool(self._regular_from or self._keeping)
         if new_lane:
             self._regular_from = self._voter.published * regular
@@ -651,7 +669,9 @@ class Boundary:
 
     def _keep_frame(self, step: int, time: float) -> float:
         """Returns the part of its time that does not recur with every frame."""
-        voter, pool, lasting = self._voter, self._writer.pool if self._writer else None, self._keeping is _LASTING
+        voter = self._voter
+        pool = self._writer.pool if self._writer else None
+        lasting = self._keeping is _LASTING
         allocating_s = pool.allocating_s if pool else 0.0
         voter.published += 1
         self._publisher.bindings.unfinished = bool(self._words[PAUSED])
@@ -675,7 +695,8 @@ class Boundary:
 
     def _note_frame(self, spent_s: float, aside_s: float) -> None:
         """Learn what frames take. The first ones, and rare ones, find everything changed and cold, so are no guide."""
-        sensor, objects = self._sensor, self._objects.own.values()
+        sensor = self._sensor
+        objects = self._objects.own.values()
         early = self._voter.published <= _FIRST_FRAMES or self._bindings.withheld
         if early or (self._keeping is _LASTING and not self._rhythm.regular):
             sensor.note_frame(self._publisher.estimate_s(objects) + self._bound_s * (not early), afresh=early)
@@ -685,7 +706,8 @@ class Boundary:
             sensor.copy_s = self._publisher.estimate_s(objects, lasting=True) if early else spent_s + self._bound_s
 
     def _join_node(self) -> None:
-        writer, comm = self._writer, self._comm
+        writer = self._writer
+        comm = self._comm
         if writer and writer.shared:
             try:
                 self._node = Node(writer, self._attempt, comm.rank, comm.size, self._gateways)

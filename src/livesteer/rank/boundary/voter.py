@@ -141,7 +141,9 @@ class Voter(Votes):
 
     def follow_node(self, node: Node | None) -> None:
         """Call it whenever the rank may have moved to other files. Private words stand in for any that it lacks."""
-        self._node, writer, spare = node, self._writer, np.zeros(2 + OFFERS, np.int64).data
+        self._node = node
+        writer = self._writer
+        spare = np.zeros(2 + OFFERS, np.int64).data
         own: list[Any] = [spare[2:], spare, spare[1:], spare[2:]]
         shared: list[Any] = [spare[2:]] * (5 + self._gateways)
         if writer:
@@ -229,7 +231,8 @@ class Voter(Votes):
         if self.under_way:
             if self._writer:
                 self._writer.ints[VOTING] = 1
-            sensor, began = self._sensor, clock.now_s()
+            sensor = self._sensor
+            began = clock.now_s()
             if not self._request.Test():
                 sensor.wait_for_ballot(self._request.Wait)
             self._request = None

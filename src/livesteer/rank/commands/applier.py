@@ -56,7 +56,9 @@ _PLAIN: dict[Any, tuple[type, ...]] = {
 }  # what a running parameter always takes
 _FORMS_MAX = 1 << 16
 _ONE_PART = struct.Struct("5d")  # its votes
-_FIT, _ABSENT, _MISSED = Result("applied"), Result("deleted"), Result("missed")
+_FIT = Result("applied")
+_ABSENT = Result("deleted")
+_MISSED = Result("missed")
 _SET = Result("applied", True, 1)
 logger = logging.getLogger(__name__)
 Arrays = Sequence[np.ndarray]  # one for each of a command's `uploads`
@@ -225,14 +227,16 @@ class Applier:
         staged: Staged | None
         if not self._several and self._form_of(command) in self._found and _passes_by(target, command):
             found: dict[str, Any] = {}
-            finding, staged = _MISSED, UNTOUCHED
+            finding = _MISSED
+            staged = UNTOUCHED
         else:
             found = self._find_ghosts(target, command)
             finding, staged = self._examine(command, arrays, False, found)
         refused, agreed = self._vote([command], [finding], [arrays], staged)
         if refused:
             return refused
-        name, (key, field, _) = name_in(command.key), _field_of(command)
+        name = name_in(command.key)
+        key, field, _ = _field_of(command)
         known = name, self._incarnations.get(name, 0)
         is_write = field is not None and not isinstance(target, Parameters) and key not in self._holders
         if is_write and self._several and self._watched.get(_field_of(command)) != _ON_EDIT:
@@ -323,10 +327,12 @@ class Applier:
 
         The parts for which `arrays` are given are surveyed, if they ask for that.
         """
-        rank, cast = self._comm.rank, []
+        rank = self._comm.rank
+        cast = []
         for part, finding in zip(parts, findings, strict=True):
             target = self.targets.get(part.key)
-            unproved, watched = False, 0
+            unproved = False
+            watched = 0
             if part.stock and isinstance(target, Fielded):
                 binding = target.bound.get(part.args.get("field", ""))
                 unproved = binding is not None and binding.writes_may_fail
@@ -339,7 +345,9 @@ class Applier:
                 -watched,
                 -may_fail,
             ]
-        start, agreed, surveys = len(cast), None, {}
+        start = len(cast)
+        agreed = None
+        surveys = {}
         for place, own in enumerate(arrays):
             if (part := parts[place]).surveyed:
                 surveys[place] = reach.survey(None if findings[place].error else self.targets.get(part.key), part, own)
@@ -380,7 +388,8 @@ class Applier:
 
     def _run_group(self, parts: Sequence[Command], uploaded: Arrays, firm: Outcome | None) -> Result:
         """Every check comes before any handler, and a handler that raises on any rank ends the group on all."""
-        rest, stops = iter(uploaded), self.rules >= VETTED_FORMAT
+        rest = iter(uploaded)
+        stops = self.rules >= VETTED_FORMAT
         arrays = [list(islice(rest, len(part.uploads))) for part in parts]
         if refused := self._vet(parts, arrays, checking=True):
             return replace(refused, part=refused.part or 1)
@@ -541,7 +550,9 @@ class Applier:
 
     def _share_values(self, command: Command) -> None:
         """Collective. A rank that declares these parameters later must start from what commands have made of them."""
-        target, root, data = self.targets.get(command.key), self._holders[command.key], None
+        target = self.targets.get(command.key)
+        root = self._holders[command.key]
+        data = None
         if isinstance(target, Parameters) and root == self._comm.rank:
             names = [*command.args, *[it.param for it in command.uploads]] if command.stock else target.values
             data = codec.encode({name: it for name, it in target.saved().items() if name in names or name == TYPED})
@@ -570,7 +581,9 @@ def _passes_by(target: Steerable | None, command: Command) -> bool:
     """Whether it is a write to a box that has none of this rank's cells. Its field needn't even be read here."""
     if not isinstance(target, Mesh) or command.name == "scatter" or "ids" in command.args:
         return False
-    spec, box, field = target.spec, command.args.get("region"), command.args.get("field")
+    spec = target.spec
+    box = command.args.get("region")
+    field = command.args.get("field")
     return type(box) is list and field in spec.fields and not cuts(spec, target.layout, box, stagger_of(spec, field))
 
 

@@ -328,7 +328,8 @@ class Commands:
             self._drain()
         else:
             self._sealer.seal_without_boundary(self.step)
-        ledger, steps = self.ledger, self._repeats.steps
+        ledger = self.ledger
+        steps = self._repeats.steps
         self._revise_actions(self.timeline.step + 1)
         self.timeline.finish()
         self._fates.settle()
@@ -367,7 +368,8 @@ class Commands:
 
     def _has_next(self, last: int) -> bool:
         """Whether the next entry is for this boundary."""
-        ledger, repeats = self.ledger, self._repeats
+        ledger = self.ledger
+        repeats = self._repeats
         if ledger.applied + 1 in repeats.skipping:
             return self._has_come_to_skip(last)
         if ledger.applied + 1 in self._payloads.skipped:
@@ -390,7 +392,8 @@ class Commands:
 
     def _has_come_to_skip(self, last: int) -> bool:
         """Passing the entry saves its skip for good. So it waits for its own turn, or until it holds up another."""
-        repeats, skipped = self._repeats, self._payloads.skipped
+        repeats = self._repeats
+        skipped = self._payloads.skipped
         for place, entry in enumerate(self.ledger.pending):
             if entry.index in skipped and entry.index not in repeats.skipping:
                 continue
@@ -434,7 +437,8 @@ class Commands:
                 "vouch_for_writes. Other ranks have gone on, so end the job, mend the cause and resume it"
             )
         finally:
-            self.applying, self._acting = False, 0
+            self.applying = False
+            self._acting = 0
         if self._outcomes.repeated:
             self._outcomes.compare_with_log()
 
@@ -457,7 +461,8 @@ class Commands:
 
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""
-        pace, first = self.pace, self.timeline.first
+        pace = self.pace
+        first = self.timeline.first
         if command.name != SCHEDULE or not pace.budget:
             return False
         known = pace.step_s and first and first.step < self.timeline.step_before
@@ -474,11 +479,13 @@ class Commands:
                 self._compare_times()
                 self._run_actions()
         entry = self.ledger.advance()
-        index, command = entry.index, decode_command(entry.body)
+        index = entry.index
+        command = decode_command(entry.body)
         step = saved.step if saved and index in self._payloads.skipped else self.timeline.step
         if index in self._payloads.skipped:
             self._skipped.add(index)
-            result, saved = Result("skipped", True), None
+            result = Result("skipped", True)
+            saved = None
         elif saved and saved.status in FINAL and self._repeats.binds(saved):
             result = self._refuse_again(command, saved, self._rules_of(index, command))
         elif not command.key and command.name not in KINDS:
@@ -566,7 +573,8 @@ class Commands:
             reason = "an action can be scheduled for a model time only if the simulation calls apply(step, time)"
             return refusal(Cause.SCHEDULE, f"{reason}; schedule it for a step instead")
         (action,) = schedule.parts
-        first, before = None, self.timeline.before
+        first = None
+        before = self.timeline.before
         if "at_time" in schedule.args or self.timed:  # All ranks must come to the same answer.
             first, before = self.timeline.least_first_and_before()
         overload = self._schedules.overload(schedule, first, before, self.timeline.step, self.pace)
@@ -605,7 +613,8 @@ class Commands:
                 self._acting = index
                 self._move_plan(index, self._plans_time, is_assigned)
         finally:
-            self.applying, self._acting = False, 0
+            self.applying = False
+            self._acting = 0
 
     def _move_plan(self, index: int, time: float, anyway: bool) -> Result:
         if not (command := self._plans.move(index, time, anyway)):
@@ -629,7 +638,8 @@ class Commands:
         """`has_applied` says that it did in an earlier attempt."""
         if self._plans.remove(index):
             return Result("applied", True)
-        saved, resumed = self._repeats.actions.pop(index, None), self.resumed
+        saved = self._repeats.actions.pop(index, None)
+        resumed = self.resumed
         was_gone = index <= resumed.index and index not in resumed.schedules
         if saved and was_gone and saved.step == resumed.step and not has_applied:
             saved = None  # it had ended when the checkpoint was taken
@@ -643,7 +653,8 @@ class Commands:
         return Result("applied", True)
 
     def _order(self, index: int, command: Command, saved: Outcome | None) -> Result:
-        orders, (budget, step_s) = self.orders, self.pace
+        orders = self.orders
+        budget, step_s = self.pace
         if not self._repeats.binds(saved):
             if reason := orders.objection(command):
                 return refusal(Cause.ORDER, reason)
@@ -670,14 +681,17 @@ class Commands:
                 self._run_action(index, schedule)
 
     def _run_action(self, index: int, schedule: Command) -> None:
-        saved, rules, action = self._repeats.actions.get(index), self._rules_of(index, schedule), schedule.parts[0]
+        saved = self._repeats.actions.get(index)
+        rules = self._rules_of(index, schedule)
+        action = schedule.parts[0]
         if saved:
             self._repeats.note_run(index)
             self._repeated_at = self.timeline.step
         if saved and saved.status in FINAL:
             if saved.status != "cancelled":  # which its cancellation will say
                 receipt = self._outcomes.note_action(index, self._refuse_again(action, saved, rules))
-                receipt.step, receipt.time = saved.step or 0, saved.time
+                receipt.step = saved.step or 0
+                receipt.time = saved.time
             return
         if saved and saved.step != self.timeline.step and self._repeats.has_firm_step(saved, rules):
             self._outcomes.disagree(saved, f"is due at step {self.timeline.step}")

@@ -40,7 +40,8 @@ class Fates:
 
     def __init__(self, comm: Communicator, rings: ReceiptRings | None, known: list[Outcome]) -> None:
         self.unwritten: list[Receipt] = []  # which wait for the model time
-        self._comm, self._rings = comm, rings
+        self._comm = comm
+        self._rings = rings
         self._open: list[Receipt] = []
         self._cast: list[Receipt] = []  # those that are in the ballot that is under way
         self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
@@ -62,7 +63,8 @@ class Fates:
     def settle(self) -> None:
         """Decide all that are open. Collective, unless there are none."""
         receipts = self._cast + self._open
-        self._cast, self._open = [], []
+        self._cast = []
+        self._open = []
         if receipts:
             self._comm.minimum(votes := np.array(self._votes(receipts) or [inf], np.float64))
             self._decide(receipts, votes.tolist())
@@ -95,7 +97,8 @@ class Fates:
 
     def _decide(self, receipts: list[Receipt], votes: Sequence[float]) -> None:
         for receipt, vote in zip(receipts, votes, strict=False):
-            (receipt.fate, rank), receipt.decided = read_vote(vote), True
+            receipt.fate, rank = read_vote(vote)
+            receipt.decided = True
             if receipt.fate == "failed":
                 receipt.raised = (*receipt.raised, rank)
                 receipt.cause = Cause.HANDLER

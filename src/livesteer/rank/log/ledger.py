@@ -58,7 +58,8 @@ class Ledger:
                 return False
             self.pending.append(entry)
             self._bytes += len(entry.body)
-            self.have, self._have_hash = entry.index, entry.hash
+            self.have = entry.index
+            self._have_hash = entry.hash
         return True
 
     def short_hash_at(self, index: int) -> int:
@@ -79,7 +80,8 @@ class Ledger:
     def advance(self) -> Entry:
         """Count the first pending entry as applied."""
         entry = self.pending.popleft()
-        self.applied, self.applied_hash = entry.index, entry.hash
+        self.applied = entry.index
+        self.applied_hash = entry.hash
         self._bytes -= len(entry.body)
         return entry
 
