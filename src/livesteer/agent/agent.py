@@ -39,13 +39,13 @@ from livesteer.wire import tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Rewind
 
-_SURVEY_S_MIN, _SURVEY_S_MAX = 1.0, 16.0  # a solver starts its threads early, so cores are surveyed ever more rarely
-_NOTE_S = 0.05  # on a spare core, batches are charged for this often, or at the next look at the ranks
+_SURVEY_S_MIN, _SURVEY_S_MAX = 1.0, 16.0  # A solver starts its threads early, so cores are surveyed ever more rarely.
+_NOTE_S = 0.05  # On a spare core, batches are charged for this often, or at the next look at the ranks.
 _SLOW_THREADS = 4
 _WRITE_BYTES = 512 << 10  # So many take many packets anyway.
 _TICK_S_MIN = 0.2
 _EARLY_TICK_S = 0.25  # While the courier sends, a boundary that needs Python anyway takes a tick that is this near.
-_STALLED_TICK_S = 0.1  # ranks that go on again may have nothing to ring for
+_STALLED_TICK_S = 0.1  # Ranks that go on again may have nothing to ring for.
 logger = logging.getLogger(__name__)
 
 
@@ -55,8 +55,8 @@ class Agent:
         self.node = node
         self.listen = listen
         self._parents = cluster.parents(node)
-        self._wanted: int | None = None  # the station will send what follows this index
-        self._asked = 0  # in the latest Want, whose answers start there or later
+        self._wanted: int | None = None  # The station will send what follows this index.
+        self._asked = 0  # The latest Want named this index, so its answers start there or later.
         self._placed: tuple[int, bytes] = (0, b"")
         self._budget = 0.0
         self._wariness = Wariness(lambda: self._ranks.state().step_s)
@@ -84,7 +84,8 @@ class Agent:
         self.answerer = Answerer(self.node, self.frames)
         self.answerer.services[details.PATH] = self._details
         self.answerer.services[snapshot.READ] = partial(read_band, self.folder.path, self.frames)
-        self._own_views = SlowViews(self.answerer, self.meter, threads=1)  # they need not be safe in threads
+        # The simulation's own views need not be safe in threads.
+        self._own_views = SlowViews(self.answerer, self.meter, threads=1)
         self._slow_stock_views = SlowViews(self.answerer, self.meter, _SLOW_THREADS)
         self._bulk = BulkPort(
             cluster, self.node, self.folder.path, self.frames, self.meter, self.answerer, self._stager
@@ -97,7 +98,7 @@ class Agent:
         self._loop.add_reader(self.folder.doorbell, self._courier.hear, self.folder.doorbell)
         self._listener = Listener(self.folder.path, self._courier.hear, self._take_file)
         self.frames.scan()
-        if not self.frames.readers:  # ranks that hang can't hand their files over
+        if not self.frames.readers:  # Ranks that hang can't hand their files over.
             with contextlib.suppress(OSError):
                 for name, fd in life.removed_files(self.folder.path):
                     self.frames.take(name, fd)
@@ -233,12 +234,13 @@ class Agent:
             return not is_usual
         link.corked = True
         try:
-            reported = self._reporter.report(self._uplink, in_full)  # first, or outcomes would wait behind megabytes
+            # The report goes first, or outcomes would wait behind megabytes.
+            reported = self._reporter.report(self._uplink, in_full)
             self._want()
             for message in answers:
                 if link.posted_bytes >= _WRITE_BYTES:
                     link.flush()
-                    self.meter.charge()  # which may move the agent, so that no one core pays for all of them
+                    self.meter.charge()  # This may move the agent, so that no one core pays for all of the messages.
                 send_up(link, message)
             if (is_usual or answers) and reported and not self._reporter.stall:
                 self._courier.send_until(self._ticks_from)
@@ -299,8 +301,8 @@ class Agent:
             self._ranks.board.ints[board.CALLS] += 1
 
     def _take_entries(self, message: tree.Entries) -> None:
-        self._ranks.note_watched()  # whoever steers will want to look
-        if not self._stager.stage(message.entries):  # asking again before the next look would spin
+        self._ranks.note_watched()  # Whoever steers will want to look.
+        if not self._stager.stage(message.entries):  # Asking again before the next look would spin.
             self._wanted = None
             return
         if message.more and message.after == self._wanted:
@@ -323,7 +325,7 @@ class Agent:
                 ranks.board.stage(batch.gateway, batch.number, batch.questions, batch.cost_s)
                 ranks.note_watched()
                 self._courier.stage_like(batch, ranks.board)
-            return  # its cost is charged with the boundary's
+            return  # The batch's cost is charged with the boundary's.
         self._courier.await_look()
         if batch.pin and (batch.pin == tree.LEASED or batch.ask or batch.wanted_s):  # The last two may have to queue.
             self.answerer.pin(batch)

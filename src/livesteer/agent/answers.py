@@ -20,7 +20,7 @@ from livesteer.wire import codec, tree
 _PIN_S_MIN = 0.25
 _PIN_S_MAX = 10.0
 _PIN_COSTS = 4
-_HURRY_S = 0.1  # that a batch may take on the event loop, which sends no beat meanwhile
+_HURRY_S = 0.1  # A batch may take so long on the event loop, which sends no beat meanwhile.
 logger = logging.getLogger(__name__)
 
 # Answers a question about the node: (ask, arguments) -> (partial or None, the packed ranks that it speaks for).
@@ -37,7 +37,7 @@ class Later(Abort):
 
 class Answerer:
     def __init__(self, node: str, frames: NodeFrames) -> None:
-        self.services: dict[str, Service] = {}  # by view path
+        self.services: dict[str, Service] = {}  # They are listed by their views' paths.
         self.answered = self.lost = 0
         self._node = node
         self._frames = frames
@@ -93,7 +93,7 @@ class Answerer:
     @staticmethod
     def read(batch: tree.Batch, frame: NodeFrame, pause: Callable[[], None], bytes_max: int) -> tuple[bytes, bytes]:
         """The records and their ranks. Raises Abort unless the frame is still whole afterwards, errors included."""
-        if not frame.reads.reused():  # a rank may have given those pages back, and reading would take them again
+        if not frame.reads.reused():  # A rank may have given those pages back, and reading would take them again.
             records = batches.answer(batch.questions, frame.pieces_for, None, pause, bytes_max)
             if frame.reads.intact():
                 return records, frame.ranks

@@ -52,7 +52,7 @@ class Inventory:
         catalogues = dict.fromkeys([it.catalogue for it in contents])
         declared = [_decode_spec(data) for data in dict.fromkeys([it for catalogue in catalogues for it in catalogue])]
         self.specs: dict[str, ObjectSpec] = {spec.key: spec for spec, _ in declared}
-        self.keys = {asked_as: spec.key for spec, asked_as in declared}  # by query key
+        self.keys = {asked_as: spec.key for spec, asked_as in declared}  # Each query key maps to its object's key.
         self.holders = {key: Holders.of(spec, contents) for key, spec in self.specs.items()}
         self.covers: dict[str, bytes] | None = None
         self.counts: dict[str, int] = {}
@@ -150,7 +150,7 @@ class NodeFrames:
         self._absence = ""
         self._words = words_of([])
         self._frames: dict[int, NodeFrame] = {}
-        self._last: NodeFrame | None = None  # the last that was made, if it has every rank
+        self._last: NodeFrame | None = None  # The last frame that was made is kept, if it has every rank.
         self._latest: dict[str, Any] = {}
         self._routing: dict[str, tuple[list[Any], bytes, int, int]] = {}
         self._inventory = Inventory([])
@@ -272,7 +272,8 @@ class NodeFrames:
                 try:
                     pieces = frame.pieces(key)
                     self._routing[key] = (tables, bits.pack(pieces.cover()), pieces.count, _area(pieces))
-                except (Exception, FrameLost):  # a bad table: take every query, so that each is told what is wrong
+                # With a bad table the node takes every query, so that each is told what is wrong.
+                except (Exception, FrameLost):
                     self._routing[key] = (tables, bits.pack(cover.ALL), 0, 0)
             routing[key] = self._routing[key]
         self._routing = routing

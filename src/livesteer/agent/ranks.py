@@ -36,7 +36,7 @@ _SHORTAGES = {tree.SHORT: board.SHORT_UNTIL, tree.HOGGED: board.HOGGED_UNTIL, tr
 class NodeRanks:
     def __init__(self, folder: Path, gateways: int) -> None:
         self.board: Board | None = None
-        self.outboxes: dict[int, Outbox] = {}  # by rank
+        self.outboxes: dict[int, Outbox] = {}  # Each rank has one.
         self.attempt = 0
         self._folder = folder
         self._gateways = gateways
@@ -58,7 +58,7 @@ class NodeRanks:
             return False
         known = len(self.outboxes)
         for reader in readers:
-            with contextlib.suppress(OSError, ValueError):  # that rank has had no room for it yet
+            with contextlib.suppress(OSError, ValueError):  # The rank may have had no room for its outbox yet.
                 if reader.rank not in self.outboxes:
                     box = Outbox(self._folder, attempt, reader.rank, create=False)
                     self.board = self.board or Board(self._folder, attempt, self._gateways)

@@ -23,7 +23,7 @@ class Reporter:
         self.deaths = Deaths()
         self._dead: tuple[tree.Death, ...] = ()
         self.bulk_address = self.stall = ""
-        self.reported = 0  # the serial of the newest frame
+        self.reported = 0  # The newest frame that has been reported has this serial.
         self._node = node
         self._frames = frames
         self._ranks = ranks
@@ -31,7 +31,7 @@ class Reporter:
         self._stager = stager
         self._roster: tuple[object, ...] = ()
         self._vitals: tree.Vitals | None = None
-        self._safe: tuple[int, tree.Mark | None] = (0, None)  # with its attempt
+        self._safe: tuple[int, tree.Mark | None] = (0, None)  # The safe frame is kept with its attempt.
         self._problem = ""
         self._work_s = 0.0
         self._ballots = 0
@@ -81,7 +81,7 @@ class Reporter:
             if frame := frames.frame(frames.attempt, serial):
                 summaries.append(frames.summary(frame))
         safe = self._safe_mark(frames.most(control.SAFE))
-        if placed != (frames.attempt, frames.ranks):  # reading a frame found ranks that the figures leave out
+        if placed != (frames.attempt, frames.ranks):  # Reading a frame has found ranks that the figures leave out.
             return False
         self.reported = newest
         first = frames.readers[0]

@@ -19,7 +19,7 @@ class Stager:
     def __init__(self, box: Mailbox) -> None:
         self.uploads: dict[int, list[Blob]] = {}
         self._box = box
-        self._staged: deque[Entry] = deque()  # from the first that some rank lacks
+        self._staged: deque[Entry] = deque()  # It begins with the first entry that some rank lacks.
         self._bytes = 0
         self.last = 0
         box.restart()

@@ -46,9 +46,9 @@ from livesteer.model.view import load_view
 from livesteer.wire import api, blobs, codec, public
 
 TIMEOUT_S = 10.0
-INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # a larger array is stored beside the log
+INLINE_BYTES_MAX = ENTRY_BYTES_MAX // 2  # A larger array is stored beside the log.
 RECYCLED_BYTES = 24 << 20
-UPLOAD_BYTES_PER_S = 4 << 20  # the slowest upload that the default timeout allows for
+UPLOAD_BYTES_PER_S = 4 << 20  # The default timeout allows for an upload as slow as this.
 
 
 class Object(Declared):
@@ -79,7 +79,7 @@ class Object(Declared):
         """Send a command. It takes its place in this client's order now; await the result for its ticket."""
         spec = self.spec
         if (name, len(args)) == ("set", 2) and not spec.traits.spatial and str(args[0]) in spec.params:
-            named, args = {args[0]: args[1], **named}, ()  # set("inflow", 300), as on a mesh
+            named, args = {args[0]: args[1], **named}, ()  # This allows set("inflow", 300), as on a mesh.
         given = arguments.for_command(self, name, args, named, timeout)
         return self.run._send(api.Call(spec.name, name, given, spec.incarnation), {"": given}, timeout)
 
@@ -176,7 +176,7 @@ class Run:
         self.user = session.welcome.user
         self.can_steer = session.welcome.can_steer
         self.known: dict[str, Object] = {}
-        self._budgeting = asyncio.Lock()  # so that changes are made in the order of the calls
+        self._budgeting = asyncio.Lock()  # Changes to the budget are made in the order of the calls.
 
     def __getitem__(self, name: str) -> Object:
         """An object that existed at connection, or at the last `await run.objects()`."""

@@ -40,7 +40,7 @@ class Worker:
         self._loop = uvloop.new_event_loop()
         self._pid = os.getpid()
         self._lock = threading.Lock()
-        self.closers: list[Callable[[], None]] = []  # run in the thread as it stops
+        self.closers: list[Callable[[], None]] = []  # The thread runs these as it stops.
         self._thread = threading.Thread(target=_serve, args=(self._loop, self.closers), name="livesteer", daemon=True)
         self._thread.start()
         self._stop = weakref.finalize(self, _stop_loop, self._loop, self._pid)
@@ -67,7 +67,7 @@ class Worker:
             self._loop.call_soon_threadsafe(start)
         try:
             task = results.get()
-        except BaseException:  # Ctrl-C
+        except BaseException:  # The user has pressed Ctrl-C.
             with suppress(RuntimeError):
                 self._loop.call_soon_threadsafe(lambda: tasks[0].cancel())
             raise
@@ -110,7 +110,7 @@ def _serve(loop: asyncio.AbstractEventLoop, closers: list[Callable[[], None]]) -
         runner.get_loop().run_forever()
         for close in closers:
             close()
-        runner.run(asyncio.sleep(0))  # so that callers get the errors from closing, with their tickets
+        runner.run(asyncio.sleep(0))  # This lets callers get the errors from closing, with their tickets.
 
 
 class Ticket(ticket.TicketBase):
@@ -291,7 +291,7 @@ class Run:
     def command_all(self, commands: Iterable[Any], timeout: float | None = None) -> Ticket:
         """Send a list of (object, command, arguments) as one entry: all apply at one step, in order, or none."""
         commands = list(commands) if isinstance(commands, Iterator) else commands
-        compound.group(find := _Finder(self, timeout), commands)  # which looks for objects that are new
+        compound.group(find := _Finder(self, timeout), commands)  # This finds any new objects.
         return Ticket(self._worker, self._worker.call(self._inner.command_all, commands, find.left()))
 
     def schedule(
@@ -308,7 +308,8 @@ class Run:
 
         The ticket's outcome says whether the plan is in place. The action's own comes later, in the history.
         """
-        compound.schedule(find := _Finder(self, timeout), object, command, args, at_step, at_time)  # to find new ones
+        # This finds any new objects.
+        compound.schedule(find := _Finder(self, timeout), object, command, args, at_step, at_time)
         named = {"at_step": at_step, "at_time": at_time, "timeout": find.left()}
         return Ticket(self._worker, self._worker.call(self._inner.schedule, object, command, args, **named))
 
@@ -355,7 +356,8 @@ class Run:
         timeout: float | None = None,
     ) -> Ticket:
         """Keep a view's replies, with no client connected: at every step, or so many steps or so much time apart."""
-        past.record(find := _Finder(self, timeout), name, (object, view, args), every, every_time)  # to find new ones
+        # This finds any new objects.
+        past.record(find := _Finder(self, timeout), name, (object, view, args), every, every_time)
         named = {"every": every, "every_time": every_time, "timeout": find.left()}
         return Ticket(self._worker, self._worker.call(self._inner.record, name, object, view, args, **named))
 
@@ -373,7 +375,8 @@ class Run:
     ) -> Ticket:
         """Test a view at every step, and fire once it is beyond a limit. `then` is a list as for `command_all`."""
         then = list(then) if isinstance(then, Iterator) else then
-        past.alarm(find := _Finder(self, timeout), name, (object, view, args), above, below, then)  # to find new ones
+        # This finds any new objects.
+        past.alarm(find := _Finder(self, timeout), name, (object, view, args), above, below, then)
         named = {"above": above, "below": below, "then": then, "timeout": find.left()}
         return Ticket(self._worker, self._worker.call(self._inner.alarm, name, object, view, args, **named))
 

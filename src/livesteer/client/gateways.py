@@ -38,15 +38,17 @@ from livesteer.wire.link import Link
 PING_S = 0.1
 DOUBT_S = 0.2
 SILENCE_S = 0.55
-STAGGER_S = 0.15  # how long one dial has to itself before the next gateway is tried as well
+STAGGER_S = 0.15  # One dial has this long to itself before the next gateway is tried as well.
 SHUN_S = 1.0
-ASK_S_MIN, ASK_S_MAX = 0.25, 10.0  # between asking a higher gateway whether it is fit
-WARY_S_MIN, WARY_S_MAX = 4.0, 32.0  # after shunning one, before asking. It takes 4 s to find that it has lost the log
+ASK_S_MIN, ASK_S_MAX = 0.25, 10.0  # A higher gateway is asked this often whether it is fit.
+# A shunned gateway is not asked for this long. It takes 4 s to find that it has lost the log.
+WARY_S_MIN, WARY_S_MAX = 4.0, 32.0
 REDIAL_S_MIN, REDIAL_S_MAX = 0.02, 0.25
-ABANDON_S_MIN, ABANDON_S_MAX = 4.0, 32.0  # silence after which the path itself is taken for dead
-SEEK_S, SEEK_AGAIN_S = 0.25, 1.0  # for others to say whether they reach every rank, and between asking them
+ABANDON_S_MIN, ABANDON_S_MAX = 4.0, 32.0  # After so long a silence, the path itself is taken for dead.
+# Other gateways have so long to say whether they reach every rank, and are asked only so often.
+SEEK_S, SEEK_AGAIN_S = 0.25, 1.0
 QUEUED_BYTES = 256 << 10  # A login's answer that came behind so many was slowed by the client's own replies.
-UNNUMBERED = 0  # the id of logins and pings
+UNNUMBERED = 0  # Logins and pings have this id.
 
 _DECODER = codec.decoder(api.Response)
 
@@ -58,12 +60,13 @@ class Peer:
         self.place = place
         self.link: Link | None = None
         self.dial: asyncio.Task[None] | None = None
-        self.ready = False  # logged in
-        self.fit = False  # by its own word, since the client last moved
-        self.near = False  # it has answered some login within PING_S
-        self.lag_s = 0.0  # its last login's round trip, plus the lag that it reported
-        self.trips_s: deque[float] = deque(maxlen=5)  # of its last logins
-        self.timed: tuple[float, int] | None = None  # when the unanswered login was sent, and the bytes heard by then
+        self.ready = False  # True once the client has logged in.
+        self.fit = False  # True if the gateway has said that it is fit, since the client last moved.
+        self.near = False  # True if the gateway has answered some login within PING_S.
+        self.lag_s = 0.0  # This is its last login's round trip, plus the lag that it reported.
+        self.trips_s: deque[float] = deque(maxlen=5)  # Its last logins took so long.
+        # This says when the unanswered login was sent, and how many bytes had been heard by then.
+        self.timed: tuple[float, int] | None = None
         self.quiet_s = 0.0
         self.pinged = False
         self.bytes_heard = 0
@@ -71,8 +74,8 @@ class Peer:
         self.wary_s = 0.0
         self.redial_s = REDIAL_S_MIN
         self.abandon_s = ABANDON_S_MIN
-        self.error: SteeringError | None = None  # why the last link ended
-        self.hopeless = False  # trying again won't change that error
+        self.error: SteeringError | None = None  # The last link ended with this error.
+        self.hopeless = False  # True if trying again won't change that error.
 
     @property
     def opening(self) -> bool:
@@ -93,8 +96,8 @@ class Gateways:
         on_refusal: Callable[[SteeringError], None],
     ) -> None:
         self.peers = [Peer(place) for place in random.sample(places, len(places))]
-        self.link: Link | None = None  # the one to send on
-        self.welcome: api.Session | None = None  # the newest, always of the same run
+        self.link: Link | None = None  # Requests are sent on this link.
+        self.welcome: api.Session | None = None  # This is the newest welcome. All are of the same run.
         self.file: FileWatch | None = None
         self.dials = self.moves = 0
         self._token = token
@@ -106,8 +109,9 @@ class Gateways:
         self._closed = False
         self._moved_at = 0.0
         self._slowness = Slowness(random)
-        self._lacking: Link | None = None  # the last to give a partial reply
-        self._sought_at, self._sought = float("-inf"), set[Peer]()  # those that have still to answer about that
+        self._lacking: Link | None = None  # This link was the last to give a partial reply.
+        # The gateways that are sought have still to say whether they reach every rank.
+        self._sought_at, self._sought = float("-inf"), set[Peer]()
 
     def choose(self) -> None:
         """Use the highest gateway that is fit or in use. If that is in doubt, move, or start opening a link."""

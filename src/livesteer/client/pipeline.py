@@ -38,8 +38,8 @@ FLIGHT_BYTES_MAX = 8 << 20
 OVERDUE_S = 1.0
 # Under overload, a command with less time left is refused, not sent and left in doubt.
 ANSWER_S = WAIT_FOR_TURN_S + 0.15
-FORGOTTEN = "forgotten"  # the code of a Failure from a log that no longer knows this client
-UNLOGGED = "unlogged"  # and from a restored one, which also knows that no copy of the command is in the run
+FORGOTTEN = "forgotten"  # A Failure has this code if the log no longer knows this client.
+UNLOGGED = "unlogged"  # A restored log gives this code, since it also knows that no copy of the command is in the run.
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
 
 Upload = Callable[[], Coroutine[Any, Any, list[Blob]]]
@@ -52,17 +52,19 @@ class PendingCommand:
         self.submit = submit
         self.size = size
         self.deadline = deadline
-        self.acked = acked  # the caller's: gives the ticket, or raises, by the deadline
+        self.acked = acked  # The caller's future gives the ticket, or raises, by the deadline.
         self.ticket: Any = None
-        self.upload: asyncio.Task[list[Blob]] | None = None  # of arrays that must be stored before the command is sent
+        # The command's large arrays must be stored before it is sent.
+        self.upload: asyncio.Task[list[Blob]] | None = None
         self.settled = asyncio.Event()
         self.index: int | None = None
         self.proof = ""
         self.refusal: SteeringError | None = None
-        self.setback: SteeringError | None = None  # the last Failure that was not final
-        self.live_copies = 0  # sent, and not known to have been turned away
-        self.ids: list[int] = []  # of the copies that may yet be answered, oldest first
-        self.link: Link | None = None  # owes the answer to the newest copy; None if it is to be sent again
+        self.setback: SteeringError | None = None  # This is the last Failure that was not final.
+        self.live_copies = 0  # So many copies have been sent, and are not known to have been turned away.
+        self.ids: list[int] = []  # The copies with these ids may yet be answered. The oldest is first.
+        # This link owes the answer to the newest copy. It is None if the command is to be sent again.
+        self.link: Link | None = None
 
 
 class Pipeline:
@@ -71,21 +73,21 @@ class Pipeline:
         self._ids = ids
         self._random = random
         self._loop = asyncio.get_running_loop()
-        self._waiting: deque[PendingCommand] = deque()  # not numbered yet
-        self._flight: deque[PendingCommand] = deque()  # from the oldest that is unsettled
+        self._waiting: deque[PendingCommand] = deque()  # These commands have no numbers yet.
+        self._flight: deque[PendingCommand] = deque()  # These have numbers. The first is the oldest that is unsettled.
         self._copies: dict[int, PendingCommand] = {}
         self._waiting_bytes = self._flight_bytes = 0
         self._name = ""
         self._born = 0
         self._seq = 0
-        self._acked = (0, "")  # the highest index, and its proof
-        self._outdated: api.Session | None = None  # a welcome whose position is too old for a new name
-        self._retry_at: float | None = None  # set after a setback, until the oldest command is settled
+        self._acked = (0, "")  # This is the highest index that has been acked, with its proof.
+        self._outdated: api.Session | None = None  # This welcome's position is too old for a new name.
+        self._retry_at: float | None = None  # It is set after a setback, until the oldest command is settled.
         self._retry_s = RETRY_S_MIN
         self._progress_at = 0.0
         self._window = FLIGHT_MAX
-        self._overload: Overloaded | None = None  # the last that cut the window
-        self._calm_at = 0.0  # when it asked to be tried again
+        self._overload: Overloaded | None = None  # This refusal was the last to cut the window.
+        self._calm_at = 0.0  # That refusal asked to be tried again at this time.
 
     @property
     def busy(self) -> bool:
@@ -261,7 +263,7 @@ class Pipeline:
         self._retry_at = now + min(wait_s, OVERDUE_S)  # All later commands wait with it.
         again, self._retry_s = self._retry_s > RETRY_S_MIN, min(2 * self._retry_s, RETRY_S_MAX)
         if isinstance(error, Unavailable):
-            if again:  # a sound gateway's copy of the log can be a moment behind this client's acks
+            if again:  # A sound gateway's copy of the log can be a moment behind this client's acks.
                 self._gateways.shun(link)
         elif isinstance(error, Overloaded) and now + wait_s + ANSWER_S < order.deadline:
             pass

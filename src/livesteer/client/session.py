@@ -30,13 +30,14 @@ from livesteer.wire import api
 from livesteer.wire.link import Link
 
 TICK_S = 0.05
-MARGIN_S = 0.1  # a gateway is asked to answer this much before the deadline, so that what it has arrives in time
+MARGIN_S = 0.1  # A gateway is asked to answer this much before the deadline, so that what it has arrives in time.
 OVERDUE_S_MIN = 1.0
 RETRY_S_MIN, RETRY_S_MAX = 0.02, 0.25
-FLOOD_S = 0.02  # for three queries. A slower client is always heard by a gateway, which may have room again
+FLOOD_S = 0.02  # Three queries within this time are a flood. A slower client always gets through to a gateway.
 CALLS_MAX = 16384
-COPIES_MAX, COPIES_SHARE = 16.0, 0.05  # of queries that may be repeated on a doubt: at once, and in the long run
-HOLD_S_MAX = 0.25  # after which the gateway is asked again, whatever it said
+# So many queries may be repeated on a doubt at once, and this share of them in the long run.
+COPIES_MAX, COPIES_SHARE = 16.0, 0.05
+HOLD_S_MAX = 0.25  # After this long a gateway that refused a query is asked again, whatever it said.
 _QUERIES = frozenset((api.Query, api.QueryAll))
 
 
@@ -80,12 +81,12 @@ class PendingRequest:
         self.future = future
         self.timeout_s = timeout_s
         self.deadline = self.overdue_at = now + timeout_s
-        self.links: list[Link] = []  # those that owe an answer
-        self.trusts: Link | None = None  # a query isn't repeated while this link is heard
+        self.links: list[Link] = []  # These links owe an answer.
+        self.trusts: Link | None = None  # A query isn't repeated while this link is heard.
         self.retry_at = now
         self.retry_s = RETRY_S_MIN
         self.error: SteeringError | None = None
-        self.partial: Any = None  # a reply that lacks some ranks, while another gateway may do better
+        self.partial: Any = None  # A reply that lacks some ranks is kept here, while another gateway may do better.
 
 
 class Opening(PendingRequest):
@@ -116,8 +117,8 @@ class Session:
         self._timer: asyncio.TimerHandle | None = None
         self._ticked_at = 0.0
         self._copies = COPIES_MAX
-        self._asked_at = (-FLOOD_S, -FLOOD_S)  # of the last two queries
-        self._refusal = ""  # the latest of a query
+        self._asked_at = (-FLOOD_S, -FLOOD_S)  # The last two queries were asked at these times.
+        self._refusal = ""  # The latest query to be refused was given this reason.
         self._retry_at = self._held_until = self._heedless_until = float("-inf")
 
     @property
@@ -147,7 +148,8 @@ class Session:
             if self._copies < COPIES_MAX:
                 self._copies = min(self._copies + COPIES_SHARE, COPIES_MAX)
             if now < self._retry_at and (error := self._held_back(now, now < earlier + FLOOD_S)):
-                loop.call_soon(_settle, future, error)  # so that a loop which asks again at once lets others run
+                # The error comes a moment later, so that a loop which asks again at once lets others run.
+                loop.call_soon(_settle, future, error)
                 return future
         asked = message, future, now, timeout_s
         call = self._calls[id] = Opening(follower, *asked) if follower else PendingRequest(*asked)
@@ -267,7 +269,7 @@ class Session:
         call.trusts = None if call.trusts is link else call.trusts
         hopes = [it for it in call.links if it is self.gateways.link or self.gateways.is_heard(it)]
         if isinstance(error, Overloaded) and hopes:
-            call.error, call.trusts = error, hopes[-1]  # another copy may yet be answered
+            call.error, call.trusts = error, hopes[-1]  # Another copy may yet be answered.
         elif (
             not isinstance(error, Unavailable)
             or isinstance(error, RankDied | Ended)
@@ -333,7 +335,7 @@ class Session:
         waited_s = min(now - self._ticked_at, 2 * TICK_S)
         self.watch()
         self.gateways.tick(waited_s, {call.trusts for call in self._calls.values()})
-        if now > self._retry_at + OVERDUE_S_MIN:  # in an overload, a move would only add work
+        if now > self._retry_at + OVERDUE_S_MIN:  # In an overload, a move would only add work.
             self.gateways.ask_another()
             self.gateways.seek_quicker()
         self.pipeline.tick(now)

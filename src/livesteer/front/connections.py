@@ -35,8 +35,8 @@ IN_THE_CLEAR = (
     "a token is not taken in the clear from another machine; use https://, also from a proxy, or forward a port to "
     "localhost. If you have just sent one, it has crossed the network: revoke it"
 )
-UNCOUNTED_BYTES = 4 << 10  # each way, on each connection
-_QUEUED_BYTES = 200  # what a message takes in the queue, beside its own
+UNCOUNTED_BYTES = 4 << 10  # Each connection may hold so much each way without being counted.
+_QUEUED_BYTES = 200  # A message takes so much in the queue, beside its own bytes.
 
 Inner = asyncio.Protocol | Link
 _HEIRS_MAX = 4
@@ -44,14 +44,14 @@ logger = logging.getLogger(__name__)
 
 
 class Limits(Struct):
-    connections_max: int = 12_000  # or three quarters of the process's descriptors
-    strangers_max: int = 256  # connections that have shown no token yet; the oldest makes way
+    connections_max: int = 12_000  # Three quarters of the process's descriptors are a limit too.
+    strangers_max: int = 256  # Strangers have shown no token yet. The oldest makes way for a new one.
     login_s: float = 10.0
-    stall_s: float = 30.0  # for a peer that reads nothing, or sends only part of a request
-    stall_when_short_s: float = 1.0  # instead, while others are being refused for want of memory
+    stall_s: float = 30.0  # A peer may read nothing, or leave a request unfinished, for this long.
+    stall_when_short_s: float = 1.0  # This holds instead while others are being refused for want of memory.
     request_bytes_max: int = 8 << 20
-    unanswered_max: int = 1024  # on one connection
-    subscriptions_max: int = 1024  # on one connection
+    unanswered_max: int = 1024  # This limit is for each connection.
+    subscriptions_max: int = 1024  # This limit is for each connection.
     memory_bytes_max: int = memory.BYTES_MAX
     sweep_s: float = 0.25
 
@@ -63,32 +63,33 @@ class Connection(asyncio.Protocol, asyncio.Transport):
         self.all = connections
         self.permit: Permit | None = None
         self.caller: Any = None
-        self.counted: Caller | None = None  # who it is among those connected
-        self.conversation: Any = None  # for HTTP, which would otherwise have nowhere to keep one between requests
-        self.outlet: Any = None  # once it has subscribed
-        self.body_memory = ExitStack()  # for HTTP too: what its present request's body has reserved
+        self.counted: Caller | None = None  # The list of those who are connected counts it as this caller.
+        self.conversation: Any = None  # HTTP has nowhere else to keep a conversation between requests.
+        self.outlet: Any = None  # The connection has an outlet once it has subscribed.
+        self.body_memory = ExitStack()  # This holds what the body of its present HTTP request has reserved.
         self.on_revoked: Callable[[], None] = self.drop
         self.on_moves: Callable[[api.Moves], None] | None = None
         self.memory = memory.Allowance(connections.memory)
         self.command_memory = memory.Allowance(connections.command_memory)
         self.opened_at = self.moved_at = connections.clock()
-        self.prepaid = 0  # bytes still to come that have been reserved, or will be thrown away
+        self.prepaid = 0  # So many bytes that are still to come have been reserved, or will be thrown away.
         self.drained = asyncio.Event()
         self.drained.set()
         self._first = b""
         self._inner: Inner | None = None
-        self._held = 0  # of `memory`, where the gateway also reserves replies
+        self._held = 0  # This is the front's own part of `memory`, where the gateway also reserves replies.
         self._unread = self._unread_held = 0
-        self._queue: deque[tuple[tuple[Any, ...] | None, int]] = deque()  # unsent; None once the transport has it
+        # These messages are unsent. A message's pieces are None once the transport has them.
+        self._queue: deque[tuple[tuple[Any, ...] | None, int]] = deque()
         self.is_paused = self._closing = self._lost = self._metered = False
         self._received = self._written = 0
-        self._progress: object = None  # as of the last sweep, if bytes were waiting then
+        self._progress: object = None  # The last sweep saw this progress, if bytes were waiting then.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(UNCOUNTED_BYTES, 0)
         self.is_tls = transport.get_extra_info("sslcontext") is not None
-        peer = transport.get_extra_info("peername")  # empty for a Unix socket
+        peer = transport.get_extra_info("peername")  # It is empty for a Unix socket.
         self.is_private = (
             self.is_tls or not peer or public.is_loopback(peer[0]) or peer[0] == transport.get_extra_info("sockname")[0]
         )
@@ -134,7 +135,7 @@ class Connection(asyncio.Protocol, asyncio.Transport):
 
     def resume_writing(self) -> None:
         self.is_paused = False
-        self.all.loop.call_soon(self._resume)  # not from within the transport's own write
+        self.all.loop.call_soon(self._resume)  # It must not run within the transport's own write.
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.all.leave(self)
@@ -241,7 +242,8 @@ class Connection(asyncio.Protocol, asyncio.Transport):
     def _keep(self, pieces: tuple[Any, ...] | None, size: int) -> None:
         self._queue.append((pieces, size))
         self.hold(size)
-        if self.memory.held > 2 * self.all.memory.bytes_max:  # it has gone on asking, without reading its refusals
+        # The client has gone on asking, without reading its refusals.
+        if self.memory.held > 2 * self.all.memory.bytes_max:
             self.all.drop(self, "no_room")
 
     def _flush(self) -> None:
@@ -282,7 +284,7 @@ class Connections:
         self.choose = choose
         self.memory = memory.Memory(limits.memory_bytes_max)
         self.command_memory = memory.Memory(memory.COMMAND_BYTES)
-        self.subscription_memory = memory.Memory()  # for their requests, which last
+        self.subscription_memory = memory.Memory()  # Subscriptions' requests last, so they are counted apart.
         self.loop = asyncio.get_running_loop()
         self.clock = self.loop.time
         self.turnstile = Turnstile()
@@ -290,10 +292,10 @@ class Connections:
         self.open: dict[Connection, None] = {}
         self.moves: api.Moves | None = None
         self.counters: Counter[str] = Counter()
-        self._strangers: dict[Connection, None] = {}  # oldest first
+        self._strangers: dict[Connection, None] = {}  # The oldest is first.
         self._refusals = 0
         self._short_until = 0.0
-        self._permits = self.keyring.permits  # against which the open ones were last checked
+        self._permits = self.keyring.permits  # The open connections were last checked against these.
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._open_max = descriptors * 3 // 4 if descriptors > 0 else 1 << 30
 

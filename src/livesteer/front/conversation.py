@@ -36,11 +36,11 @@ _OF_COMMANDS = frozenset((api.Submit, api.Await))
 _ASKED_AGAIN_FREELY = frozenset(
     (api.Reply, api.Replies, api.Records, api.Status, api.Catalogue, api.Series, api.Recorded)
 )
-_REQUEST_BYTES = 2048  # what the gateway keeps for any request
-_QUERY_BYTES_MAX = 12 << 20  # so that the largest query leaves room for its own reply
-_ID = struct.Struct(">Bq")  # MessagePack's widest form of an integer
-_ANY_ID = -(1 << 62)  # which this takes
-_QUERY_GROWTH = 8  # a polygon's lists and floats take this many times the bytes in which they came
+_REQUEST_BYTES = 2048  # The gateway keeps so much for any request.
+_QUERY_BYTES_MAX = 12 << 20  # The largest query must leave room for its own reply.
+_ID = struct.Struct(">Bq")  # This is MessagePack's widest form of an integer.
+_ANY_ID = -(1 << 62)  # This id is encoded in that form.
+_QUERY_GROWTH = 8  # A polygon's lists and floats take this many times the bytes in which they came.
 
 
 def held_bytes(size: int) -> int:
@@ -226,7 +226,7 @@ class Native(Exchange):
     """The Python client's connection."""
 
     encode = staticmethod(link.frame_response)
-    ask = Conversation.pass_on  # it says for itself what it has seen
+    ask = Conversation.pass_on  # This client says for itself what it has seen.
 
     def __init__(self, connection: Connection) -> None:
         super().__init__(connection)

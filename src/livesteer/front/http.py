@@ -28,14 +28,15 @@ from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauth
 from livesteer.model.spec import Param
 from livesteer.wire import api
 
-OBJECT = "/api/objects/{object:[^/]+}"  # by default, a name with a brace would not match
+OBJECT = "/api/objects/{object:[^/]+}"  # The default pattern would not match a name with a brace.
 BINARY = "application/octet-stream"
 JSON = "application/json"
-_DECODED_BYTES = {",": 32, "[": 64, "{": 96, '"': 32}  # about what each of these in JSON becomes in Python
+# Each of these characters in JSON becomes about so many bytes in Python.
+_DECODED_BYTES = {",": 32, "[": 64, "{": 96, '"': 32}
 _DECODED_BYTES_MAX = 48 << 20
 _BUFFERED_BYTES = 256 << 10
-SMALL_BYTES = 4096  # an answer that is never refused for want of memory, as an ack must not be
-GRACE_S = 0.5  # for the gateway's own answer to a timeout, which says more than ours
+SMALL_BYTES = 4096  # So small an answer is never refused for want of memory, as an ack must not be.
+GRACE_S = 0.5  # The gateway has so long to report a timeout itself, since its answer says more.
 STATUSES = {"bad_request": 400, "unauthorized": 403, "overloaded": 429, "unavailable": 503, "incomplete": 503}
 STATUSES["rank_died"] = STATUSES["ended"] = 503
 STATUSES["forgotten"] = STATUSES["unlogged"] = STATUSES["resumed"] = 409  # The client needs a new name.
@@ -100,7 +101,7 @@ async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         connection.prepaid = 0 if request.content.is_eof() else max(body_bytes - request.content.total_bytes, 0)
     try:
         if not request.path.startswith(("/api/", "/metrics")):
-            if not connection.is_private:  # before the page can send its token
+            if not connection.is_private:  # The browser must move to HTTPS before the page can send its token.
                 raise web.HTTPTemporaryRedirect(f"https://{request.host}/")
         elif (refusal := _check_access(connection, request)) is not None:
             return refusal
@@ -161,7 +162,8 @@ async def add_headers(request: web.Request, response: web.StreamResponse) -> Non
 
 
 def read_options(query: dict[str, str], kind: type[Chosen]) -> Chosen:
-    flags = {name: "true" for name, it in query.items() if not it and getattr(kind(), name, None) is False}  # as ?wait
+    # A flag needs no value, as in `?wait`.
+    flags = {name: "true" for name, it in query.items() if not it and getattr(kind(), name, None) is False}
     try:
         return msgspec.convert(query | flags, kind, strict=False)
     except msgspec.ValidationError as error:
@@ -202,7 +204,8 @@ async def read_body(request: web.Request, kind: Any, what: str = "a JSON object 
 
 async def _read(request: web.Request, size_max: int) -> str:
     """Into pages that go back to the system at once. Several buffers that grew in turns took twice their size."""
-    connection, room = connection_of(request), request.content_length or 0  # without that, it is reserved as it comes
+    # If the body's length isn't given, room is reserved as it comes.
+    connection, room = connection_of(request), request.content_length or 0
     with mmap.mmap(-1, size_max) if size_max > _BUFFERED_BYTES else io.BytesIO() as buffer:
         async for chunk in request.content.iter_any():
             if buffer.tell() + len(chunk) > size_max:
@@ -277,5 +280,6 @@ async def with_arrays(request: web.Request, body: dict[str, Any]) -> web.StreamR
         raise Overloaded(NO_ROOM, 0.25)
     await response.prepare(request)
     if request.method != hdrs.METH_HEAD:
-        connection_of(request).writelines(pieces)  # by reference and all at once, so that all are counted
+        # The pieces go by reference and all at once, so that all are counted.
+        connection_of(request).writelines(pieces)
     return response

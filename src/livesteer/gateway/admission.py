@@ -45,9 +45,10 @@ class Admission:
         self._gateways = gateways
         self._clock = asyncio.get_running_loop().time
         self._income = Income()
-        self._sizes = Weights()  # of answers
+        self._sizes = Weights()  # It learns the sizes of answers.
         self.boundary_window = BoundaryWindow()
-        self._windows = Window(), Window(), self.boundary_window  # for agents' event loops, their threads, and ranks
+        # Agents' event loops, their threads and the ranks have one window each.
+        self._windows = Window(), Window(), self.boundary_window
         self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
         self._let_in = Fading(_FLOOD_S)

@@ -22,10 +22,10 @@ _GAP_S_LARGE = 0.01
 _GAP_S_MIN = 0.001
 _SHARED_GAP_S = 0.004
 _GAP_S_MAX = 0.125
-_FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 4  # in a step
+_FRAME_BATCHES, _BOUNDARY_BATCHES = 20, 4  # Batches are spaced out to so many in a step.
 _BATCH_BYTES = 1 << 20
 _SAVED_TURNS = 3  # Turns that weren't used lately let so many batches for the agents go at once.
-_BOUNDARY_BATCHES_MAX = 256  # in a step, well within what a node's board holds
+_BOUNDARY_BATCHES_MAX = 256  # So many in a step are well within what a node's board holds.
 
 
 class Boarding:
@@ -40,10 +40,10 @@ class Boarding:
         self._flights: list[list[Flight]] = [[] for _ in LANES]
         self._sent_at = [-math.inf for _ in LANES]
         self._timers: list[asyncio.Handle | None] = [None for _ in LANES]
-        self._boundary = (0, 0)  # the attempt and ordinal of the next
+        self._boundary = (0, 0)  # The next boundary has this attempt and ordinal.
         self._departures: list[float] = []
         self._is_frequent = False  # True while departures are evenly spaced.
-        self._awaited_at = 0.0  # the latest moment for which a batch for the ranks has been held
+        self._awaited_at = 0.0  # This is the latest moment for which a batch for the ranks has been held.
 
     @property
     def aim(self) -> int:
@@ -132,7 +132,7 @@ class Boarding:
 def _in_batches(flights: list[Flight]) -> list[list[Flight]]:
     """Nodes send large answers batch by batch. So users who ask for little go first, and then each user's oldest."""
     asked: dict[Hashable, float] = {}
-    places: dict[Flight, float] = {}  # the bytes that its user has asked for up to it
+    places: dict[Flight, float] = {}  # A query's place is the bytes that its user has asked for up to it.
     for it in flights:
         places[it] = asked[it.caller.user] = asked.get(it.caller.user, 0.0) + it.bill.likely_bytes
     batch_bytes = max(sum(asked.values()) / _BOUNDARY_BATCHES, _BATCH_BYTES)

@@ -18,5 +18,5 @@ class Caller:
         self.memory = memory or Allowance(Memory())
         self.gone = False
         self.is_patient = False  # It asks for subscriptions, which get what other queries leave.
-        self.is_revoked: Callable[[], bool] = bool  # for a request that has waited since its token was checked
-        self.reading = asyncio.Lock()  # old parts of the log, so that callers take turns at that
+        self.is_revoked: Callable[[], bool] = bool  # A request asks this if it has waited since its token was checked.
+        self.reading = asyncio.Lock()  # It is held to read old parts of the log, so that callers take turns at that.

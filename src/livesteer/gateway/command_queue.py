@@ -46,10 +46,10 @@ if TYPE_CHECKING:
 _FEW_OPEN, _STEPS_OPEN = 6, 8
 # So many more may be if each is the only one of its connection, and again while something else holds commands up.
 _MORE_OPEN = 120
-_PLANS_SHARE = 0.25  # of a step, that a user's open schedules or cancellations may take
+_PLANS_SHARE = 0.25  # A user's open schedules or cancellations may take this share of a step.
 _UNSAVED_MAX = BACKLOG_MAX * 7 // 8  # Beyond its own limit, the log refuses for good.
 _ACTION_RECEIPTS_MAX = KEPT[ACTIONS] - 48  # The rest is for what other gateways are logging.
-_UPLOADS_ANY_SIZE = 2  # commands with large arrays that may be open, however large those are
+_UPLOADS_ANY_SIZE = 2  # So many commands with large arrays may be open, however large those are.
 _WAITING_BYTES_MAX = 16 << 20
 # A command is overdue this long after it was first turned away, if so many of its sender's have been since.
 _OVERDUE_S, _OVERDUE_BACKLOG = 20.0, 8
@@ -67,10 +67,10 @@ class Request(NamedTuple):
     client: str
     seq: int
     size: int
-    upload_load: int = 0  # see `blobs.load_of`
-    guess: Guess | None = None  # None for what the ranks never see, such as a refusal
-    action: Guess | None = None  # of a schedule
-    cancels: int = 0  # the index of a schedule
+    upload_load: int = 0  # `blobs.load_of` defines this.
+    guess: Guess | None = None  # It is None for what the ranks never see, such as a refusal.
+    action: Guess | None = None  # A schedule has a guess for its action too.
+    cancels: int = 0  # A cancellation has its schedule's index here.
 
 
 class _Waiting(NamedTuple):
@@ -87,15 +87,17 @@ class CommandQueue:
         self._lines: Lines[_Waiting] = Lines()
         self._waiting_bytes = 0
         self._refused_until: dict[Caller, float] = {}
-        self._turned_away_at: dict[tuple[str, int], float] = {}  # by client and number, oldest first
-        self._taken: deque[tuple[Caller, Request, Job | None]] = deque()  # from the lines, for the log
-        self._open: deque[tuple[int, Caller, Request]] = deque()  # by index
+        # They are listed by client and number, the oldest first.
+        self._turned_away_at: dict[tuple[str, int], float] = {}
+        # These have left the lines, and go to the log next.
+        self._taken: deque[tuple[Caller, Request, Job | None]] = deque()
+        self._open: deque[tuple[int, Caller, Request]] = deque()  # These are in the order of their indices.
         # These count the open commands, with those that are being logged.
-        self._open_by: Counter[Hashable] = Counter()  # by caller, and by user and kind
+        self._open_by: Counter[Hashable] = Counter()  # It counts open commands by caller, and by user and kind.
         self._cancelling: set[int] = set()
         self._uploads = self._upload_load = self._plain = self._committing = 0
         self._applied = 0
-        self._moved_at = -math.inf  # when one was last applied, or none was open
+        self._moved_at = -math.inf  # At this time a command was last applied, or none was open.
         self._timer: asyncio.TimerHandle | None = None
 
     def offer(self, caller: Caller, request: Request) -> None:
@@ -138,9 +140,10 @@ class CommandQueue:
         while self._open and self._open[0][0] <= self._applied:
             self._count(*self._open.popleft()[1:], -1)
         self._bills.earn(now := self._loop.time())
-        if self._lines.size and not self._taken:  # or else an answer to one of those has led back here
+        if self._lines.size and not self._taken:  # If some are taken, an answer to one of them has led back here.
             self._lines.serve(self._offer, now)
-            revoked = {it for it in {caller for caller, *_ in self._taken} if it.is_revoked()}  # which asks the disk
+            # Each caller is checked only once, since that asks the disk.
+            revoked = {it for it in {caller for caller, *_ in self._taken} if it.is_revoked()}
             while self._taken:
                 self._enter(*self._taken[0], revoked)
                 self._taken.popleft()

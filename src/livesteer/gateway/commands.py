@@ -116,7 +116,7 @@ class Commands:
             return self._log.submit(submission, partial(self._answer, request, respond))
 
         if self._log.has_answered(client, request.seq) or (request.void and not self._queue.holds_any_of(caller)):
-            enter()  # which gives the ranks nothing to pay for
+            enter()  # This gives the ranks nothing to pay for.
         elif not command:
             self._queue.offer(caller, Request(enter, refuse, client, request.seq, size))
         else:

@@ -23,7 +23,7 @@ class LogFeed:
         self._log = log
         self._recorder = recorder
         self._spawn = spawn
-        self._wants: dict[int, list[Link]] = {}  # by the index that they hold
+        self._wants: dict[int, list[Link]] = {}  # The waiting children are listed by the last index that they hold.
 
     def want(self, station: Link, after: int) -> None:
         self._wants[after] = [*(link for link in self._wants.get(after, ()) if not link.closed), station]

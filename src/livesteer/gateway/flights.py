@@ -207,7 +207,7 @@ class Flights:
         first = flights[0]
         if from_frame and self._run_state.has_stations:
             batch.covers = {key: bits.pack(tiles) for key, tiles in covers.items()}
-        elif from_frame and (batch.pin or first.slow):  # an agent looks only at the keys, and only to pin them
+        elif from_frame and (batch.pin or first.slow):  # An agent looks only at the keys, and only to pin them.
             batch.covers = dict.fromkeys(covers, b"")
         if from_frame and first.slow:
             batch.wanted_s = max(first.deadline - self._clock(), _QUIET_S)

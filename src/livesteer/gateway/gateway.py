@@ -61,13 +61,14 @@ class Gateway:
         self.folder = folder
         self.listen = listen
         self.counters: Counter[str] = Counter()
-        self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}  # for callers, by request
-        self.seed: Path | None = None  # the backup that the run has been restored from
+        # These serve the tree's callers, by the type of their request.
+        self.services: dict[type, Callable[[Link, Any], Coroutine[Any, Any, None]]] = {}
+        self.seed: Path | None = None  # The run has been restored from this backup.
         self.presence = Presence(cluster, index)
         self._tasks: set[asyncio.Task[None]] = set()
         self._settings = tree.Settings(0, None)
         self._log_unread = log.is_unread
-        self._histories = asyncio.Semaphore(2)  # each loads megabytes before its front can count them
+        self._histories = asyncio.Semaphore(2)  # Each history loads megabytes before its front can count them.
 
     async def start(self) -> None:
         cluster = self.cluster
@@ -173,7 +174,7 @@ class Gateway:
 
     def budget(self) -> float:
         if (self.log.is_unread or self.log.refusal) and self.run_state.allowance.period:
-            return self.run_state.allowance.budget  # what the ranks go by
+            return self.run_state.allowance.budget  # The ranks go by this one.
         return self._budgets.chosen or self.cluster.budget
 
     def status(self) -> api.Status:
@@ -269,7 +270,7 @@ class Gateway:
         self.cluster.adopt(self.log.topology)
         self.run_state.newest_attempt = self.log.attempt
         self._confirmed.log_changed()
-        if self._log_unread and not self.log.is_unread:  # only the log can say which receipts are lacking
+        if self._log_unread and not self.log.is_unread:  # Only the log can say which receipts are lacking.
             self._log_unread = False
             self.recorder.roster_changed()
         self._feed.log_changed()
@@ -339,7 +340,7 @@ class Gateway:
                 return await self.past.answer(request)
             case api.History():
                 await self.recorder.hear_the_nodes()
-                if self.recorder.broken:  # a command that it lacks would seem safe to send again
+                if self.recorder.broken:  # A command that the answer lacks would seem safe to send again.
                     raise Unavailable(self.recorder.broken)
                 async with self._histories:
                     return await read_history(self.log, request)

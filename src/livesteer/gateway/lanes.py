@@ -9,17 +9,18 @@ from livesteer.gateway.run_state import RunState
 from livesteer.wire import tree
 
 NEXT_BOUNDARY = tree.Mark(tree.BOUNDARY, -1, 0.0, 0)
-_LOSSES_MAX = 2  # of frames, after which the ranks answer, or keep one for the query
+_LOSSES_MAX = 2  # After a query has lost so many frames, the ranks answer it, or keep a frame for it.
 _WANT_AGAIN_S = 0.25
 _RECENT_S = 0.1
 
 
 class Lanes:
     def __init__(self, run_state: RunState) -> None:
-        self.gone_serial = 0  # a frame that was read in place, until the solver wrote to it
-        self.trip_s = 0.0  # of the latest quick query to the agents that no silent node held up
+        self.gone_serial = 0  # This frame was read in place, until the solver wrote to it.
+        self.trip_s = 0.0  # The latest quick query to the agents that no silent node held up took so long.
         self._run_state = run_state
-        self._wanted = (0, -math.inf)  # the lasting frame that was not good enough, and when a newer was asked for
+        # This says which lasting frame was not good enough, and when a newer was asked for.
+        self._wanted = (0, -math.inf)
         self._followed_at = -math.inf
 
     def is_known(self, flight: Flight) -> bool:

@@ -43,7 +43,8 @@ class ReceiptCollector:
         self._sums = ReceiptSums(children)
         self._loop = asyncio.get_running_loop()
         self._attempt = self._actions_saved = self._actions_seen = 0
-        self._links_changed = False  # since the last rewind, while an action or a revision could have come
+        # True if links have changed since the last rewind, while an action or a revision could have come.
+        self._links_changed = False
         self._timer: asyncio.TimerHandle | None = None
         self._patience_s = _PATIENCE_S_MIN
 

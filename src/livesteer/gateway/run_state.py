@@ -22,7 +22,7 @@ from livesteer.model.view import View, load_view
 from livesteer.tree.children import Children, Holding, total_areas
 from livesteer.wire import api, codec, tree
 
-THE_RUN = ObjectSpec("", "parameters")  # stands for an object, in a question about the run itself
+THE_RUN = ObjectSpec("", "parameters")  # It stands for an object, in a question about the run itself.
 
 _decode_spec = codec.decoder(ObjectSpec).decode
 _SETTLING_SILENCES = 30
@@ -37,54 +37,56 @@ _REASONS = {
 
 class SentOrder(Struct, eq=False):
     command: Command
-    index: int = 0  # once it is logged
+    index: int = 0  # It is set once the order is logged.
 
 
 class RunState:
     def __init__(self, children: Children, cluster: Cluster) -> None:
         self.attempt = 0
         self.has_stations = bool(cluster.stations)
-        self.newest_attempt = 0  # that the log knows
-        self.everyone = self.heard = 0  # sets of ranks
+        self.newest_attempt = 0  # This is the newest attempt that the log knows.
+        self.everyone = self.heard = 0  # Both are sets of ranks.
         self.vitals = tree.Vitals()
-        self.specs: dict[str, ObjectSpec] = {}  # by name
-        self.keys: dict[str, str] = {}  # their query keys
+        self.specs: dict[str, ObjectSpec] = {}  # They are listed by their objects' names.
+        self.keys: dict[str, str] = {}  # Each object's name maps to its query key.
         self.disputed: set[str] = set()
-        self.timed_views: dict[bytes, float] = {}  # what a rank takes for those that are about to be recorded
+        self.timed_views: dict[bytes, float] = {}  # A rank takes so long for each view that is about to be recorded.
         self.orders = Orders()  # in force. It is replaced at each change.
-        self.orders_sent: list[SentOrder] = []  # through this gateway, and perhaps not applied yet
+        self.orders_sent: list[SentOrder] = []  # These went through this gateway, and may not have applied yet.
         self.undefinings = 0  # Counts the times that a definition has gone, so that its name may mean something else.
-        self._defined: frozenset[int] = frozenset()  # the indices of those in force
+        self._defined: frozenset[int] = frozenset()  # The definitions in force have these indices.
         self._orders_listed = b""
         self.find_view = lru_cache(_VIEWS_KEPT)(self._find_view)
         self._children = children
         self._cluster = cluster
         self._clock = asyncio.get_running_loop().time
         self.shrunk_at = self._started_at = self._clock()
-        self._linked_at = math.inf if cluster.stations else self._started_at  # when every station had been heard
+        # By this time every station had been heard.
+        self._linked_at = math.inf if cluster.stations else self._started_at
         self._objects: dict[bytes, ObjectSpec] = {}
         self._listed: tuple[object, ...] = ((), (), self._defined)
-        self._deleted: dict[str, ObjectSpec] = {}  # by name
+        self._deleted: dict[str, ObjectSpec] = {}  # They are listed by name.
         self._ways: dict[object, int] = {}
         self._members: list[tree.Member] | None = None
         self._forget_steps()
 
     def _forget_steps(self) -> None:
-        self.mark: tree.Mark | None = None  # the newest frame
-        self.lasting: tree.Mark | None = None  # the newest that the solver's writes don't spoil
-        self.safe: tree.Mark | None = None  # the newest of those that no rank will drop if the run hangs
+        self.mark: tree.Mark | None = None  # This is the newest frame.
+        self.lasting: tree.Mark | None = None  # This is the newest that the solver's writes don't spoil.
+        self.safe: tree.Mark | None = None  # This is the newest of those that no rank will drop if the run hangs.
         self.step = -1
         self.time = 0.0
         self.applied = 0
-        self.step_time = 0.0  # the model time that a step has lately taken
+        self.step_time = 0.0  # A step has lately taken so much model time.
         self.allowance = Allowance()
-        self.overlapping: set[str] = set()  # the keys of meshes whose patches had more area than the domain
+        self.overlapping: set[str] = set()  # The meshes with these keys had patches with more area than the domain.
         self._weighed_step = -1  # The last at which every node reported its meshes' areas.
         self._overlap_reports: dict[str, str] = {}  # By key. They last for the attempt, as the replies in doubt do.
         self.published = False
-        self.regular = False  # frames are fresh, so the agents answer
+        self.regular = False  # True if frames are fresh, so that the agents answer.
         self._stalls: set[str] = set()
-        self.stuck = self.dead = False  # no step finishes; and a rank has died, so none will
+        # The run is stuck if no step finishes, and dead if a rank has died, so none will.
+        self.stuck = self.dead = False
         self.stepped_at = self.lasting_at = self._clock()
 
     @property
@@ -215,7 +217,7 @@ class RunState:
         """An object's declaration and query key, and a view's path and instance. Give `path` if it isn't declared."""
         if path and not name:
             return THE_RUN, "", path, load_view(path)
-        in_doubt = name in self._deleted and name not in self.specs  # only the ranks can say that none has it
+        in_doubt = name in self._deleted and name not in self.specs  # Only the ranks can say that none has the object.
         spec = self._deleted[name] if in_doubt else self.spec(name)
         if not path and view not in spec.views:
             raise BadRequest(f"{spec.name} has no view {view[:100]!r}; it has {', '.join(spec.views)}")
@@ -227,7 +229,7 @@ class RunState:
         children = self._children.current
         for serial in sorted({serial for child in children for serial in child.holdings}, reverse=True):
             holdings = [child.holdings[serial] for child in children if serial in child.holdings]
-            if sum([it.ranks for it in holdings]) == self.everyone:  # each once
+            if sum([it.ranks for it in holdings]) == self.everyone:  # A sum matches only if each rank is counted once.
                 counts = {
                     name: sum([it.counts.get(key, 0) for it in holdings]) if self.specs[name].domain else 1
                     for name, key in self.keys.items()
@@ -270,7 +272,7 @@ class RunState:
         }
         self._stalls = stalls
         self.dead = "dead" in stalls
-        catalogue = children.catalogue  # a rank out of reach may have declared a deleted object again
+        catalogue = children.catalogue  # A rank out of reach may have declared a deleted object again.
         if (listed := catalogue.orders[1]) != self._orders_listed:
             self._orders_listed = listed
             self.orders = codec.decoder(Orders).decode(listed) if listed else Orders()
@@ -309,7 +311,7 @@ class RunState:
             self.safe = safe = self.mark if safe.serial == self.mark.serial else safe
             self._take_lasting(safe, now)
         mark = self.mark
-        if vitals.allowance.period:  # a station that has just come within reach has not said yet
+        if vitals.allowance.period:  # A station that has just come within reach has not said yet.
             self.regular = mark is not None and 0 < vitals.regular_from <= mark.serial
         self.applied = max(self.applied, vitals.applied, mark.index if mark else 0)
         declared = vitals.allowance.period > 1 and self._children.catalogue.revision

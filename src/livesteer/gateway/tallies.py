@@ -36,17 +36,17 @@ class Tally(Struct, eq=False, gc=False):
     serial: int
     mark: tree.Mark | None
     on_news: Callable[[Tally], None]
-    answers: dict[int, batches.Answer | None]  # by question
+    answers: dict[int, batches.Answer | None]  # They are listed by their questions' numbers.
     sent_at: float
-    size: int  # of its questions
+    size: int  # The batch's questions take so many bytes.
     flights: list[Any]
     skipped: int
-    found: dict[str, Any]  # has the keys of the objects that those hold
+    found: dict[str, Any]  # It has the keys of the objects that the skipped ranks hold.
     heard_at: float = 0.0
     answered: int = 0
-    missed: int = 0  # they will not answer it
-    lost: bool = False  # some have said so themselves: their frame was gone, or they lacked the batch
-    slow: bool = False  # it took too long for some agent's event loop
+    missed: int = 0  # These ranks will not answer the batch.
+    lost: bool = False  # True if some have said so themselves: their frame was gone, or they lacked the batch.
+    slow: bool = False  # True if the batch took too long for some agent's event loop.
 
 
 class Tallies:
@@ -57,7 +57,7 @@ class Tallies:
 
     def __init__(self, children: Children, gateway: int, send_to_ranks: Callable[[tree.Batch], None]) -> None:
         self.question_numbers = itertools.count(int(secrets.token_hex(7), 16))
-        self.watched: dict[int, Callable[[int, float], None]] = {}  # by question
+        self.watched: dict[int, Callable[[int, float], None]] = {}  # These are told what each question has cost.
         self._children = children
         self._gateway = gateway
         self._send_to_ranks = send_to_ranks

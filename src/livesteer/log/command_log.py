@@ -45,12 +45,12 @@ if TYPE_CHECKING:
 QUEUE_MAX = 16_384
 QUEUE_BYTES_MAX = 32 << 20
 LOOKUPS_MAX = 1024
-BATCH_BYTES_MAX = 384 << 10  # with one more request, and the forks, still well under etcd's 1.5 MiB
+BATCH_BYTES_MAX = 384 << 10  # With one more request, and the forks, this is still well under etcd's 1.5 MiB.
 POLL_S = 0.25
-PATIENCE_S = 5.0  # for a batch that keeps losing its position to other gateways
+PATIENCE_S = 5.0  # A batch that keeps losing its position to other gateways is tried for so long.
 LOSSES_BEFORE_CLAIM = 2
-CLAIM_S = 0.1  # the longest that a gateway is waited for after it has claimed a turn
-ERRAND_S, ERRAND_SYNCS = 0.2, 6  # together, how long an errand is waited for
+CLAIM_S = 0.1  # A gateway that has claimed a turn is waited for at most so long.
+ERRAND_S, ERRAND_SYNCS = 0.2, 6  # An errand is waited for so many seconds, plus the time of so many syncs.
 
 Answered = Callable[[asyncio.Future[Any]], None]
 logger = logging.getLogger(__name__)
@@ -90,9 +90,9 @@ class _Request(Struct):
     decide: Callable[[Draft], Any]
     size: int
     future: asyncio.Future[Any]
-    alone: bool = False  # it reads stored history, so no other request may come before it in its record
+    alone: bool = False  # True if it reads stored history, so that no other request may come before it in its record.
     answered: Answered | None = None
-    errand_until: float = 0.0  # it is left to another gateway until then
+    errand_until: float = 0.0  # The request is left to another gateway until then.
 
     def settle(self, answer: Any) -> None:
         if not self.future.done():
@@ -119,22 +119,22 @@ class CommandLog(Committed):
         self.store = store
         self.run_id = run_id
         self.on_change: Callable[[], None] = lambda: None
-        self.problem = ""  # why the last round failed, if it did
-        self.refusal = ""  # why the store was not opened, if it wasn't
-        self.marker: Marker | None = None  # which the log then owns
+        self.problem = ""  # It says why the last round failed, if it did.
+        self.refusal = ""  # It says why the store was not opened, if it wasn't.
+        self.marker: Marker | None = None  # The log owns any marker that it is given.
         self.courier: Courier | None = None
-        self.conflicts = 0  # rounds lost to another gateway
+        self.conflicts = 0  # So many rounds have been lost to another gateway.
         self._writer = writer
         self._loop = asyncio.get_running_loop()
         self._queue: deque[_Request] = deque()
         self._queue_bytes = 0
         self._wake = asyncio.Event()
-        self._heard = 0  # the highest position that the store's watch has named
-        self._written: dict[int, int] = {}  # each writer's last position
-        self._claims: dict[int, float] = {}  # writers that want a turn, and until when they are waited for
-        self._lookups: set[asyncio.Task[None]] = set()  # for answers that the state has shed
+        self._heard = 0  # This is the highest position that the store's watch has named.
+        self._written: dict[int, int] = {}  # Each writer has its last position here.
+        self._claims: dict[int, float] = {}  # These writers want a turn, and each is waited for until its time.
+        self._lookups: set[asyncio.Task[None]] = set()  # These tasks look for answers that the state has shed.
         self._looking = asyncio.Semaphore(2)
-        self._vet: Callable[[], Awaitable[None]] | None = None  # until the store has been read
+        self._vet: Callable[[], Awaitable[None]] | None = None  # It is set until the store has been read.
         self._worker: asyncio.Task[None] | None = None
         self._snapshotter: asyncio.Task[None] | None = None
 
@@ -354,7 +354,7 @@ class CommandLog(Committed):
                     await (self._follow_errands() if self._queue[0].errand_until else self._commit())
                 else:
                     await self._catch_up()
-                    if self.marker:  # the gateway that acked these may be lost with its marks
+                    if self.marker:  # The gateway that acked these records may be lost with its marks.
                         await self.marker.advance(self.position, self._state.link, self.head)
                 self.problem = ""
             except Exception as error:
@@ -404,7 +404,7 @@ class CommandLog(Committed):
                 answer = request.decide(draft)
             except Refused as refusal:
                 answer = refusal
-            except SteeringError:  # which stands only if the state is the newest, as a round finds out
+            except SteeringError:  # The error stands only if the state is the newest, as a round finds out.
                 request.errand_until = 0.0
                 break
             if not draft.is_empty:
@@ -440,7 +440,7 @@ class CommandLog(Committed):
                 self.store.claim(self.position, self._writer)
             draft = Draft(self._state)
             answers = await self._decide(draft)
-            record = draft.record(self._writer, even_if_empty=claiming)  # which ends the claim
+            record = draft.record(self._writer, even_if_empty=claiming)  # Only a record ends a claim.
             if await self._offer(record, draft.head, answers):
                 return
             self.conflicts += 1
@@ -493,7 +493,8 @@ class CommandLog(Committed):
             self._written[record.writer] = self.position
             self._claims.pop(record.writer, None)
             idle = self._snapshotter is None or self._snapshotter.done()
-            owed = record.writer == self._writer or self._worker is None  # one met while opening was never saved
+            # A snapshot that falls due while the log is being opened was never saved.
+            owed = record.writer == self._writer or self._worker is None
             if self._state.unsnapped_bytes == 0 and owed and idle:
                 self._snapshotter = asyncio.create_task(self._snapshot(self.position, self._state.snapshot()))
         for answer in answers:

@@ -65,8 +65,8 @@ class Submission(Struct, frozen=True):
     digest: bytes
     body: bytes | None = None
     refusal: RefusalLike | None = None
-    older_digests: Callable[[], list[bytes]] = list  # what `digest` would be in logs of earlier formats
-    kinds: frozenset[str] = frozenset()  # of `body`
+    older_digests: Callable[[], list[bytes]] = list  # It gives what `digest` would be in logs of earlier formats.
+    kinds: frozenset[str] = frozenset()  # `body` holds entries of these kinds.
 
 
 def clip(text: str) -> str:
@@ -101,7 +101,7 @@ class Draft:
         self._outcomes: list[Outcome] = []
         self.actions: dict[int, Outcome] = {}
         self._revisions: dict[int, Outcome] = {}
-        self.kinds: set[str] = set()  # that a reader of this record must know
+        self.kinds: set[str] = set()  # A reader of this record must know these kinds.
         self.gap: Gap | None = None
         self._seqs: dict[str, int] = {}
         self._receipts: dict[tuple[str, int], StoredAnswer] = {}
@@ -212,7 +212,7 @@ class Draft:
                 self._outcomes.append(outcome)
                 self.saved += 1
                 planned = outcome.index in self.state.scheduled or outcome.index in self.state.actions
-                if outcome.status != "applied" and planned:  # by an attempt that died
+                if outcome.status != "applied" and planned:  # An attempt that died had planned it.
                     self._save_action(replace(outcome, action=True))
         return self.saved
 

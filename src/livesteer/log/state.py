@@ -22,22 +22,23 @@ from livesteer.model.entries import ALARM, RECORD, Entry, Outcome, genesis, unkn
 from livesteer.wire.api import PIPELINE_MAX
 
 CLIENTS_MAX = 16_384
-ACTIONS_MAX = 16_384  # that have run or been cancelled; older ones are looked up in the records
+# So many actions that have run or been cancelled are kept. Older ones are looked up in the records.
+ACTIONS_MAX = 16_384
 CLIENT_BYTES_MAX = 8 << 20
 SNAPSHOT_EVERY_BYTES = 4 << 20
-RECORD_WEIGHT = 1024  # what a record counts for beyond its bytes: a snapshot at least every 4,096 records
+RECORD_WEIGHT = 1024  # A record counts for so much beyond its bytes, so a snapshot comes at least every 4,096 records.
 
 BLOB_KEY = msgspec.msgpack.encode("blob")
 # How the body of a record, an alarm, a `forget` or an alarm's firing begins.
 _ORDER = re.compile(rb".{1,3}\xa3key\xa0\xa4name(\xa6record|\xa5alarm|\xa6forget|\xa3all\xa4args.\xa5alarm)", re.DOTALL)
-_RECEIPT = struct.Struct(f"<{TAG_BYTES}sQ")  # digest, index (0 for a refusal)
+_RECEIPT = struct.Struct(f"<{TAG_BYTES}sQ")  # A receipt is a digest and an index, which is 0 for a refusal.
 StoredAnswer = tuple[bytes, int | Refusal]
 
 
 class ClientState(Struct, array_like=True, gc=False):
     seq: int = 0
-    position: int = 0  # of its last record
-    receipts: bytearray = msgspec.field(default_factory=bytearray)  # the last is for `seq`
+    position: int = 0  # The client's last record is at this position.
+    receipts: bytearray = msgspec.field(default_factory=bytearray)  # The last receipt is for `seq`.
     refusals: dict[int, Refusal] = {}
     refusal_bytes: int = 0
 
@@ -85,25 +86,26 @@ class State(Struct):
     control: Control = Control()
     horizon: int = 0
     client_bytes: int = 0
-    unsnapped_bytes: int = 0  # 0 just after a record whose writer owes a snapshot
-    clients: dict[str, ClientState] = {}  # an OrderedDict, least recently active first
-    scheduled: set[int] = set()  # entries whose actions have yet to run
-    actions: dict[int, Outcome] = {}  # of the others, by entry, oldest first
-    acted_step: int = -1  # the latest at which an action is known to have run, or been cancelled
-    revised: dict[int, Outcome] = {}  # by entry: what replaces the outcome that was first saved
-    unmarked: int = 0  # outcomes that were saved before format 3, and so don't say whether closing gave them
-    first_old_skip: int = 0  # of the skips that were made before format 3
-    last_closing: int = 0  # the last entry that a `close()` applied before format 4
-    upgraded: bool = False  # the log began before format 3
-    kinds: set[str] = set()  # that its records have named
-    dropped: bytearray = msgspec.field(default_factory=bytearray)  # clients' names; see forgotten.py
+    unsnapped_bytes: int = 0  # It is 0 just after a record whose writer owes a snapshot.
+    clients: dict[str, ClientState] = {}  # It is an OrderedDict, with the least recently active client first.
+    scheduled: set[int] = set()  # These entries' actions have yet to run.
+    actions: dict[int, Outcome] = {}  # The other actions are listed by entry, the oldest first.
+    acted_step: int = -1  # This is the latest step at which an action is known to have run, or been cancelled.
+    revised: dict[int, Outcome] = {}  # These replace the outcomes that were first saved for their entries.
+    unmarked: int = 0  # So many outcomes were saved before format 3, and so don't say whether closing gave them.
+    first_old_skip: int = 0  # This is the first of the skips that were made before format 3.
+    last_closing: int = 0  # This is the last entry that a `close()` applied before format 4.
+    upgraded: bool = False  # True if the log began before format 3.
+    kinds: set[str] = set()  # The log's records have named these kinds.
+    # It remembers dropped clients' names, as forgotten.py explains.
+    dropped: bytearray = msgspec.field(default_factory=bytearray)
     # Snapshots before format 4 have neither of these.
-    crc: int | None = None  # the CRC-32C of all records
-    with_arrays: list[int] = []  # the entries that may name large arrays
-    with_orders: list[int] = []  # the entries that may begin or end a record or an alarm
+    crc: int | None = None  # This is the CRC-32C of all records.
+    with_arrays: list[int] = []  # These entries may name large arrays.
+    with_orders: list[int] = []  # These entries may begin or end a record or an alarm.
 
     def __post_init__(self) -> None:
-        self.clients = OrderedDict(self.clients)  # finding a plain dict's first key slows down as keys are dropped
+        self.clients = OrderedDict(self.clients)  # Finding a plain dict's first key slows down as keys are dropped.
 
     @classmethod
     def empty(cls, run_id: str) -> State:
@@ -147,7 +149,7 @@ class State(Struct):
         for action in record.actions:
             self._note_action(action)
         self.control = record.control or self.control
-        if record.control or ran_again:  # a fork may have undone some, or moved them
+        if record.control or ran_again:  # A fork may have undone some actions, or moved them.
             self.acted_step = _latest(self.actions.values())
         self.acted_step = max(self.acted_step, _latest(record.actions))
         self.kinds.update(record.kinds)

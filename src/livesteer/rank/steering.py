@@ -90,7 +90,8 @@ class Steering:
         self.step = progress.step
         self.attempt = opening.attempt
         self._incarnations = self._commands.incarnations
-        self._saved_values = dict(progress.values)  # of parameters objects that have not been declared again yet
+        # These are the values of parameters objects that have not been declared again yet.
+        self._saved_values = dict(progress.values)
         self._resuming = opening.progress is not None
         self._declared: set[str] = set()  # The names that this rank has declared before the first step.
         self._time = 0.0
@@ -241,7 +242,7 @@ class Steering:
         """
 
         def reacting() -> None:
-            self._publisher.bindings.end_bounds()  # also on a rank that the command has passed by
+            self._publisher.bindings.end_bounds()  # Bounds end even on a rank that the command has passed by.
             with self._publisher.bindings.solver_runs():
                 reaction()
 

@@ -32,10 +32,10 @@ class Feed:
 
     def __init__(self, take_along: Callable[[Link, tree.Entries], None] = lambda link, it: link.send(it)) -> None:
         self._take_along = take_along
-        self._cache: dict[int, Entry] = {}  # oldest arrival first
+        self._cache: dict[int, Entry] = {}  # The entry that arrived first is first.
         self._bytes = 0
-        self._wants: dict[Link, _Want] = {}  # of agents
-        self._asked: dict[Link, set[int]] = {}  # of gateways
+        self._wants: dict[Link, _Want] = {}  # These are the agents' wants.
+        self._asked: dict[Link, set[int]] = {}  # Each gateway has been asked for what follows these indices.
 
     def add_source(self, gateway: Link) -> None:
         self._asked[gateway] = set()

@@ -18,11 +18,11 @@ from livesteer.views import batch as batches
 from livesteer.wire import tree
 from livesteer.wire.link import Link
 
-UNMERGED_MAX = 4  # so few buffers cost the gateway less to take apart than they would cost here to merge
+UNMERGED_MAX = 4  # So few buffers cost the gateway less to take apart than they would cost here to merge.
 _OPEN_MAX = 4096
 _HOLD_S = 0.004
 _HOLD_BYTES = 256 << 10
-_Key = tuple[int, int, int]  # gateway, serial and last batch
+_Key = tuple[int, int, int]  # A key is a gateway, a serial and the last batch.
 
 
 class Collection:
@@ -119,7 +119,7 @@ class Relay:
             self._timer.cancel()
 
     def _begin(self, key: _Key, collection: Collection) -> None:
-        if len(self._open) >= _OPEN_MAX:  # the oldest has long been waiting for an answer that was dropped
+        if len(self._open) >= _OPEN_MAX:  # The oldest has long been waiting for an answer that was dropped.
             del self._open[next(iter(self._open))]
         self._open[key] = collection
 
@@ -129,7 +129,7 @@ class Relay:
         self._timer = None
         for key, collection in holding.items():
             self._send(collection)
-            if key[1] < 0:  # a node whose ranks had no room says nothing, so this may never be complete
+            if key[1] < 0:  # A node whose ranks had no room says nothing, so this collection may never be complete.
                 self._open.pop(key, None)
 
     def _send(self, collection: Collection) -> None:

@@ -23,7 +23,7 @@ from livesteer.wire import tree
 from livesteer.wire.link import Link
 from livesteer.wire.receipts import Receipts, Rewind
 
-_CELL_S = 0.5  # between tables of the cell's timings
+_CELL_S = 0.5  # A table of the cell's timings is sent this often.
 
 
 class Station:
@@ -140,7 +140,7 @@ class Station:
         elif isinstance(message, tree.Settings) and message != self._settings:
             known = self._settings or message
             if message.attempt < known.attempt or message.budget_changes < known.budget_changes:
-                return  # from a gateway that lags; agents must know of an attempt before they get its entries
+                return  # This gateway lags. Agents must know of an attempt before they get its entries.
             self._settings = message
             for child in self._children.by_name.values():
                 child.link.send(message)

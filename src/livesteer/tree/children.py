@@ -66,11 +66,12 @@ class Child:
         self.roster = tree.Roster(0, 0, [], Catalogue())
         self.ranks = self.ranks_ok = 0
         self.vitals = tree.Vitals()
-        self.holdings: dict[int, Holding] = {}  # by serial, oldest first
-        self.covers: tuple[dict[str, bytes], dict[str, int]] = ({}, {})  # its latest, as they came and unpacked
+        self.holdings: dict[int, Holding] = {}  # They are listed by serial, the oldest first.
+        # The child's latest covers are kept both as they came and unpacked.
+        self.covers: tuple[dict[str, bytes], dict[str, int]] = ({}, {})
         self.newest = 0
         self.silent = False
-        self.passed_at = 0.0  # when the latest batch that it has answered was sent
+        self.passed_at = 0.0  # The latest batch that the child has answered was sent at this time.
 
     @property
     def heard(self) -> int:
@@ -78,7 +79,7 @@ class Child:
         return 0 if self.silent else self.ranks_ok
 
     def __hash__(self) -> int:
-        return self._number  # so that sets of children have the same order in every run
+        return self._number  # Sets of children then have the same order in every run.
 
     def members(self, state: str) -> list[tree.Member]:
         """Its nodes, as they stand if the child itself is in this state. A station's cover includes theirs."""
@@ -116,20 +117,21 @@ class Children:
         above_s: Callable[[], float] = float,
     ) -> None:
         self.by_name: dict[str, Child] = {}
-        self.current: list[Child] = []  # those with ranks of the newest attempt
-        self.catalogue = Catalogue()  # the newest that any child has given, whether it can still be heard or not
+        self.current: list[Child] = []  # These children have ranks of the newest attempt.
+        # It is the newest that any child has given, whether that can still be heard or not.
+        self.catalogue = Catalogue()
         self.attempt = self.size = self.registry_bytes = self.asked = self.skipped = 0
-        self.lost: dict[str, tree.Member] = {}  # by node
+        self.lost: dict[str, tree.Member] = {}  # They are listed by node.
         self._cluster = cluster
         self._owner = owner
         self._on_caller = on_caller
         self._strangers: dict[Link, float] = {}
         self._joined = 0
-        self._losses: dict[str, Loss] = {}  # by child
+        self._losses: dict[str, Loss] = {}  # They are listed by child.
         self._rates: dict[str, Rate] = {}  # by station. Nobody can avoid a node's own link.
         self._orphaned = orphaned
         self._above_s = above_s
-        self._mismatched: dict[str, float] = {}  # when each last dialled
+        self._mismatched: dict[str, float] = {}  # Each child with another protocol last dialled at this time.
         cluster.followers.append(self._tell_of_move)
 
     async def listen(self, address: str, host: str | None) -> None:

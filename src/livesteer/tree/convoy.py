@@ -30,10 +30,10 @@ class Convoy:
         self._tell = tell
         self._loop = asyncio.get_running_loop()
         self._timetable = Timetable()
-        self._heard_at: dict[int, float] = {}  # by gateway
+        self._heard_at: dict[int, float] = {}  # Each gateway was last heard from at this time.
         self._awaited: set[int] = set()
-        self._expected_at = 0.0  # when the gateways are next to send
-        self._gap_s = 0.0  # between departures, if they are evenly spaced
+        self._expected_at = 0.0  # The gateways are next to send at this time.
+        self._gap_s = 0.0  # Departures are this far apart, if they are evenly spaced.
         self._leaves_at = math.inf
         self._timer: asyncio.Handle | None = None
 

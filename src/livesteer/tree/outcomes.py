@@ -9,7 +9,7 @@ from livesteer.model import bits
 from livesteer.tree.children import Children
 from livesteer.wire.receipts import Receipt, Receipts, Rewind
 
-Key = tuple[int, int]  # a receipt's series and number
+Key = tuple[int, int]  # A key is a receipt's series and number.
 _HELD_MAX = 2 * sum(KEPT)
 
 
@@ -17,7 +17,7 @@ class ReceiptSums:
     """Each rank is counted once: a receipt that overlaps the sum so far is left out. A rewind then starts afresh."""
 
     def __init__(self, children: Children) -> None:
-        self.held: dict[Key, tuple[int, Receipt]] = {}  # with the ranks that have been added
+        self.held: dict[Key, tuple[int, Receipt]] = {}  # Each sum is kept with the ranks that have been added.
         self._children = children
         self._attempt = 0
 
@@ -59,7 +59,7 @@ class ReceiptRelay:
         self._children = children
         self._send_up = send_up
         self._sums = ReceiptSums(children)
-        self._ending = 0  # the attempt whose sums wait for nobody
+        self._ending = 0  # The sums of this attempt wait for nobody.
 
     def rewind(self, message: Rewind) -> None:
         self._sums.rewind(message)

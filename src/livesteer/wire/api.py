@@ -12,10 +12,10 @@ from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
 
 TIMEOUT_S_MAX = 300.0
-PIPELINE_MAX = 256  # a client's commands that may be unanswered at once
-QUESTIONS_MAX = 64  # in one QueryAll
-CALLS_MAX = 256  # in one Group
-TRACKED = "tracked"  # the view of the run itself that reads a track
+PIPELINE_MAX = 256  # So many of a client's commands may be unanswered at once.
+QUESTIONS_MAX = 64  # One QueryAll may have so many questions.
+CALLS_MAX = 256  # One Group may have so many calls.
+TRACKED = "tracked"  # This view of the run itself reads a track.
 
 Step = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 
@@ -34,17 +34,19 @@ class Session(Message):
     run_id: str
     user: str
     can_steer: bool
-    position: int  # the log's position, which a new client puts in `Submit.born`
-    fit: bool = False  # the gateway reaches the log and every rank, and no query queues, so clients may come back
-    whole: bool = False  # it reaches every rank
-    lag_s: float = 0.0  # what its own pauses, or its link to the stations, add to a query
+    position: int  # A new client puts this position of the log in `Submit.born`.
+    # True if the gateway reaches the log and every rank, and no query queues, so clients may come back.
+    fit: bool = False
+    whole: bool = False  # True if the gateway reaches every rank.
+    lag_s: float = 0.0  # The gateway's own pauses, or its link to the stations, add so much to a query.
 
 
 class Moves(Message):
     """Sent unasked to a Python client, after its login and whenever a host is replaced. These are public addresses."""
 
-    moved: dict[str, str]  # each gateway's earlier ones, with its present one
-    heirs: dict[str, list[str]]  # where a lone gateway will be if its host is lost, when it can no longer say so
+    moved: dict[str, str]  # Each gateway's earlier addresses map to its present one.
+    # A lone gateway will be at one of these if its host is lost, when it can no longer say so.
+    heirs: dict[str, list[str]]
 
 
 class Ping(Message):
@@ -56,7 +58,7 @@ class Seen(Struct, frozen=True, array_like=True):
 
     attempt: int = 0
     step: int = -1
-    index: int = 0  # the last of its commands that it knows to be applied, for which it waits after a resume
+    index: int = 0  # This is the last of its commands that it knows to be applied. It waits for that after a resume.
 
     def then(self, attempt: int, step: int, index: int) -> Seen:
         """Once that has been seen too."""
@@ -90,7 +92,7 @@ class Query(Message):
     seen: Seen = Seen()
     step_min: int = -1
     last_kept: bool = False
-    key: str = ""  # the object's `query_key`, if one that is declared otherwise won't do
+    key: str = ""  # This is the object's `query_key`, if one that is declared otherwise won't do.
 
 
 class Tracked(Struct, forbid_unknown_fields=True):
@@ -100,7 +102,7 @@ class Tracked(Struct, forbid_unknown_fields=True):
     """
 
     name: str
-    object: str = ""  # if a track of another won't do
+    object: str = ""  # It is given if a track of another object won't do.
     stride: Annotated[int, Meta(ge=1, le=1 << 14)] = 1
     first_row: Annotated[int, Meta(ge=0, le=1 << 14)] = 0
     at_step: int | None = None
@@ -130,7 +132,7 @@ class Shown(Struct, frozen=True, array_like=True, gc=False):
     step: int = -1
     ordinal: int = 0
     index: int = 0
-    missing: tuple[int, ...] = ()  # ranks
+    missing: tuple[int, ...] = ()  # The update lacks these ranks.
     ended: bool = False
 
 
@@ -142,11 +144,11 @@ class Standing(Message, kw_only=True):
     """
 
     every: int = 1
-    interval_s: Annotated[float, Meta(ge=0, le=86400)] = 0.05  # the least time between updates
+    interval_s: Annotated[float, Meta(ge=0, le=86400)] = 0.05  # Updates are at least this far apart.
     timeout_s: float = 10.0
     seen: Seen = Seen()
     after: Shown | None = None
-    float32: bool = False  # over a WebSocket, and unless a question has a tolerance
+    float32: bool = False  # It applies over a WebSocket, unless a question has a tolerance.
 
 
 class Subscribe(Standing):
@@ -173,10 +175,11 @@ class Echo(Message):
 
 
 class Gap(Struct, frozen=True):
-    node: str | None  # None for ranks whose node has never been heard from
+    node: str | None  # It is None for ranks whose node has never been heard from.
     ranks: list[int]
     reason: str
-    region: tuple[float, ...] | None = None  # a box around what the node holds; the domain, if that isn't known
+    # This is a box around what the node holds, or the domain if that isn't known.
+    region: tuple[float, ...] | None = None
 
 
 class Reply(Message):
@@ -185,11 +188,11 @@ class Reply(Message):
     attempt: int
     step: int
     time: float
-    index: int  # commands up to here are in the answer
+    index: int  # Commands up to this index are in the answer.
     result: dict[str, Any]
     missing: list[Gap] = []
-    ended: bool = False  # this is the run's last step
-    ordinal: int = 0  # how many steps the attempt has published, up to this one. Their numbers may jump
+    ended: bool = False  # True if this is the run's last step.
+    ordinal: int = 0  # The attempt has published so many steps, up to this one. Their numbers may jump.
 
 
 class Replies(Message):
@@ -224,7 +227,7 @@ class Schedule(Struct, forbid_unknown_fields=True):
 class Cancel(Struct, forbid_unknown_fields=True):
     """The arguments of the run's command `cancel`."""
 
-    index: Annotated[int, Meta(ge=1, le=2**62)]  # of the schedule
+    index: Annotated[int, Meta(ge=1, le=2**62)]  # The schedule was logged at this index.
 
 
 class Define(Struct, forbid_unknown_fields=True):
@@ -239,7 +242,7 @@ class Define(Struct, forbid_unknown_fields=True):
 class Forget(Struct, forbid_unknown_fields=True):
     """The arguments of the run's command `forget`."""
 
-    name: str  # of a definition, track, record or alarm
+    name: str  # It names a definition, track, record or alarm.
 
 
 class NewRecord(Struct, forbid_unknown_fields=True):
@@ -304,17 +307,18 @@ class Submit(Message):
     args: dict[str, Any] = {}
     incarnation: int | None = None
     uploads: list[Blob] = []
-    acked: int = 0  # the highest index that this client has been acked; a log behind it has lost data
+    acked: int = 0  # This client has been acked up to this index. A log that is behind it has lost data.
     void: bool = False
-    proof: str = ""  # from the Ack of `acked`
-    untyped: dict[str, Any] = {}  # arguments from a URL as they read with no declaration, by which a repeat is known
-    seen: Seen = Seen()  # as it was given; it applies only after that step, or is refused
+    proof: str = ""  # It comes from the Ack of `acked`.
+    untyped: dict[str, Any] = {}  # A repeat is known by these arguments from a URL, as they read with no declaration.
+    # The client had seen this when it gave the command, which applies only after that step, or is refused.
+    seen: Seen = Seen()
     withdraws: bool = False  # Its sender gives up at a timeout of its own, so a gateway never does that for it.
 
 
 class Ack(Message):
     index: int
-    proof: str = ""  # for a command: shows any gateway that the log held it
+    proof: str = ""  # A command's proof shows any gateway that the log held it.
 
 
 class Await(Message):
@@ -327,7 +331,7 @@ class Await(Message):
     timeout_s: float = 10.0
     client: str = ""
     seq: int = 0
-    proof: str = ""  # from its Ack
+    proof: str = ""  # It comes from the command's Ack.
 
 
 class Done(Message):
@@ -350,12 +354,12 @@ class AskTiles(Message):
 
     object: str
     field: str
-    limits: tuple[float, float]  # the values at the ends of the colours
+    limits: tuple[float, float]  # The colours run between these values.
     hours: float = 24.0
 
 
 class Tiles(Message):
-    path: str  # on any gateway, with {z}, {x} and {y} to fill in
+    path: str  # It works on any gateway, once {z}, {x} and {y} are filled in.
 
 
 class ListOrders(Message):
@@ -366,7 +370,7 @@ class ListOrders(Message):
 
 
 class OrderList(Message):
-    orders: list[Order]  # in force, oldest first
+    orders: list[Order]  # These are in force. The oldest is first.
 
 
 class ReadRecorded(Message):
@@ -397,7 +401,7 @@ class ReadSeries(Message):
 class Series(Message):
     """The arrays have a row for each step. A long series is cut short, and `more_from` is then the next step."""
 
-    index: int  # of the command that defined it
+    index: int  # The command with this index defined the record.
     attempt: int
     steps: Any
     times: Any
@@ -408,7 +412,7 @@ class Series(Message):
     columns: tuple[str, ...] = ()
     dropped_before: int | None = None
     more_from: int | None = None
-    newest: Recorded | None = None  # the last row's whole reply, which says where the samples are
+    newest: Recorded | None = None  # The last row's whole reply says where the samples are.
 
 
 class ListAlarms(Message):
@@ -425,10 +429,10 @@ class Alarm(Struct, frozen=True):
     above: float | None
     below: float | None
     fired: bool
-    steps_missed: int  # at which it could not be tested
+    steps_missed: int  # The alarm could not be tested at so many steps.
     step: int | None = None
     value: float | int | None = None
-    index: int | None = None  # of its action, if it has one
+    index: int | None = None  # Its action, if it has one, was logged at this index.
 
 
 class AlarmList(Message):
@@ -459,7 +463,7 @@ class Record(Struct, frozen=True):
 class Records(Message):
     records: list[Record]
     head: int
-    cut: bool = False  # for their size
+    cut: bool = False  # True if some records are left out for their size.
 
 
 class Inspect(Message):
@@ -477,34 +481,34 @@ class User(Struct, frozen=True):
 
 
 class Connected(Struct):
-    connections: int  # in all
-    users: list[User]  # the first 100: those who can steer, and then by name
-    uncounted: list[str] = []  # gateways that did not answer
+    connections: int  # This counts all users' connections.
+    users: list[User]  # Only the first 100 are listed: those who can steer, and then by name.
+    uncounted: list[str] = []  # These gateways did not answer.
 
 
 class NodeStatus(Struct):
     name: str
     ranks: list[int]
     station: str | None
-    state: str  # ok, silent, lost or never seen
+    state: str  # It is ok, silent, lost or never seen.
     detail: dict[str, Any] = {}
-    work_s: float | None = None  # its slowest rank's step, less the waits for other ranks
-    link_s: float | None = None  # a round trip from its station
+    work_s: float | None = None  # This is its slowest rank's step, less the waits for other ranks.
+    link_s: float | None = None  # A round trip from its station takes so long.
 
 
 class Status(Message):
     run_id: str
     gateway: str
-    state: str  # waiting, running, paused, stalled, dead, unreachable or ended
+    state: str  # It is waiting, running, paused, stalled, dead, unreachable or ended.
     attempt: int
     step: int | None
     time: float | None
     step_s: float
-    overhead: float  # the share of step time that steering takes, as the ranks count it
+    overhead: float  # Steering takes this share of step time, as the ranks count it.
     budget: float
     ranks: int
     ranks_reachable: int
-    holding_up: list[str]  # nodes that keep a stalled step from finishing
+    holding_up: list[str]  # These nodes keep a stalled step from finishing.
     stations: dict[str, str]
     nodes: list[NodeStatus]
     pieces: dict[str, int]
@@ -512,19 +516,20 @@ class Status(Message):
     applied: int
     problems: list[str]
     counters: dict[str, float]
-    lane: str = ""  # frames, if agents answer from kept frames; boundary, if the ranks answer between steps
-    shares: dict[str, float] = {}  # what `overhead` is made of
-    advice: str = ""  # while the budget is short
-    pieces_step: int | None = None  # at which `pieces` were counted: the newest that is kept and known whole
-    held_back: dict[str, float] = {}  # users whose next dear request has to wait, and for how many seconds at least
-    dead_ranks: list[int] = []  # `ranks_reachable` counts these too, since their last kept step can be read
-    first_dead: int | None = None  # the rank that was seen to die first, by the nodes' clocks
-    log_sync_s: dict[str, float] = {}  # how long a sync has lately taken on each of the log's disks
-    gateways: dict[str, str] = {}  # ok, or lost if no station reaches it
-    delay_s: dict[str, float] = {}  # what each station and gateway, with its link, adds to a round trip
-    slow: dict[str, str] = {}  # a sentence about each slow node, station, gateway or disk
-    needs_person: list[str] = []  # the reasons, if there are any
-    may_pause: bool = False  # the run was started with --allow-pause
+    # It is "frames" if agents answer from kept frames, and "boundary" if the ranks answer between steps.
+    lane: str = ""
+    shares: dict[str, float] = {}  # These add up to `overhead`.
+    advice: str = ""  # It is given while the budget is short.
+    pieces_step: int | None = None  # `pieces` were counted at this step, the newest that is kept and known to be whole.
+    held_back: dict[str, float] = {}  # Each of these users' next dear request has to wait for at least so many seconds.
+    dead_ranks: list[int] = []  # `ranks_reachable` counts these too, since their last kept step can be read.
+    first_dead: int | None = None  # This rank was seen to die first, by the nodes' clocks.
+    log_sync_s: dict[str, float] = {}  # A sync has lately taken so long on each of the log's disks.
+    gateways: dict[str, str] = {}  # Each is ok, or lost if no station reaches it.
+    delay_s: dict[str, float] = {}  # Each station and gateway, with its link, adds so much to a round trip.
+    slow: dict[str, str] = {}  # Each slow node, station, gateway or disk has a sentence here.
+    needs_person: list[str] = []  # These are the reasons why a person must step in, if there are any.
+    may_pause: bool = False  # True if the run was started with --allow-pause.
     connected: Connected | None = None
 
 

@@ -28,12 +28,12 @@ GREETING_BYTES_MAX = 4096
 MESSAGE_BYTES_MAX = 64 << 20
 UNSENT_BYTES_MAX = 96 << 20
 WORKING_S_MAX = 60.0
-STRIPED = 0xFFFF_FFFF  # in place of a length: the message comes by `wire.stripes`
+STRIPED = 0xFFFF_FFFF  # In place of a length, this says that the message comes by `wire.stripes`.
 _STRIPED_BYTES_MIN = 64 << 10
 _READ_BYTES = 128 << 10
 _LARGE_BYTES = 16 << 10
 _APART_BYTES_MIN = codec.LARGE_BYTES
-_GAP_BYTES = os.urandom(16)  # it is never sent, so no data can imitate it
+_GAP_BYTES = os.urandom(16)  # This marker is never sent, so no data can imitate it.
 _BUFFERS = frozenset((np.ndarray, memoryview, bytes))
 _SEARCHED, _SEARCHED_MAX = _BUFFERS | {dict, list}, 256
 
@@ -82,7 +82,7 @@ def frame_response(response: Any) -> tuple[tuple[Any, ...], int]:
             result = result | {"blocks": _set_values_apart(blocks, apart)}
         try:
             _encode_small(replace(response, result=result) if apart else response, data, 4)
-        except codec.LargeArray:  # only now is the whole result searched
+        except codec.LargeArray:  # Only now is the whole result searched.
             data = frame(_with_gaps(response, apart := []))
     elif type(response) is api.Replies:
         data = frame(api.Replies(response.id, [_with_gaps(reply, apart) for reply in response.replies]))
@@ -139,27 +139,27 @@ class Link(asyncio.BufferedProtocol):
         self.on_message = on_message
         self.on_close = on_close
         self.bytes_max = GREETING_BYTES_MAX if accepted else MESSAGE_BYTES_MAX
-        self.farewell: Callable[[str], Any] | None = None  # makes the message that tells a peer why it is dropped
+        self.farewell: Callable[[str], Any] | None = None  # It makes the message that tells a peer why it is dropped.
         self.closed = False
-        self.message_bytes = 0  # of the message being handled
+        self.message_bytes = 0  # The message that is being handled has this size.
         self.sent_messages = self.sent_bytes = self.received_messages = self.received_bytes = 0
-        self.corked = False  # `send` only posts
+        self.corked = False  # While it is True, `send` only posts.
         self.posted_bytes = 0
-        self.rider: Callable[[float], Any]  # makes a message that leads the first write from `rider_at` on
+        self.rider: Callable[[float], Any]  # It makes a message that leads the first write from `rider_at` on.
         self.rider_at = math.inf
         self._posted: list[Any] = []
         self._loop = asyncio.get_running_loop()
         self.heard_at = self.sent_at = self._loop.time()
         self.decode: Callable[[Any], Any] = decoder.decode
-        self.sides: list[Link] = []  # these three belong to `wire.stripes`
+        self.sides: list[Link] = []  # This attribute and the next two belong to `wire.stripes`.
         self.send_large: Callable[[Sequence[Any], int], None] | None = None
         self.receiver: Any = None
         self._accepted = self._expects_magic = accepted
         self._chunks: list[bytes | memoryview] = []
         self._held = 0
         self._wanted = 4
-        self._scratch = memoryview(b"")  # until `get_buffer` is used
-        self._large: memoryview | None = None  # filled up to `_held`
+        self._scratch = memoryview(b"")  # It stays empty until `get_buffer` is used.
+        self._large: memoryview | None = None  # This buffer is filled up to `_held`.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -194,7 +194,7 @@ class Link(asyncio.BufferedProtocol):
             whole = self._large
             self._large = None
             self._held = 0
-            self.received_bytes -= len(whole) - nbytes  # which are about to be counted again
+            self.received_bytes -= len(whole) - nbytes  # Those bytes are about to be counted again.
             self.data_received(whole)
 
     def data_received(self, data: Any) -> None:

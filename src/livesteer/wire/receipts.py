@@ -27,13 +27,13 @@ class Receipt(Struct, array_like=True, gc=False):
     series: int
     number: int
     index: int
-    hash: int  # the entry's short hash
+    hash: int  # This is the entry's short hash.
     step: int
     time: float | None
     fate: Fate
-    decided: bool  # the ranks have compared their fates, so this one holds for all of them
+    decided: bool  # True if the ranks have compared their fates, so that this one holds for all of them.
     pieces: int = 0
-    raised: tuple[int, ...] = ()  # ranks on which the check or the handler did
+    raised: tuple[int, ...] = ()  # The check or the handler raised on these ranks.
     error: str = ""
     cause: Cause | None = None
     part: int = 0
@@ -43,7 +43,7 @@ class Receipt(Struct, array_like=True, gc=False):
     shortfall: Shortfall | None = None
     closing: bool = False
     revises: bool = False
-    cost_s: float = 0.0  # to the rank that it held longest
+    cost_s: float = 0.0  # The command held no rank for longer than this.
 
     def absorb(self, other: Receipt) -> None:
         """Add what other ranks made of the same command."""
@@ -72,7 +72,8 @@ class Receipt(Struct, array_like=True, gc=False):
             error = "it touched no cell or point; check its region, which must hold a cell's centre, or its ids"
         elif self.fate == "partial" and not error:
             error = str(self.shortfall) if whole and self.shortfall else "some of its input did not arrive"
-        waiting = self.fate == "scheduled"  # as a revision, it names the step at which the action has not run after all
+        # A revision of a waiting action names the step at which it has not run after all.
+        waiting = self.fate == "scheduled"
         step, time = (None, None) if waiting and not self.revises else (self.step, self.time)
         return Outcome(
             self.index,

@@ -20,11 +20,12 @@ from livesteer.wire.past import Holdings, Parcel
 from livesteer.wire.receipts import Receipts, Rewind
 
 PROTOCOL = 4  # Raise it in a release that changes these messages or the layout of shared memory.
-WATCHED_S = 60.0  # after a query or a command, in which the ranks keep fresh frames if they can afford them
-FOLLOWED_S = 5.0  # after a query that names a step, as a subscription's do, in which they show each if they can
-NODE, BOUNDARY = 0, -1  # in place of a frame's serial: a question for the agent itself, or for the ranks
-STANDING = -2  # the same, for answers to a StandingSet. Their `asked` is its version, negated, and the ordinal
-TURN = -3  # the same, for records and alarms. Their `asked` is the number of a Recall, or 0, and that of the turn
+WATCHED_S = 60.0  # For so long after a query or a command, the ranks keep fresh frames if they can afford them.
+# For so long after a query that names a step, as a subscription's do, they show each step if they can.
+FOLLOWED_S = 5.0
+NODE, BOUNDARY = 0, -1  # In place of a frame's serial, these mark a question for the agent itself, or for the ranks.
+STANDING = -2  # This marks answers to a StandingSet. Their `asked` is its version, negated, and the ordinal.
+TURN = -3  # This marks answers for records and alarms. Their `asked` is a Recall's number, or 0, and the turn's.
 EVERY_GATEWAY = -1
 STANDS_S = 6.0  # A node drops a gateway's StandingSet unless it is renewed in this long.
 
@@ -41,25 +42,25 @@ class Message(Struct, tag=True, array_like=True):
 class Hello(Message):
     """The first message on a link whose ends `wire.secure` has proved."""
 
-    name: str  # a node, a station, or empty for rank 0
-    stripe: bool = False  # an extra connection for that child's link
-    protocol: int = 0  # a child's
+    name: str  # It names a node or a station, and is empty for rank 0.
+    stripe: bool = False  # True if this is an extra connection for that child's link.
+    protocol: int = 0  # A child gives its PROTOCOL here.
 
 
 class Beat(Message):
     """Sent on a link that has been idle, so that silence means trouble. A parent's may tell its child to move."""
 
-    unheard: bool = False  # nothing from this child has arrived for a while
-    orphaned: bool = False  # this station reaches no gateway
-    lag_s: float = 0.0  # in the answer to a Hello: what this parent adds to a round trip
+    unheard: bool = False  # True if nothing from this child has arrived for a while.
+    orphaned: bool = False  # True if this station reaches no gateway.
+    lag_s: float = 0.0  # In the answer to a Hello, this is what the parent adds to a round trip.
 
 
 class Stamp(Message):
     """From a parent. It and its answer only ride other writes, as `tree.delays` describes."""
 
     at: float
-    link_s: float  # a round trip on this link, which the child's own pauses lengthen too
-    lag_s: float  # what the parent adds to that
+    link_s: float  # This is a round trip on this link, which the child's own pauses lengthen too.
+    lag_s: float  # The parent adds so much to that.
     ballast: bytes = b""  # The child sends this back, which tests the link's rate.
 
 
@@ -71,16 +72,16 @@ class NodeTimes(Struct, frozen=True, array_like=True, gc=False):
 class Cell(Struct, frozen=True, array_like=True):
     """What a station has measured."""
 
-    held_s: float = 0.0  # the mean wait that its own pauses cause
-    gateways_s: list[float | None] = []  # each one's lag, or None if there is no link to it
+    held_s: float = 0.0  # This is the mean wait that the station's own pauses cause.
+    gateways_s: list[float | None] = []  # Each gateway has its lag here, or None if there is no link to it.
     nodes: dict[str, NodeTimes] = {}
-    mismatched: list[str] = []  # nodes whose agents have another PROTOCOL
+    mismatched: list[str] = []  # These nodes' agents have another PROTOCOL.
 
 
 class Timings(Message):
-    stamp: float  # the Stamp's time, plus how long the child has kept it
-    work_s: float = 0.0  # an agent's: its slowest rank's step, less the waits for other ranks
-    cell: Cell | None = None  # a station's, now and then
+    stamp: float  # This is the Stamp's time, plus how long the child has kept it.
+    work_s: float = 0.0  # An agent gives its slowest rank's step, less the waits for other ranks.
+    cell: Cell | None = None  # A station sends this now and then.
     ballast: bytes = b""
 
 
@@ -92,12 +93,13 @@ class Death(Struct, frozen=True, array_like=True):
 class Member(Struct, frozen=True, array_like=True):
     node: str
     ranks: bytes
-    bulk: str = ""  # where the agent serves bulk data
-    state: str = "ok"  # the agent's: ok, silent or lost
-    stall: str = ""  # its ranks', while no step finishes: stopped, dead, working or waiting
-    covers: dict[int, dict[str, bytes]] = {}  # of its last two frames, by serial, unless it is ok
-    serial: int = 0  # of the last frame that was heard from it, unless it is ok
-    problem: str = ""  # what its ranks want clients to be told
+    bulk: str = ""  # The agent serves bulk data at this address.
+    state: str = "ok"  # The agent is ok, silent or lost.
+    stall: str = ""  # While no step finishes, this says what its ranks do, such as stopped, dead, working or waiting.
+    # Unless the agent is ok, these are its last two frames' covers, by serial.
+    covers: dict[int, dict[str, bytes]] = {}
+    serial: int = 0  # Unless the agent is ok, this is the last frame that was heard from it.
+    problem: str = ""  # Its ranks want clients to be told this.
     dead: tuple[Death, ...] = ()
 
 
@@ -107,7 +109,7 @@ class Roster(Message):
     attempt: int
     size: int
     members: list[Member]
-    catalogue: Catalogue | None  # None on the wire if it is as before
+    catalogue: Catalogue | None  # On the wire, None means that it is as before.
 
 
 class Mark(Struct, frozen=True, array_like=True):
@@ -115,7 +117,7 @@ class Mark(Struct, frozen=True, array_like=True):
     step: int
     time: float
     index: int
-    ordinal: int = 0  # as in `api.Reply`
+    ordinal: int = 0  # It counts steps as in `api.Reply`.
 
 
 def is_one_step(one: Any, other: Any) -> bool:
@@ -128,30 +130,30 @@ class Summary(Struct, frozen=True, array_like=True):
 
     mark: Mark
     ranks: bytes
-    covers: dict[str, bytes]  # by query key
+    covers: dict[str, bytes]  # They are listed by query key.
     counts: dict[str, int]
-    lasting: bool = False  # the solver's writes don't spoil it, on these ranks
-    areas: dict[str, int] = {}  # of the meshes' patches, where those must not overlap
+    lasting: bool = False  # True if the solver's writes don't spoil the frame, on these ranks.
+    areas: dict[str, int] = {}  # Each mesh whose patches must not overlap has their total area here.
 
 
 class Vitals(Struct, frozen=True, array_like=True):
-    proved: int = 0  # a ballot has shown that all ranks published this serial
-    applied: int = 0  # by every rank below that can be heard
-    held: int = 0  # the highest index known to be anywhere in the tree
+    proved: int = 0  # A ballot has shown that all ranks published this serial.
+    applied: int = 0  # Every rank below that can be heard has applied the commands up to here.
+    held: int = 0  # This is the highest index known to be anywhere in the tree.
     ended: bool = False
-    forked: bool = False  # ranks were staged different entries for one index
-    shared: bool = False  # some agent takes CPU from ranks
+    forked: bool = False  # True if ranks were staged different entries for one index.
+    shared: bool = False  # True if some agent takes CPU from ranks.
     # The rest is as of the newest ballot.
     step: int = -1
     time: float = 0.0
     step_s: float = 0.0
-    regular_from: int = 0  # frames are fresh from this serial on; 0 while the ranks answer queries themselves
-    safe: Mark | None = None  # the newest frame that a ballot has found lasting on all ranks, which they all keep
-    revised: int = 0  # no rank's patches or points have moved from this serial to the one that is proved
-    staged: list[int] = []  # each gateway's newest batch for the ranks
+    regular_from: int = 0  # Frames are fresh from this serial on. It is 0 while the ranks answer queries themselves.
+    safe: Mark | None = None  # All ranks keep this frame, the newest that a ballot has found lasting on all of them.
+    revised: int = 0  # No rank's patches or points have moved from this serial to the one that is proved.
+    staged: list[int] = []  # This has each gateway's newest batch for the ranks.
     allowance: Allowance = Allowance()
     paused: bool = False
-    untimed: bool = False  # the solver gives `apply` no time
+    untimed: bool = False  # True if the solver gives `apply` no time.
 
     @property
     def progress(self) -> tuple[int, int, bool, bool]:
@@ -168,7 +170,7 @@ class Report(Message):
     attempt: int
     summaries: list[Summary]
     vitals: Vitals
-    receipts: Receipts | None = None  # an agent's; a station sends its own apart
+    receipts: Receipts | None = None  # Only an agent puts them here. A station sends its own apart.
 
 
 class Ask(Struct, array_like=True):
@@ -195,15 +197,15 @@ class Batch(Message, gc=False):
     serial: int
     questions: bytes
     gateway: int = 0
-    number: int = 0  # a gateway's batches for boundaries are numbered without gaps
-    covers: dict[str, bytes] = {}  # by query key, for a frame; an empty one is the whole domain
+    number: int = 0  # A gateway's batches for boundaries are numbered without gaps.
+    covers: dict[str, bytes] = {}  # A batch for a frame has one for each query key. An empty one is the whole domain.
     cost_s: float = 0.0
     pin: int = UNPINNED
-    ask: Ask | None = None  # unless all of the views are stock ones
-    wanted_s: float = 0.0  # if it is one query that may be slow: how long its answer is waited for
-    mark: Mark | None = None  # of the frame
-    short: int = 0  # SHORT if its gateway has lately held requests back for want of rate, and the other bits
-    aim: int = 0  # the ordinal of the boundary for which it has left on time
+    ask: Ask | None = None  # It is given unless all of the views are stock ones.
+    wanted_s: float = 0.0  # If this is one query that may be slow, its answer is waited for so long.
+    mark: Mark | None = None  # A batch for a frame has that frame's mark.
+    short: int = 0  # It has SHORT if its gateway has lately held requests back for want of rate, and the other bits.
+    aim: int = 0  # The batch has left on time for the boundary with this ordinal.
 
 
 class Departures(Message):
@@ -228,15 +230,15 @@ class Answers(Message, gc=False):
     gateway: int
     attempt: int
     serial: int
-    asked: tuple[int, int]  # the first and the last
+    asked: tuple[int, int]  # These are the first batch and the last.
     answered: tuple[int, int]
     ranks: bytes
     records: list[memoryview] = []
-    mark: Mark | None = None  # of a boundary
-    allowance: Allowance | None = None  # as of that boundary
-    skipped: bytes = b""  # other ranks, which their summaries of the frame rule out
-    found: list[str] = []  # the batch's objects that those hold
-    slow: bool = False  # the agent gave up, since the batch was too slow for its event loop
+    mark: Mark | None = None  # Answers from a boundary have its mark.
+    allowance: Allowance | None = None  # This was the allowance at that boundary.
+    skipped: bytes = b""  # Their summaries of the frame rule these other ranks out.
+    found: list[str] = []  # The skipped ranks hold these of the batch's objects.
+    slow: bool = False  # True if the agent gave up, since the batch was too slow for its event loop.
 
     def is_like(self, other: Answers) -> bool:
         """Whether the two can go up as one, if their ranks differ."""
@@ -257,7 +259,8 @@ class StandingSet(Struct, frozen=True, array_like=True):
 
     version: int
     questions: list[bytes]
-    due: dict[int, dict[int, list[int]]]  # places in `questions`, by period and then by an ordinal's remainder
+    # These are places in `questions`, by period and then by an ordinal's remainder.
+    due: dict[int, dict[int, list[int]]]
 
     def is_due(self, ordinal: int) -> bool:
         return any([ordinal % period in phases for period, phases in self.due.items()])
@@ -273,7 +276,7 @@ class Stand(Message):
     gateway: int
     attempt: int
     change: StandingSet | None
-    short: bool = False  # as in a Batch
+    short: bool = False  # True if the gateway has lately held requests back for want of rate.
 
 
 class Recall(Message):
@@ -304,8 +307,9 @@ class Trade(Message):
 class Keep(Message):
     """Asks the ranks for a lasting frame. It is enough that one node hears of it."""
 
-    slowly: bool = False  # and to keep no fresh frames for a while, since each is gone before a query reaches it
-    each_step: bool = False  # or instead to show each step, for FOLLOWED_S
+    # If True, they keep no fresh frames for a while, since each is gone before a query reaches it.
+    slowly: bool = False
+    each_step: bool = False  # If True, they are asked instead to show each step, for FOLLOWED_S.
 
 
 class Want(Message):
@@ -317,7 +321,7 @@ class Want(Message):
 class Entries(Message):
     after: int
     entries: list[Entry]
-    more: bool = False  # the Want stays open, for what follows these
+    more: bool = False  # True if the Want stays open, for what follows these.
 
 
 class Settings(Message):
@@ -350,23 +354,23 @@ class Begin(Message):
     progress: Progress | None
     skip: list[int]
     after: int
-    abandons: int = 0  # an attempt of the sender's own, which need not have ended
-    if_heard: bool = False  # a gateway that hears nothing of the last attempt is to leave it to the others
-    revise: list[int] = []  # the commands about which the checkpoint may overrule the log
+    abandons: int = 0  # This is an attempt of the sender's own, which need not have ended.
+    if_heard: bool = False  # If True, a gateway that hears nothing of the last attempt leaves this to the others.
+    revise: list[int] = []  # The checkpoint may overrule the log about these commands.
 
 
 class Seal(Message):
     """From rank 0. Answered by Granted with the last index."""
 
     attempt: int
-    step: int | None = None  # its last
+    step: int | None = None  # This is the attempt's last step.
 
 
 class Fetch(Message):
     """From rank 0. Answered by Page."""
 
     after: int
-    actions_from: int | None = None  # also the actions that have ended at this step or later
+    actions_from: int | None = None  # It also asks for the actions that have ended at this step or later.
 
 
 class Finish(Message):
@@ -396,8 +400,8 @@ class Revoked(Message):
     """The digests of revoked tokens, from a holder of the run's folder. Answered by all that the gateway knows."""
 
     digests: list[str]
-    who: str = ""  # a user or an id, whose tokens may be only in the gateway's copy of the folder
-    named: dict[str, str] = {}  # in the answer, the users of those, by digest; they are not yet revoked
+    who: str = ""  # It names a user or an id, whose tokens may be only in the gateway's copy of the folder.
+    named: dict[str, str] = {}  # The answer has those tokens' users here, by digest. They are not yet revoked.
 
 
 class Granted(Message):
@@ -410,7 +414,7 @@ class Page(Message):
     script: Script
     saved: int
     attempt: int
-    started: bool = False  # the gateway knows that the run has had an attempt
+    started: bool = False  # True if the gateway knows that the run has had an attempt.
 
 
 class Denied(Message):

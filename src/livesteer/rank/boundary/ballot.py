@@ -47,7 +47,8 @@ class Ballot:
         self._fates = ledger.fates
         self.frontier = self.highest = self._lowest = ledger.have
         self.forked = False
-        self.carried = np.zeros(0)  # further words of the reduction, which are infinite but between `cast` and `count`
+        # These further words of the reduction are infinite, except between `cast` and `count`.
+        self.carried = np.zeros(0)
         self._holder = 0
         self._behind = self._relays = 0
 

@@ -50,9 +50,9 @@ from livesteer.rank.publishing.publisher import Publisher
 from livesteer.tracks.shares import Shelf
 
 _NONE, _FRESH, _LASTING = Frame
-_FIRST_FRAMES = 3  # they fault their pages in, which says nothing of those to come
-_BATCH_S = 1.0  # a batch of handlers ends once it has taken the budget of so many seconds
-_AT_QUERIES, _AT_COMMANDS = 1, 2  # for the word ANSWERING
+_FIRST_FRAMES = 3  # These frames fault their pages in, which says nothing of those to come.
+_BATCH_S = 1.0  # A batch of handlers ends once it has taken the budget of so many seconds.
+_AT_QUERIES, _AT_COMMANDS = 1, 2  # These are values of the word ANSWERING.
 
 
 class Boundary:
@@ -79,7 +79,7 @@ class Boundary:
         shelf: Shelf | None,
     ) -> None:
         self._comm = comm
-        self._untimed = comm.untimed  # the solver would have waited in its own reduction as well
+        self._untimed = comm.untimed  # The solver would have waited in its own reduction as well.
         self._writer = writer
         self._publisher = publisher
         self._bindings = publisher.bindings
@@ -90,8 +90,8 @@ class Boundary:
         self._attempt = opening.attempt
         self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
         self._node: Node | None = None
-        self._words: Any = writer.ints if writer else [0] * (UNTIMED + 1)  # for the agent to see
-        self._gone_on: Any = [0]  # the board's PASSED
+        self._words: Any = writer.ints if writer else [0] * (UNTIMED + 1)  # The agent reads these words.
+        self._gone_on: Any = [0]  # This is the board's word PASSED.
 
         self._sensor: Sensor = comm.sensor
         self.accounts = Accounts(opening.budget, self._sensor)
@@ -106,42 +106,42 @@ class Boundary:
 
         # What the solver has been told since the last `apply`.
         self.looking = True
-        self.lazy = False  # it asks, so what it binds is for the sake of whatever is due
-        self.excused = False  # that nothing is looking
-        self._reopened = False  # one `agree` has found that nothing is looking, and a later one that something is
+        self.lazy = False  # True if the solver asks, so that what it binds is for the sake of whatever is due.
+        self.excused = False  # True if the solver has been told that nothing is looking.
+        self._reopened = False  # True if one `agree` found that nothing is looking, and a later one that something is.
         self._agreed = False
-        self._reduces = False  # the last boundary had an `agree`
-        self._voted = False  # a ballot has been counted
+        self._reduces = False  # True if the last boundary had an `agree`.
+        self._voted = False  # True if a ballot has been counted.
 
         # What is due, as the last ballot settled.
         self._last = self._ledger.applied
         self._frame = _NONE
-        self._asked = False  # there are questions to answer
-        self._commanding = True  # `apply` has commands, schedules or declarations to see to
-        self._settled = False  # the accounts have been settled, and not yet shown
-        self._framing = False  # every step has a fresh frame, until a ballot brings news
-        self._waiting = True  # a frame or commands may fall due even if no ballot brings news
-        self._skips = 0  # boundaries until the next with a ballot
+        self._asked = False  # True if there are questions to answer.
+        self._commanding = True  # True if `apply` has commands, schedules or declarations to see to.
+        self._settled = False  # True if the accounts have been settled, and not yet shown.
+        self._framing = False  # True if every step has a fresh frame, until a ballot brings news.
+        self._waiting = True  # True if a frame or commands may fall due even though no ballot brings news.
+        self._skips = 0  # So many boundaries come before the next with a ballot.
 
         # This boundary's work, from `apply` to `publish`.
         self._keeping = _NONE
         self._answering = False
-        self._waits = False  # some rank was told that nothing is looking, so the objects may be stale
-        self._bound_s = 0.0  # that the solver has spent on binding for its sake
+        self._waits = False  # True if some rank was told that nothing is looking, so the objects may be stale.
+        self._bound_s = 0.0  # The solver has spent so long on binding for this boundary's sake.
 
         # The last two quiet boundaries, each as a step and a time, until the rest of the rank is told of them.
         self._passed: tuple[int, float | None] | None = None
         self._passed_before: tuple[int, float | None] | None = None
 
-        self._ordinal = 0  # how many steps have been published
-        self._kept = 0  # the serial of the last frame for which there was room
-        self._shown = 0  # the commands' changes, as the last frame had them
-        self._regular_from = 0  # the serial from which frames have been fresh
+        self._ordinal = 0  # So many steps have been published.
+        self._kept = 0  # This is the last frame for which there was room.
+        self._shown = 0  # The last frame had so many of the commands' changes.
+        self._regular_from = 0  # Frames have been fresh from this serial on.
         self._announced = 0
         # How many boundaries there have been, and had been at the last frame, answers and batch.
         self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
-        self._stood_at = 0  # and when standing questions last made the next one answer
-        self._unfinished = 0  # batches in a row that the clock has ended with entries left over
+        self._stood_at = 0  # So many had passed when standing questions last made the next one answer.
+        self._unfinished = 0  # The clock has ended so many batches in a row with entries left over.
         self._join_node()
 
     def agree(self, value: float, step: int) -> float:
@@ -191,7 +191,7 @@ class Boundary:
         else:
             effects = NOTHING
             if (passed := self._passed) and passed[1] is None and self._passed_before:
-                passed = passed[0], self._passed_before[1]  # the last time that was given
+                passed = passed[0], self._passed_before[1]  # This keeps the last time that was given.
             self._passed_before = passed
             self._passed = step, time
             self._sensor.add_quick(began)
@@ -317,7 +317,7 @@ class Boundary:
         self._untimed.minimum(votes)
         began = clock.now_s()
         value, overdue = self._voter.count_short()
-        if overdue:  # steps have grown longer, so the last frame is no longer fresh
+        if overdue:  # Steps have grown longer, so the last frame is no longer fresh.
             self._skips = 0
             self._frame = self._frame or (_FRESH if self._rhythm.regular else _NONE)
         self._look()
@@ -571,7 +571,7 @@ class Boundary:
         spent_s = sensor.end(cause)
         if keeping:
             self._note_frame(spent_s, aside_s)
-        elif answering:  # the wall clock, which times a fetch, runs on if the rank loses its core
+        elif answering:  # The wall clock, which times a fetch, runs on if the rank loses its core.
             sensor.note_fetch(min(publisher.fetching_s, spent_s) + self._bound_s)
         self._settled = self._answering = False
         self._keeping = _NONE
@@ -600,7 +600,7 @@ class Boundary:
 
     def _answer(self, step: int, time: float) -> None:
         batches = self._voter.take_batches()
-        self._asked = self._voter.asked  # a later ballot has come before this `publish`
+        self._asked = self._voter.asked  # A later ballot may have come before this `publish`.
         self._answered_at = self._steps
         self._publisher.fetching_s = 0.0
         if node := self._node:

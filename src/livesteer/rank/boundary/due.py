@@ -21,18 +21,18 @@ class Standing(Struct, gc=False):
     """Where the run stands after a ballot."""
 
     applied: int
-    frontier: int  # the last entry that every rank holds
-    unfinished: int  # how many batches in a row the clock has ended with entries left over
-    unframed_steps: int  # since the last frame
-    unanswered_steps: int  # since the ranks last answered
-    uncommanded_steps: int  # since the last batch
-    cancelling: bool  # a waiting entry cancels a schedule
-    asked: bool  # there are questions that every node holds
-    unframed_commands: bool  # some have run since the last frame
+    frontier: int  # Every rank holds the entries up to this one.
+    unfinished: int  # The clock has ended so many batches in a row with entries left over.
+    unframed_steps: int  # So many steps have passed since the last frame.
+    unanswered_steps: int  # So many have passed since the ranks last answered.
+    uncommanded_steps: int  # So many have passed since the last batch of commands.
+    cancelling: bool  # True if a waiting entry cancels a schedule.
+    asked: bool  # True if there are questions that every node holds.
+    unframed_commands: bool  # True if commands have run since the last frame.
 
 
 class Due(Struct, gc=False):
-    last: int  # the last entry to apply
+    last: int  # The entries up to this one are to be applied.
     answers: bool
     frame: Frame
 

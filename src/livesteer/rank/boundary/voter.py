@@ -41,21 +41,21 @@ from livesteer.rank.objects.likeness import Likeness
 from livesteer.rank.objects.parameters import Parameters
 
 # Some of the words that native/ballot.c lays out. Each pair is a least value, and the negative of the greatest.
-_VALUE = 0  # the solver's own
-_ENDING, _ENDING_MOST = 1, 2  # parting.py's votes
-_FIRST, _LAST = 3, 4  # the step, with the habits that the ranks must share
+_VALUE = 0  # This word is the solver's own.
+_ENDING, _ENDING_MOST = 1, 2  # These words hold parting.py's votes.
+_FIRST, _LAST = 3, 4  # These hold the step, with the habits that the ranks must share.
 _OFFERS = slice(8, 8 + OFFERS)
-_OVERDUE = 3  # is the last word of a reduction with no ballot
+_OVERDUE = 3  # This is the last word of a reduction with no ballot.
 
-_TOPICS = struct.Struct("2d")  # the news begins with whether it is of commands, and of declarations
+_TOPICS = struct.Struct("2d")  # The news begins with whether it is of commands, and of declarations.
 _ACCOUNTS = struct.Struct(f"{Accounts.WIDTH}d")
-_LIKENESS = struct.Struct(f"{Likeness.WIDTH}d")  # is voted with the accounts
+_LIKENESS = struct.Struct(f"{Likeness.WIDTH}d")  # It is voted with the accounts.
 _BALLOT = struct.Struct(f"{Ballot.WIDTH}d")
 _ACCOUNTS_AT = _TOPICS.size
 _LIKENESS_AT = _ACCOUNTS_AT + _ACCOUNTS.size
 _BALLOT_AT = _LIKENESS_AT + _LIKENESS.size
 
-_HABITS = 65536.0  # a float, so that a step that is a NumPy integer can't overflow
+_HABITS = 65536.0  # It is a float, so that a step that is a NumPy integer can't overflow.
 _TAKE_AGAIN_S = 0.04
 _IN_STEP_SPAN_MAX = 4
 
@@ -76,12 +76,12 @@ class Voter(Votes):
         *("ballot", "compare_due", "parted", "settled", "under_way", "votes"),
     )
 
-    published: int  # the serial of the newest frame
-    cramped: bool  # this rank could not keep it
-    stirred: bool  # this rank has news of commands
-    eventful: bool  # the last ballot had news
-    asked: bool  # the next boundary has questions to answer
-    _called: bool  # the next ballot is to settle the accounts
+    published: int  # The newest frame has this serial.
+    cramped: bool  # True if this rank could not keep that frame.
+    stirred: bool  # True if this rank has news of commands.
+    eventful: bool  # True if the last ballot had news.
+    asked: bool  # True if the next boundary has questions to answer.
+    _called: bool  # True if the next ballot is to settle the accounts.
 
     def __init__(
         self,
@@ -106,10 +106,10 @@ class Voter(Votes):
         self.standing = inf
 
         # What the last ballot has found.
-        self.settled = False  # it has settled the accounts
-        self.compare_due = False  # some rank has declarations that the ranks have not compared
+        self.settled = False  # True if the last ballot has settled the accounts.
+        self.compare_due = False  # True if some rank has declarations that the ranks have not compared.
         self._called = True
-        self.parted = False  # the ranks have compared how they end
+        self.parted = False  # True once the ranks have compared how they end.
 
         # The votes, and a copy of this rank's last news with no topics.
         news_at = BALLOT_WORDS + 2 * gateways
@@ -120,16 +120,16 @@ class Voter(Votes):
         self._news: Any = self._words[news_at:].cast("B")
         self._short_votes = np.zeros(_OVERDUE + 1)
         self._short: Any = self._short_votes.data
-        self._cast_have = self._batches = -1  # as in that copy
+        self._cast_have = self._batches = -1  # That copy was made with these values.
         self._relayed_at = 0
         self._take_at = 0.0
 
         # For a solver with no reduction.
-        self.under_way = False  # a ballot has been cast and not counted
+        self.under_way = False  # True while a ballot has been cast and not counted.
         self._start = getattr(comm, "start_minimum", None)
         self._request: Any = None
         self._met_at = 0.0
-        self._steps_left = 0  # until the next is counted
+        self._steps_left = 0  # So many steps remain until the next ballot is counted.
         self.follow_ledger()
         self.follow_node(None)
 
@@ -182,7 +182,7 @@ class Voter(Votes):
             if self._request:
                 self._request.Test()
             if self._writer:
-                self._writer.ints[BALLOTS] += 1  # so that a long ballot doesn't look like a stall
+                self._writer.ints[BALLOTS] += 1  # A long ballot must not look like a stall.
             return False
         if self.under_way:
             self.finish()
@@ -221,7 +221,7 @@ class Voter(Votes):
             self._request = self._start(self.votes)
             self.under_way = True
             if self._writer:
-                self._writer.ints[VOTING] = 0  # it waits for nobody yet
+                self._writer.ints[VOTING] = 0  # The rank waits for nobody yet.
                 self._writer.pool.kept.offer()
             self._sensor.add_quick(began)
 
@@ -344,7 +344,8 @@ class Voter(Votes):
             return
         box = self._writer.mailbox
         self._sensor.begin()
-        if not self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):  # as while a large array is on its way
+        # This happens while a large array is on its way, for example.
+        if not self._ledger.take(box.read(2 * ENTRY_BYTES_MAX)):
             box.rewind()
             self._take_at = now + _TAKE_AGAIN_S
         self.follow_ledger()

@@ -45,23 +45,23 @@ from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import TYPED, Parameters
 from livesteer.wire import codec
 
-VETTED_FORMAT = 3  # the first whose stock commands were checked on all ranks before any wrote
-_STAGED_FORMAT = 4  # the first whose writes were staged before the vote, and could end as partial
-_BINDING, _ON_EDIT = 1, 2  # the solver's code that a write runs
+VETTED_FORMAT = 3  # From this format on, stock commands are checked on all ranks before any writes.
+_STAGED_FORMAT = 4  # From this format on, writes are staged before the vote, and can end as partial.
+_BINDING, _ON_EDIT = 1, 2  # These stand for the kinds of the solver's code that a write runs.
 _PLAIN: dict[Any, tuple[type, ...]] = {
     "float": (float, int),
     "int": (float, int),
     "bool": (bool,),
     "str": (str,),
-}  # what a running parameter always takes
+}  # A running parameter always takes these.
 _FORMS_MAX = 1 << 16
-_ONE_PART = struct.Struct("5d")  # its votes
+_ONE_PART = struct.Struct("5d")  # A command of one part has these votes.
 _FIT = Result("applied")
 _ABSENT = Result("deleted")
 _MISSED = Result("missed")
 _SET = Result("applied", True, 1)
 logger = logging.getLogger(__name__)
-Arrays = Sequence[np.ndarray]  # one for each of a command's `uploads`
+Arrays = Sequence[np.ndarray]  # There is one for each of a command's `uploads`.
 
 
 class Applier:
@@ -79,8 +79,9 @@ class Applier:
         failures: Failures,
         is_first_attempt: bool,
     ) -> None:
-        self.targets: dict[str, Steerable] = {}  # by key
-        self.values_elsewhere: dict[str, dict[str, Any]] = {}  # that commands gave parameters which this rank lacks
+        self.targets: dict[str, Steerable] = {}  # They are listed by key.
+        # Commands gave these values to parameters that this rank lacks.
+        self.values_elsewhere: dict[str, dict[str, Any]] = {}
         self.verdicts = Verdicts(comm, failures)
         self.rules = FORMAT  # The format of the command that is running.
         self.vouched: set[str] = set()  # The own commands whose handlers never raise, as "object.command".
@@ -610,7 +611,8 @@ def _check_write(target: Fielded, arguments: dict[str, Any], announced: bool = F
         return
     target.check_writable(field := arguments["field"])
     array = target.array(field)
-    if not ((target.on_edit and not announced) or is_writable(array, target.owned_rows)):  # `on_edit` may bind a copy
+    # `on_edit` may yet bind a copy that can be written.
+    if not ((target.on_edit and not announced) or is_writable(array, target.owned_rows)):
         raise target.misfit(field, "is bound to a read-only array; declare the field with writable=False")
     if isinstance(target, Points) and arguments.get("ids") is not None:
         target.check_ids()

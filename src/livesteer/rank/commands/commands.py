@@ -233,7 +233,7 @@ class Commands:
         if not self._reactions.effects:
             return NOTHING
         effects, self._reactions.effects = frozenset(self._reactions.effects), set()
-        self._bindings.end_bounds()  # these effects may be those of an earlier boundary
+        self._bindings.end_bounds()  # These effects may be those of an earlier boundary.
         return effects
 
     def publish(self, time: float, aftermath_s: float = 0.0) -> bool:
@@ -642,7 +642,7 @@ class Commands:
         resumed = self.resumed
         was_gone = index <= resumed.index and index not in resumed.schedules
         if saved and was_gone and saved.step == resumed.step and not has_applied:
-            saved = None  # it had ended when the checkpoint was taken
+            saved = None  # The action had ended when the checkpoint was taken.
         if self._schedules.remove(index) is None and not (saved and saved.status == "cancelled"):
             if has_applied and index in self._skipped:
                 return Result("applied", True)
@@ -688,7 +688,7 @@ class Commands:
             self._repeats.note_run(index)
             self._repeated_at = self.timeline.step
         if saved and saved.status in FINAL:
-            if saved.status != "cancelled":  # which its cancellation will say
+            if saved.status != "cancelled":  # A cancelled action is noted by its cancellation.
                 receipt = self._outcomes.note_action(index, self._refuse_again(action, saved, rules))
                 receipt.step = saved.step or 0
                 receipt.time = saved.time

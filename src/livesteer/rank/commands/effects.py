@@ -15,10 +15,10 @@ _SURPLUS_S_MAX = 0.05
 class Effects:
     def __init__(self, sensor: Sensor) -> None:
         self._sensor = sensor
-        self._began: tuple[float, float] | None = None  # by `held_s` and `cpu_s`
+        self._began: tuple[float, float] | None = None  # These are readings of `held_s` and `cpu_s`.
         self._commanded = False
         self._usual_s = 0.0
-        self._surplus_s = 0.0  # how much less than usual the solver has lately taken after commands
+        self._surplus_s = 0.0  # The solver has lately taken so much less than usual after commands.
 
     def begin(self, commanded: bool, sampled: bool) -> None:
         """As `apply` returns. Only some boundaries with no commands are `sampled`."""
@@ -30,12 +30,13 @@ class Effects:
         if not self._began:
             return 0.0
         held_s = max(clock.held_s() - self._began[0], 0.0)
-        cpu_s = max(clock.cpu_s() - self._began[1], 0.0)  # another thread may have called `apply`
+        cpu_s = max(clock.cpu_s() - self._began[1], 0.0)  # Another thread may have called `apply`.
         self._began = None
         if not self._commanded:
             self._usual_s += (held_s - self._usual_s) / _SLOWNESS
             return 0.0
-        added_s = held_s - self._usual_s - self._surplus_s  # or the solver's own variation would add up
+        # Without the surplus, the solver's own variation would add up.
+        added_s = held_s - self._usual_s - self._surplus_s
         self._surplus_s = min(max(-added_s, 0.0), _SURPLUS_S_MAX)
         added_s = max(added_s, 0.0)
         self._sensor.add_effects(added_s, min(cpu_s, added_s))

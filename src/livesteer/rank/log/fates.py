@@ -39,13 +39,14 @@ class Fates:
     """`known` are a checkpoint's outcomes, which later checkpoints pass on."""
 
     def __init__(self, comm: Communicator, rings: ReceiptRings | None, known: list[Outcome]) -> None:
-        self.unwritten: list[Receipt] = []  # which wait for the model time
+        self.unwritten: list[Receipt] = []  # These receipts wait for the model time.
         self._comm = comm
         self._rings = rings
         self._open: list[Receipt] = []
-        self._cast: list[Receipt] = []  # those that are in the ballot that is under way
+        self._cast: list[Receipt] = []  # These are in the ballot that is under way.
         self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
-        self._revisions: list[Receipt] = []  # all of this attempt's, since nothing limits how many the log may lack
+        # All of this attempt's revisions are kept, since nothing limits how many the log may lack.
+        self._revisions: list[Receipt] = []
         for outcome in known:
             self._kept[ACTIONS if outcome.action else ENTRIES].append(outcome)
 

@@ -33,8 +33,8 @@ class Ledger:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
         self.pending: deque[Entry] = deque()
-        self.batches = 0  # that this rank has applied in this attempt
-        self.fates = fates or Fates(Alone(), None, [])  # of the entries that have applied
+        self.batches = 0  # This rank has applied so many batches in this attempt.
+        self.fates = fates or Fates(Alone(), None, [])  # It has the fates of the entries that have applied.
         self._hold_blobs = hold_blobs
         self._bytes = 0
 
