@@ -60,12 +60,12 @@ class Boundary:
 
     __slots__ = (
         *("_agreed", "_announced", "_answered_at", "_answering", "_asked", "_attempt", "_binding_clock", "_binding_s"),
-        *("_bindings", "_bound_s", "_comm", "_commanded_at", "_commanding", "_commands", "_effects", "_frame"),
-        *("_framed_at", "_gateways", "_gone_on", "_keeping", "_kept", "_lane", "_last", "_ledger", "_node", "_objects"),
-        *("_ordinal", "_passed", "_passed_before", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
-        *("_sensor", "_settled", "_shown", "_skips", "_steps", "_unfinished", "_untimed", "_voted", "_voter"),
-        *("_framing", "_stood_at", "_waiting", "_words", "_writer", "accounts", "excused", "lazy", "looking"),
-        *("_duties", "_waits"),
+        *("_bindings", "_bound_s", "_changes_shown", "_comm", "_commanded_at", "_commanding", "_commands"),
+        *("_deferring", "_duties", "_effects", "_frame", "_framed_at", "_framing", "_gateways", "_keeping"),
+        *("_kept_serial", "_lane", "_last_due", "_ledger", "_may_fall_due", "_node", "_objects", "_ordinal", "_passed"),
+        *("_passed_before", "_passed_word", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
+        *("_sensor", "_settled", "_skips", "_steps", "_stood_at", "_unfinished", "_untimed", "_voted", "_voter"),
+        *("_words", "_writer", "accounts", "excused", "lazy", "looking"),
     )
 
     def __init__(
@@ -91,7 +91,7 @@ class Boundary:
         self._gateways = len(opening.cluster.gateways) if opening.cluster else 0
         self._node: Node | None = None
         self._words: Any = writer.ints if writer else [0] * (UNTIMED + 1)  # The agent reads these words.
-        self._gone_on: Any = [0]  # This is the board's word PASSED.
+        self._passed_word: Any = [0]  # This is the board's word PASSED.
 
         self._sensor: Sensor = comm.sensor
         self.accounts = Accounts(opening.budget, self._sensor)
@@ -103,7 +103,10 @@ class Boundary:
         self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties, shelf)
         commands.resumed.duties.clear()
         self._lane = Lane(objects, publisher.bindings, self._duties)
+        self._init_state()
+        self._join_node()
 
+    def _init_state(self) -> None:
         # What the solver has been told since the last `apply`.
         self.looking = True
         self.lazy = False  # True if the solver asks, so that what it binds is for the sake of whatever is due.
@@ -114,19 +117,19 @@ class Boundary:
         self._voted = False  # True if a ballot has been counted.
 
         # What is due, as the last ballot settled.
-        self._last = self._ledger.applied
+        self._last_due = self._ledger.applied
         self._frame = _NONE
         self._asked = False  # True if there are questions to answer.
         self._commanding = True  # True if `apply` has commands, schedules or declarations to see to.
         self._settled = False  # True if the accounts have been settled, and not yet shown.
         self._framing = False  # True if every step has a fresh frame, until a ballot brings news.
-        self._waiting = True  # True if a frame or commands may fall due even though no ballot brings news.
+        self._may_fall_due = True  # True if a frame or commands may fall due even though no ballot brings news.
         self._skips = 0  # So many boundaries come before the next with a ballot.
 
         # This boundary's work, from `apply` to `publish`.
         self._keeping = _NONE
         self._answering = False
-        self._waits = False  # True if some rank was told that nothing is looking, so the objects may be stale.
+        self._deferring = False  # True if some rank was told that nothing is looking, so the objects may be stale.
         self._bound_s = 0.0  # The solver has spent so long on binding for this boundary's sake.
 
         # The last two quiet boundaries, each as a step and a time, until the rest of the rank is told of them.
@@ -134,15 +137,14 @@ class Boundary:
         self._passed_before: tuple[int, float | None] | None = None
 
         self._ordinal = 0  # So many steps have been published.
-        self._kept = 0  # This is the last frame for which there was room.
-        self._shown = 0  # The last frame had so many of the commands' changes.
+        self._kept_serial = 0  # This is the last frame for which there was room.
+        self._changes_shown = 0  # The last frame had so many of the commands' changes.
         self._regular_from = 0  # Frames have been fresh from this serial on.
         self._announced = 0
         # How many boundaries there have been, and had been at the last frame, answers and batch.
         self._steps = self._framed_at = self._answered_at = self._commanded_at = 0
         self._stood_at = 0  # So many had passed when standing questions last made the next one answer.
         self._unfinished = 0  # The clock has ended so many batches in a row with entries left over.
-        self._join_node()
 
     def agree(self, value: float, step: int) -> float:
         voter = self._voter
@@ -157,7 +159,7 @@ class Boundary:
         self._untimed.minimum(voter.votes)
         value = voter.count(True)
         self._voted = True
-        if voter.eventful or self._waiting or self._commanding:
+        if voter.eventful or self._may_fall_due or self._commanding:
             self._decide()
         elif self._framing or voter.asked:
             self._frame = self._frame or (_FRESH if self._framing else _NONE)
@@ -167,10 +169,10 @@ class Boundary:
         return value
 
     def apply(self, step: int, time: float | None, last: bool = False) -> frozenset[str]:
-        if not last and self._gone_on[0] <= step:
-            self._gone_on[0] = int(step) + 1
+        if not last and self._passed_word[0] <= step:
+            self._passed_word[0] = int(step) + 1
         self._reduces = self._agreed
-        self._waits = waits = self._reopened and self._keeps_its_word()
+        self._deferring = waits = self._reopened and self._keeps_its_word()
         alone = not (self._agreed or self._skips) and self._vote_alone(step)
         began = clock.now_s()
         if self._skips:
@@ -288,14 +290,15 @@ class Boundary:
         self._duties.end(int(step))
         self._objects.check()
         # The run ends with the newest frame for which any rank had room. One that is read in place may yet be lost.
-        last = -np.array([self._kept, self._publisher.fleeting], float)
+        last = -np.array([self._kept_serial, self._publisher.fleeting], float)
         if self._attempt:
             self._comm.minimum(last)
         if writer:
             self._show_state(step, time)
             if self._objects.unshown and self._commands.orders.revision:
                 self._show_objects()
-            steered = writer.announce(self._ledger.applied)  # before the end, or commands would seem not applied
+            # This comes before the end is shown, or commands would seem not to have applied.
+            steered = writer.announce(self._ledger.applied)
             fence()
             if not last[1]:
                 writer.ints[SAFE] = -int(last[0])
@@ -345,8 +348,10 @@ class Boundary:
             self._commanding |= voter.compare_due
         frontier = voter.ballot.frontier
         self._framing = rhythm.regular and rhythm.frame_steps == 1
-        self._waiting = bool(rhythm.regular != self._framing or rhythm.copy_due or frontier > applied or self._frame)
-        if not (self._waiting or self._framing or voter.asked):
+        self._may_fall_due = bool(
+            rhythm.regular != self._framing or rhythm.copy_due or frontier > applied or self._frame
+        )
+        if not (self._may_fall_due or self._framing or voter.asked):
             return
         standing = Standing(
             applied,
@@ -357,11 +362,11 @@ class Boundary:
             self._steps - self._commanded_at,
             self._unfinished > 1 and self._ledger.holds_cancellation(frontier),
             voter.asked,
-            self._commands.changes != self._shown,
+            self._commands.changes != self._changes_shown,
         )
         due = decide(standing, rhythm)
-        self._last = due.last
-        self._commanding |= self._last > applied
+        self._last_due = due.last
+        self._commanding |= self._last_due > applied
         self._asked |= due.answers
         if due.frame is not _LASTING or self._gateways:
             self._frame = due.frame or self._frame
@@ -369,7 +374,7 @@ class Boundary:
     def _look(self) -> None:
         due = self._asked or self._frame is not _NONE or self._duties.looking
         if self._commanding and not due:
-            due = self._last > self._ledger.applied or self._commands.may_use_objects
+            due = self._last_due > self._ledger.applied or self._commands.may_use_objects
         if due and not self.looking:
             self._reopened = True
         self.looking = due
@@ -415,7 +420,9 @@ class Boundary:
         self.catch_up()
         self._commands.reach(step, time)
         self._sensor.add_quick(began)
-        effects = self._apply_commands(self._ledger.applied if waits else self._last) if self._commanding else NOTHING
+        effects = (
+            self._apply_commands(self._ledger.applied if waits else self._last_due) if self._commanding else NOTHING
+        )
         if self._commands.pauses.standing and not waits:
             effects = self._stand(step, nan if time is None else time)
         self._effects.begin(bool(effects), sampled=self._settled)
@@ -442,7 +449,7 @@ class Boundary:
             finally:
                 self._words[PAUSED] = self._unfinished = 0
                 self._voted = self._answering = False
-                self._waiting = True
+                self._may_fall_due = True
                 self._keeping = self._frame = _FRESH if self._rhythm.regular else _NONE
                 if self._writer and self._writer.announce(self._writer.ints[APPLIED]):
                     self._writer.folder.ring()
@@ -520,7 +527,7 @@ class Boundary:
         return effects
 
     def _has_commands(self) -> bool:
-        return self._commands.busy or self._last > self._ledger.applied or self._voter.compare_due
+        return self._commands.busy or self._last_due > self._ledger.applied or self._voter.compare_due
 
     def _finish_work(self, step: int, time: float) -> None:
         """The part of a full boundary that is in `publish`."""
@@ -588,7 +595,9 @@ class Boundary:
         """True if the orders have left something for the agent."""
         mark = int(step), time, self._ledger.applied, self._ordinal
         busy = self._duties.busy
-        afforded = self.accounts.controller.orders.affords(len(busy)) if self._duties.looking and not self._waits else 0
+        afforded = (
+            self.accounts.controller.orders.affords(len(busy)) if self._duties.looking and not self._deferring else 0
+        )
         for duty in busy:
             duty.step_s = self._rhythm.step_s
         if afforded and self._objects.audited:
@@ -616,7 +625,7 @@ class Boundary:
         is_affordable = self._steps - self._stood_at >= self._rhythm.answer_steps
         if is_affordable and standing.is_due(self._voter.standing_least, self._ordinal + 1):
             self._stood_at = self._steps
-            self._asked = self._waiting = True
+            self._asked = self._may_fall_due = True
             if self._agreed:
                 self._look()
 
@@ -657,7 +666,7 @@ class Boundary:
         if moved or node.follow_agent():
             self._voter.follow_node(node)
             self._sensor.table = node.board.cores
-            self._gone_on = node.ints[PASSED:]
+            self._passed_word = node.ints[PASSED:]
 
     def _show_objects(self) -> bool:
         """True if there is a board on which to show them."""
@@ -683,8 +692,8 @@ class Boundary:
             voter.published, int(step), time, self._ledger.applied, self._objects.own.values(), lasting, self._ordinal
         )
         voter.cramped = not kept
-        self._kept = voter.published if kept else self._kept
-        self._shown = self._commands.changes
+        self._kept_serial = voter.published if kept else self._kept_serial
+        self._changes_shown = self._commands.changes
         self._frame = _NONE
         self._framed_at = self._steps
         if lasting:
@@ -712,7 +721,7 @@ class Boundary:
             try:
                 self._node = Node(writer, self._attempt, comm.rank, comm.size, self._gateways)
             except OSError:
-                self._voter.follow_node(None)  # the mailbox may be new
+                self._voter.follow_node(None)  # The mailbox may be new.
                 return
             self._follow_agent(self._node, moved=True)
             self._duties.join(self._node)
