@@ -26,13 +26,16 @@ The hope was to delete most of the code that repairs etcd. None of it could go w
 |---|---|
 | Witnesses, pairs and arbiters, about 330 lines | A restart beside a lost member would need a person |
 | Marking a disk's last entries committed, in a scratch copy | The last acked record: [1 trial in 6](log-members.md). Reading stopped disks for a backup needs it too |
+| Blanking a member's own removal, in that copy | Its disk could neither restart the log nor be backed up. Without it, `test_a_member_that_has_heard_of_its_own_removal_can_restart_the_log` failed |
+| Raising the founder's term | An absent member's unacked last record could outrank the acked one at its position. That is argued, not shown: without it, the test of stale disks still passed |
+| Reading packs from etcd's file, which writes nothing | A week's log would [start in 20 s, not 12.5](log-staying-quick.md) |
 
 Three ways to do without etcd's private format were weighed on paper only. Acking after a second commit adds a sync to every ack.
 Empty stand-in members could elect a lone disk, but need its old addresses. Reading the last record and writing it through the interface leaves `--force-new-cluster` open to [its own fault](https://github.com/etcd-io/etcd/pull/20055) with unsynced commits.
 
 ## Versions of etcd
 
-These are from etcd's changelogs. This round's tests ran on one release of 3.4, and no later series has ever been run.
+These are from etcd's changelogs. The tests run on 3.4.23, and those of the members have also run on 3.4.16, which is conda-forge's newest. No later series has ever been run.
 
 | Fault | Fixed in | Rule |
 |---|---|---|

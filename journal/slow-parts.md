@@ -67,6 +67,33 @@ The ranks answer for 10 s once queries keep coming too late for frames. That out
 
 Waits for halos count as work, since the library can't see them. A client that only subscribes seldom has a request waiting, so it seldom times its gateway.
 
+## Throttled links
+
+A throttled link is quick again once everybody has left it. So it lost its name, and an agent went home every 10 s, at a cost of 0.7 s each time. Before they left, stamps' answers were behind seconds of replies, so the figure had no samples.
+
+| Option | Verdict |
+|---|---|
+| Double the wait before each return | The first returns still cost as much, and nothing is named between them |
+| Ballast in the answer to a greeting | It keeps agents away, but not clients, and tests one direction |
+| Keep a suspect link full | It ruins a narrow link that has no rival |
+| **A stamp carries 64 kB, which the station sends back** | Chosen. Agents, clients and the status already go by that link's figure |
+
+A round trip of over 0.2 s or a new connection starts the tests, and a quick test ends them. The quicker of the last two counts, and the link then rests ten times as long, up to 15 s. A stamp that is unanswered after 0.7 s counts by its age.
+The two changes were not timed apart.
+
+`python -m experiments.throttled FOLDER SEED station0:1mbit ...` runs the standard load at 100 ms steps, with everything on three cores of a busy host. Calm p99 was 27 to 44 ms. Each figure is one run, with seed 5 or 6.
+
+| Link | Before: named after, s | Still named from 7 s on | p99 from 7 s on, ms | After: named after, s | p99 from 7 s on, ms |
+|---|---|---|---|---|---|
+| A station's, 1 Mbit/s | 2.6 | Yes, for its loss | 588 | 3.7, 3.8 | 30, 38 |
+| A station's, 8 Mbit/s | 1.8 | No | 34 | 2.1, 1.9 | 27, 40 |
+| A gateway's, 1 Mbit/s | 11.5 | | 192 | 4.0 | 73 |
+| A gateway's, 8 Mbit/s | Not run | | | 2.8 | 60 |
+
+At 1 Mbit/s a gateway's host seems silent, so `tend` replaced it late in both runs. In the later one its name lapsed for a while, as the stations lost their links to it.
+The first 3 s beside a station at 8 Mbit/s are bad on both sides: the onset's p99 was 2.8 s before, and 3.2 s in one run after. In the other, over 1% of its queries were not served. The ballast may add to that.
+My first try gained nothing: a test whose connection broke never ended, so no other began.
+
 ## What went wrong
 
 | First try | What happened | Now |

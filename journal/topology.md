@@ -68,6 +68,22 @@ All 99,391 whole replies equalled a replay. The checker flagged the two firings 
 The host was busier. Service was back within 0.92 s of losing a station or one of three gateways, though four replies were stale just after the station's loss. Replacing a live lone gateway took 2.7 s, which misses the 2 s.
 The next step came 7.4 s after a rank was killed, and 10.1 to 15.5 s after a node was lost or cut off, with the solver's start.
 
+### Handing a live gateway over
+
+In a replacement that took 3.7 s, 2.3 s passed between the old gateway's end and its successor's first words. That was Python loading, which began only after `replace` had ended the old one.
+`livesteer spare --replace OLD_HOST` loads the roles first, and then moves the slots. Letting the old gateway serve on until its successor calls would need a stored state for a move that is half made.
+
+Seed 444152, at 906df7fe, tried both ways on three cores of a host with a load of 35, and then made its 14 moves. There was no violation in 20 attempts and 112,550 replayed replies.
+
+| Seconds | Longest query | Until a command had applied |
+|---|---|---|
+| A lone gateway: `replace`, and then its roles | 159 timed out at 4 | 4.89 |
+| A lone gateway: `spare --replace` | 1.11 | 0.75 |
+| One of three gateways is lost, cut off, replaced or handed over | 0.36 to 1.07 | 0.69 to 0.96 |
+| A station is lost | 0.67, and three replies were stale | 0.79 |
+
+The next step came 8.3 s after a rank was killed, and 11.5 to 16.2 s after a node was lost or cut off, with the solver's start.
+
 ## Left
 
 A frozen lone gateway that holds a working lock keeps its successor out, and a dead one does until the file system drops the lock. Browsers and HTTP clients don't follow a move.
