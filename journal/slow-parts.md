@@ -94,6 +94,8 @@ At 1 Mbit/s a gateway's host seems silent, so `tend` replaced it late in both ru
 The first 3 s beside a station at 8 Mbit/s are bad on both sides: the onset's p99 was 2.8 s before, and 3.2 s in one run after. In the other, over 1% of its queries were not served. The ballast may add to that.
 My first try gained nothing: a test whose connection broke never ended, so no other began.
 
+A pausing station is still named after 2.1 s, and p99 from 7 s on was 57 and 41 ms, against a calm 34 and 58. In one run with the log's tests on the same three cores it stayed at 2,033 ms, against a calm 221. That was not traced.
+
 ## What went wrong
 
 | First try | What happened | Now |
