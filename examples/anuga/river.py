@@ -20,7 +20,9 @@ import livesteer
 from livesteer import Field, Param
 
 LENGTH_M, WIDTH_M, FLOW_M3_S = 400.0, 200.0, 20.0
-QUANTITIES = ("stage", "elevation", "xmomentum", "ymomentum")
+STORED = {"stage": "m", "elevation": Field("m", writable=False), "xmomentum": "m2/s", "ymomentum": "m2/s"}
+SPEED = "where(depth > 0.001, hypot(xmomentum, ymomentum) / depth, 0)"
+FIELDS = STORED | {"depth": Field("m", derive="stage - elevation"), "speed": Field("m/s", derive=SPEED)}
 
 
 class Steered(anuga.Operator):
@@ -31,33 +33,20 @@ class Steered(anuga.Operator):
 
     def __init__(self, domain, inlet):
         super().__init__(domain)
-        self.inlet, self.step, self.time = inlet, 0, domain.get_time()
-        self.steering = steering = livesteer.attach(MPI.COMM_WORLD)
-        fields = {
-            "stage": Field("m", low=-100, high=100),
-            "xmomentum": "m2/s",
-            "ymomentum": "m2/s",
-            "elevation": Field("m", writable=False),
-            "depth": Field("m", derive="stage - elevation"),
-            "speed": Field("m/s", derive="where(depth > 0.001, hypot(xmomentum, ymomentum) / depth, 0)"),
-        }
-        triangles = steering.unstructured("triangles", domain=(0, 0, LENGTH_M, WIDTH_M), fields=fields, unit="m")
+        self.steering, self.step, self.time = livesteer.attach(MPI.COMM_WORLD), 0, domain.get_time()
+        triangles = self.steering.unstructured("triangles", domain=(0, 0, LENGTH_M, WIDTH_M), fields=FIELDS, unit="m")
         triangles.set_topology(domain.get_nodes(absolute=True), domain.triangles, ghost=domain.tri_full_flag == 0)
-        for name in QUANTITIES:
+        for name in STORED:
             triangles[name] = lambda name=name: domain.quantities[name].centroid_values
-        self.settings = steering.parameters("inlet", effects=("flow",), flow=Param(FLOW_M3_S, "m3/s", low=0, high=500))
+        settings = self.steering.parameters("inlet", flow=Param(FLOW_M3_S, "m3/s", low=0, high=500))
+        if inlet is not None:  # It is None on ranks away from the inlet.
+            inlet.set_Q(lambda time: settings["flow"])
 
     def __call__(self):
-        self.step += 1
-        self.time += self.get_timestep()
-        effects = self.steering.apply(self.step, self.time, last=self.is_last_step())
-        if "flow" in effects and self.inlet is not None:  # None on ranks away from the inlet
-            self.inlet.set_Q(self.settings["flow"])
+        """ANUGA shortens its last step so that it ends at the final time, which `evolve` must be given."""
+        self.step, self.time = self.step + 1, self.time + self.get_timestep()
+        self.steering.apply(self.step, self.time, last=self.time >= self.domain.finaltime - anuga.config.epsilon)
         self.steering.publish(self.step, self.time)
-
-    def is_last_step(self):
-        """ANUGA shortens its last step so that it ends at the final time."""
-        return self.domain.finaltime is not None and self.time >= self.domain.finaltime - anuga.config.epsilon
 
     def parallel_safe(self):
         return True

@@ -27,21 +27,20 @@ FIELDS = {
     "temp": Field("degC", valid="maskT", low=-2, high=40),
     "salt": Field("g/kg", valid="maskT", low=0, high=42),
     "u": Field("m/s", association="face_x", valid="maskU", writable=False),
-    "v": Field("m/s", association="face_y", valid="maskV", writable=False),
 }
 MASKS = {it.valid: Field("", "bool", writable=False, association=it.association) for it in FIELDS.values()}
 
 
 def steer(state):
-    """Veros has two ghosts in x and y. It keeps each cell's east and north faces, so a ghost has the first face."""
+    """Veros has two ghosts in x and y. It keeps each cell's east face, so a ghost has the first face."""
     vs, steering, fields = state.variables, livesteer.attach(), FIELDS | MASKS
     edges = np.append(2 * vs.xt[2] - vs.xu[2], vs.xu[2:-2]), vs.yu[1:-2], np.append(-vs.dzt.sum(), vs.zw)
     ocean = steering.mesh("ocean", coordset=edges, centres={"z": vs.zt}, fields=fields, crs="+proj=longlat +R=6370000")
     ocean.set_layout(0, (0, 0, 0), ocean.spec.cells)
 
     def now(name):
-        x, y = (2 - (fields[name].association == it) for it in ("face_x", "face_y"))
-        return np.s_[x:-2, y:-2, :, int(vs.tau)][: getattr(vs, name).ndim]
+        first = 1 if fields[name].association == "face_x" else 2
+        return np.s_[first:-2, 2:-2, :, int(vs.tau)][: getattr(vs, name).ndim]
 
     def put(name, values):
         with vs.unlock():
@@ -52,7 +51,7 @@ def steer(state):
     return steering
 
 
-def main(steps=10_000, after_step=lambda step, state: None):
+def main(steps=10_000):
     model = ACCBasicSetup()
     model.setup()
     steering = steer(model.state)
@@ -60,7 +59,6 @@ def main(steps=10_000, after_step=lambda step, state: None):
         model.step(model.state)
         steering.apply(step, float(model.state.variables.time), last=step == steps)
         steering.publish(step, float(model.state.variables.time))
-        after_step(step, model.state)
     steering.close()
 
 

@@ -64,7 +64,15 @@ def save(step, state):
     it = [vs.temp[..., vs.tau], vs.u[..., vs.tau], vs.maskT * vs.area_t[..., None] * vs.dzt]
     it = [np.array(each[2:-2, 2:-2]) for each in it], [np.array(each) for each in (vs.xu[2:], vs.yt[2:], vs.zt)]
     pathlib.Path("draft").write_bytes(pickle.dumps(it)), pathlib.Path("draft").rename(f"own/ocean{{step}}")
-runpy.run_path("{EXAMPLES}/veros/channel.py")["main"](after_step=save)
+example = runpy.run_path("{EXAMPLES}/veros/channel.py")
+model = example["ACCBasicSetup"]()
+model.setup()
+steering = example["steer"](model.state)
+for step in range(1, 10_001):
+    model.step(model.state)
+    steering.apply(step, float(model.state.variables.time))
+    steering.publish(step, float(model.state.variables.time))
+    save(step, model.state)
 """)
 with trying(), running("run", "--", sys.executable, "ocean.py") as run:
     ocean = run["ocean"]
