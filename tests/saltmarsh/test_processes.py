@@ -109,6 +109,17 @@ def test_machines_start_in_any_order_and_strangers_are_turned_away(start, coordi
     assert [result(finish(machine)) for machine in (first, middle, last)] == [result(run(small()))] * 3
 
 
+def test_machines_meet_over_ipv6(start):
+    try:
+        with socket.create_server(("::1", 0), family=socket.AF_INET6) as probe:
+            port = probe.getsockname()[1]
+    except OSError:
+        pytest.skip("this machine has no IPv6")
+    common = ("--ranks=3", "--steps=60", "--listen=::1", f"--coordinator=[::1]:{port}")
+    machines = start(*common, "--local-ranks=1"), start(*common, "--first-rank=1")
+    assert [result(finish(machine)) for machine in machines] == [result(run(small()))] * 2
+
+
 def test_a_death_on_one_machine_ends_the_others(tmp_path, start, coordinator):
     other = start("--ranks=4", "--steps=0", coordinator, "--first-rank=2")
     process, ranks = stepping(tmp_path, start, "--ranks=4", coordinator, "--local-ranks=2")

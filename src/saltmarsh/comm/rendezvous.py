@@ -37,15 +37,16 @@ def link_token(options: Options) -> bytes:
 
 
 def listen(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        return socket.create_server((host, port), backlog=4096)
+        return socket.create_server((host, port), family=family, backlog=4096)
     except OSError as error:
         raise SaltmarshError(f"can't listen on {host}:{port}: {error}; choose another address or port") from None
 
 
 def meet(options: Options, ports: list[int], token: bytes) -> list[Address]:
     """Return the address of every rank, given the ports on which this machine's ranks listen."""
-    host = options.advertise or (socket.gethostname() if options.listen == "0.0.0.0" else options.listen)
+    host = options.advertise or (socket.gethostname() if options.listen in ("0.0.0.0", "::") else options.listen)
     here = [(host, port) for port in ports]
     if len(here) == options.ranks:
         return here
@@ -54,7 +55,7 @@ def meet(options: Options, ports: list[int], token: bytes) -> list[Address]:
         raise SaltmarshError(f"--coordinator must be HOST:PORT, not {options.coordinator!r}")
     if options.first_rank == 0:
         return _coordinate(options, int(port), here, token)
-    return _join(options, (name, int(port)), here, token)
+    return _join(options, (name.strip("[]"), int(port)), here, token)
 
 
 def _settings(options: Options) -> dict[str, Any]:
