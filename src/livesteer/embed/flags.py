@@ -56,7 +56,8 @@ def _python_flags() -> list[str]:
         if shared.exists():
             return [str(shared), f"-Wl,-rpath,{shared.parent}"]
     if not (static := Path(setting("LIBPL")) / f"{name}.a").exists():
-        raise SteeringError(f"there is no {name} in {folder}; install Python's development files (python3-dev)")
+        cure = "install Python's development files (python3-dev), or use a Python that was built with --enable-shared"
+        raise SteeringError(f"there is no {name} in {folder}; {cure}")
     # Extension modules such as NumPy's find Python's functions in the program itself.
     whole = f"-Wl,--export-dynamic,--whole-archive,{static},--no-whole-archive"
     return [whole, *shlex.split(" ".join(setting(it) or "" for it in ("LOCALMODLIBS", "LIBS", "SYSLIBS")))]

@@ -28,7 +28,7 @@ def resolved(path: PathLike) -> Path:
 
 def check_free(path: Path, overwrite: bool) -> None:
     if os.path.lexists(path) and not overwrite:
-        raise BadRequest(f"{path} already exists; choose another name, or say overwrite")
+        raise BadRequest(f"{path} already exists; choose another name, or pass overwrite=True (--overwrite in a shell)")
 
 
 def write_whole(
