@@ -1,6 +1,7 @@
 """What a load on one tuned run adds to a bare one beside it: `python -m experiments.periods.stranger [RATE] [NODES]`.
 
 The bare run has the first cores, four for each node. The other has one rank a node, and the same patches.
+Its replies are judged by the bare run's steps, so all of them seem stale.
 """
 
 import os
@@ -45,7 +46,7 @@ def main(rate: int = 4000, nodes: int = 4) -> None:
             driver = Elsewhere(loaded.connection, steps, folder, load, bare.regrid_every, cores, follower)
             driver.timed = timed.connection
             row = driver.by_turns(f"standard:{rate}", 40).row
-    print({name: row[name] for name in ("bare_ms", "added", "within", "served", "served_per_s")})
+    print({name: row[name] for name in ("bare_ms", "added", "within", "queries", "failures")})
 
 
 if __name__ == "__main__":
