@@ -48,6 +48,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 ## The budget
 
 - [What the sensor missed, and what the controller let through](critical-path.md)
+- [Costs that come once, stolen time, and other causes of needless refusals](costs-that-come-once.md)
 - [One grant](grant.md)
 - [Where and when an agent runs, if it has no core](agent-placement.md)
 - [Testing the budget on modelled cores](simulated-cores.md)
