@@ -195,6 +195,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 - [The simulator generates solver programs](generated-programs.md)
 - [Laying the tests out by subject](tests-layout.md)
+- [A query's states, and files that had outgrown one job](query-states.md)
 - [Checking the rewritten query path with a second simulation](faults-abacus.md)
 - [Rare cases, and details that the manual leaves out](rare-cases.md)
 - [Where the manual promised less than the four promises, or disagreed with itself](promises-and-the-manual.md)
