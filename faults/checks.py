@@ -168,8 +168,9 @@ def is_held_up(trial: Trial, read: Read) -> bool:
     """Whether the ranks had stalled, or may have been waiting to close, or one has a fault that is not yet mended."""
     if any(since < read.done and read.sent < until + TOLD_S for since, until in trial.stalls):
         return True
-    # Without `last`, no step is kept that has the commands of `close()`.
-    closing = read.done > trial.attempts[read.attempt - 1].stopped + (1.0 if trial.names_last else 0.0)
+    attempt = trial.attempts[read.attempt - 1]
+    # Without `last`, the last step is not kept, and nor is any that has the commands of `close()`.
+    closing = read.done > min(attempt.stopped + 1.0, attempt.finished)
     return closing or _is_unmended(trial, [it for it in trial.faults if it.role == "rank"], read.sent, read.done)
 
 
@@ -189,8 +190,8 @@ def honest_deaths(trial: Trial) -> Iterator[str]:
 
 
 def _is_after_an_end(trial: Trial, read: Read) -> bool:
-    """Whether an attempt had been told to stop, and the run had not been seen to be well since."""
-    stops = [it.stopped for it in trial.attempts if it.stopped < read.done]
+    """Whether an attempt had taken its last step, and the run had not been seen to be well since."""
+    stops = [it.stopped for it in trial.attempts if it.finished < read.done]
     return any(not any(stop + TOLD_S < at < read.sent for at in trial.well_at) for stop in stops)
 
 

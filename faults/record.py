@@ -54,6 +54,7 @@ class Attempt(Struct):
     began: float = field(default_factory=time.time)
     log: str = ""  # an export, made after its ranks had gone and before the next began
     stopped: float = math.inf  # when it was told to end
+    finished: float = math.inf  # when its last step ended, if the solver did not pass `last`
     steps: int = -1  # these two are known if it was ended, not killed
     checksum: str = ""
     left: int | None = None  # the first entry that it may have left unapplied; None if it had no excuse

@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -268,6 +268,11 @@ def timers(stage: Stage, kinds: tuple[str, ...] = ANY_ROLE * 2) -> None:
         stage.note("from a step's end to its reply", age_s := _age_of_replies_s(stage, token))
         heard = age_s < stage.cluster.cluster.silence_s / 4
         stage.expect(heard, f"an agent seems deaf: replies come {age_s:.2f} s after their steps")
+        if stage.setting.budget == 1:  # With less, one user's crowd can make its own clients wait.
+            stage.note("from one step seen to the next", gap_s := _gap_between_steps_s(stage))
+            step_s = np.diff(Steps.read(stage.folder / "steps").time[-HEARD_STEPS:]).mean()
+            served = gap_s < stage.cluster.cluster.silence_s / 3 + 2 * step_s
+            stage.expect(served, f"a client of the crowd's own user sees steps of {step_s:.3f} s {gap_s:.2f} s apart")
         if kind:
             with inflicted(stage, kind, "agent", stage.random.choice(stage.cluster.names("agent"))):
                 time.sleep(stage.random.choice((0.05, 0.5, HOLD_S_USUAL)))
@@ -295,6 +300,21 @@ def _age_of_replies_s(stage: Stage, token: str) -> float:
                 replies.append((run[stage.MESH].max("age").step, time.time()))
     steps = Steps.read(stage.folder / "steps")
     return median(at - float(np.interp(step, steps.step, steps.time)) for step, at in replies)
+
+
+def _gap_between_steps_s(stage: Stage) -> float:
+    """The median time for which one more client of the crowd's user is shown the same step. Refusals don't count."""
+    with stage.connect(timeout=RECOVERY_S) as run:
+        shown_s: dict[int, float] = defaultdict(float)
+        deadline = time.monotonic() + RECOVERY_S
+        while len(shown_s) < HEARD_STEPS:
+            if (began := time.monotonic()) > deadline:
+                raise Stuck(f"in {RECOVERY_S:.0f} s, one of a crowd saw only {len(shown_s)} of {HEARD_STEPS} steps")
+            with suppress(livesteer.Overloaded):
+                step = run[stage.MESH].max("age").step
+                time.sleep(0.01)
+                shown_s[step] += time.monotonic() - began
+    return median(shown_s.values())
 
 
 def _unnamed(stage: Stage, node: str, gateway: int | None = None) -> str | None:

@@ -20,6 +20,7 @@ import msgspec
 
 import livesteer
 from bench.record import Logged
+from bench.waits import Steps
 from bench.workload import Grid
 from faults.clients import PATIENT_S, Crowd
 from faults.network import Network
@@ -199,6 +200,8 @@ class Stage:
             summary = self.cluster.end_simulation()
             self.note("end of the run", time.monotonic() - began)
             attempt.steps, attempt.checksum = summary["steps"], summary["checksum"]
+            if not self.setting.names_last:
+                attempt.finished = float(Steps.read(self.folder / "steps").time.max())
 
     def expect_last_step(self) -> None:
         """Of a run that has ended with no fault, and whose solver has passed `last`."""
