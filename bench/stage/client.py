@@ -129,5 +129,8 @@ def _print(row: dict[str, Any]) -> None:
             f"confirmation {it['confirm_ms']} ms {it['error']}"
         )
         if it["needed_it"]:
-            print(f"            and {it['needed_it']} that needed that node, for up to {it['needed_it_ms']} ms")
+            print(
+                f"            and {it['needed_it']} that needed that node, for up to {it['needed_it_ms']} ms, of which "
+                f"{it['needed_it_failed']} failed; with those, back after {it['all_back_s']:.2f} s"
+            )
     print(end="", flush=True)

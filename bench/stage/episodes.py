@@ -63,6 +63,8 @@ def episodes(
                 "slow": len(hit) - len(failed),
                 "failed": len(failed),
                 "needed_it": len(own),
+                "needed_it_failed": sum(wait_s(it) == math.inf for it in own),
+                "all_back_s": round(max([at, *(it.done for it in hit + own)]) - at, 2),
                 "needed_it_ms": _longest_ms([it.done - it.due for it in own]),
                 "error": " ".join(f"{count} {status}" for status, count in errors.most_common(2)),
                 "query_ms": _longest_ms([it.done - it.due for it in inside if it.status == "ok"]),

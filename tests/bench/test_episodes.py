@@ -18,6 +18,7 @@ def after_a_fault(cut_off, *slow):
     asked += [Asked(0, Question("max", "age", box), due, due, done, step=1) for box, due, done in slow]
     record = Record(Header(Load(0, 20, warm_up_s=0), Grid((0, 0, 1, 1), (8, 8)), 0.0), asked=asked)
     [row] = episodes(record, Steps.seen(record), [(5.0, "fault")], 4.0, cut_off)
+    assert row["all_back_s"] == max(done for *_, done in slow) - 5
     return row["back_s"], row["slow"], row["needed_it"]
 
 
