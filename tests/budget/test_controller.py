@@ -12,6 +12,7 @@ from livesteer.budget import controller
 from livesteer.budget.controller import RESTING_RATE, Controller
 from livesteer.budget.reading import Reading, Signals, Spent
 from livesteer.budget.rhythm import FRESH_S, PERIOD_S, Rhythm
+from tests.support import unmet
 
 BUDGET = 0.05
 seeded = settings(derandomize=True, max_examples=100, deadline=None)
@@ -75,15 +76,39 @@ def test_bursts_of_a_load_that_fits_never_cut_the_rate(weight, bursts):
             assert run.controller.allowance.rate >= RESTING_RATE * BUDGET
 
 
+def check_cut(weight: float, times: float, periods: int) -> None:
+    made, fits = Controller(BUDGET), 0.04 / weight
+    spent = Spent(answers=times * 0.04 * PERIOD_S)
+    for _ in range(periods):
+        made.settle(Reading(PERIOD_S + spent.answers, 5, 5, spent, admitted_s=times * fits * PERIOD_S), BUDGET)
+    assert (0.85 if times < 1.25 else 0.45) * fits < made.allowance.rate < 1.15 * fits
+
+
 @seeded
 @given(st.floats(0.3, 8), st.floats(1.15, 3))
 def test_a_cut_stops_near_the_rate_that_fits_while_gateways_savings_still_hide_it(weight, times):
-    made, fits = Controller(BUDGET), 0.04 / weight
-    spent = Spent(answers=times * 0.04 * PERIOD_S)
-    beyond_s = spent.answers - controller.TARGET * BUDGET * PERIOD_S
-    for _ in range(max(10, math.ceil(BUDGET / beyond_s))):  # until it is a second of the budget ahead
-        made.settle(Reading(PERIOD_S + spent.answers, 5, 5, spent, admitted_s=times * fits * PERIOD_S), BUDGET)
-    assert (0.85 if times < 1.25 else 0.45) * fits < made.allowance.rate < 1.15 * fits
+    beyond_s = (times * 0.04 - controller.TARGET * BUDGET) * PERIOD_S
+    check_cut(weight, times, max(10, math.ceil(BUDGET / beyond_s)))  # until it is a second of the budget ahead
+
+
+@pytest.mark.parametrize("times", [1.6, pytest.param(1.25, marks=unmet("queries may owe 40 ms before any cut"))])
+def test_that_cut_comes_within_ten_periods(times):
+    check_cut(1.0, times, 10)
+
+
+@pytest.mark.parametrize("views", [2, 3])
+def test_slow_views_in_a_row_leave_room_for_small_queries(views):
+    run = Run()
+    run.run(10, 0.01)
+    for _ in range(views):
+        assert {served for _, served in [run.period(0.01, views=0.6), *run.run(5, 0.01)]} == {1.0}
+
+
+@unmet("bugs 167 and 282: upkeep that takes the whole budget leaves requests little")
+def test_a_run_whose_upkeep_takes_the_budget_still_pays_for_ten_commands_a_second():
+    run = Run(upkeep=0.04)
+    run.run(100, 0.005, commands=0.01 * PERIOD_S, frames=0.015 * PERIOD_S)
+    assert run.heard.command_rate >= 0.01
 
 
 def test_a_short_swell_may_use_the_margin_and_a_lasting_one_may_not():

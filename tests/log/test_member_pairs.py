@@ -184,24 +184,27 @@ async def test_the_second_voter_restarts_a_log_whose_founder_stopped_before_open
 FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 466: both disks have forgotten the pair")
 
 
-@pytest.mark.parametrize("how", ["ended", pytest.param("killed", marks=FORGOTTEN)])
+@pytest.mark.parametrize("how", ["ended", *(pytest.param(it, marks=FORGOTTEN) for it in ("killed", "out of time"))])
 async def test_the_founder_may_stop_before_its_partner_has_joined(start, monkeypatch, how):
-    """The partner is also slow to notice that it has become a voter."""
+    """The partner is also slow to notice that it has become a voter. An ending founder waits only so long."""
     members = start()
     await pair_up(members)
     members.close()
     gate = members.folder / "gate"
+    program = JOINS_ONCE_LET.replace("member.FINISH_S = 120", "") if how == "out of time" else JOINS_ONCE_LET
     with monkeypatch.context() as patch:
-        patch.setattr("tests.log.members._MEMBER", JOINS_ONCE_LET.replace("GATE", str(gate)))
+        patch.setattr("tests.log.members._MEMBER", program.replace("GATE", str(gate)))
         members.start(0, 1)
     (founder,) = await happens(lambda: [it for it in (0, 1) if "restarts the log" in members.said(it)])
-    members.supervisors[founder].terminate() if how == "ended" else members.kill(founder)
+    supervisor = members.supervisors[founder]
+    members.kill(founder) if how == "killed" else supervisor.terminate()
+    if how != "out of time":
+        gate.touch()
+    await happens(lambda: supervisor.poll() is not None)
     gate.touch()
-    if how == "ended":
-        await happens(lambda: members.supervisors[founder].poll() is not None)
     gate.with_name("alone").touch()
     members.start(founder)
-    if how == "killed":
+    if how != "ended":
         assert not await stays_closed(members, 0, 1)
     await log_up_to(members, 2)
 

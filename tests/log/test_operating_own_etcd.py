@@ -15,7 +15,7 @@ import pytest
 import livesteer
 from livesteer.log import read_script
 from tests.support import wait_until
-from tests.support.deployment import Deployment, deployment, until, with_and_without
+from tests.support.deployment import Deployment, deployment, until
 
 pytestmark = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
 
@@ -220,12 +220,7 @@ def test_one_restarts_soon_after_the_third_has_gone(members, gone):
     assert members.take_a_command()
 
 
-@pytest.mark.parametrize(
-    "when",
-    with_and_without(
-        "has the furthest disk", "is a voter", "bug 466: an ending member waits only 8 s for its partner to join", False
-    ),
-)
+@pytest.mark.parametrize("when", ["has the furthest disk", "is a voter"])
 def test_both_restart_one_after_the_other(members, when):
     members.wait_for("has removed the absent member 2", 0, 1)
     members.restart(1)

@@ -9,10 +9,13 @@ import pytest
 
 from livesteer.budget.scheduler import Job
 from tests.overload.model import PATH, SHARE, STEP_S, TICK_S, Model, callers, of
+from tests.support import unmet
 
 COST_S = 2e-3
 PAID = ["shared", "boundary"]
 CHEAP_S, CHEAP_RATE = 2e-4, SHARE / 2.5e-4  # what the rate pays for, with carrying
+CROWDED = unmet("a connection gets only an equal part of its user's share, however little it has asked before")
+whoever_asks = pytest.mark.parametrize("user", ["bo", pytest.param("user", id="the crowd's own", marks=CROWDED)])
 
 
 @pytest.mark.parametrize("number", [1, 40, 400])
@@ -175,8 +178,9 @@ def test_one_callers_burst_beyond_the_credit_is_delayed_and_holds_nobody_up(lane
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_dear_queries_get_a_share_beside_an_overload_of_cheap_ones(lane):
-    model, cheap, dear = Model(lane), callers(200), callers(200, "bo")
+@whoever_asks
+def test_dear_queries_get_a_share_beside_an_overload_of_cheap_ones(lane, user):
+    model, cheap, dear = Model(lane), callers(200), callers(200, user)
     loads = (cheap, 1000, 1e-4), (dear, 1000, 1e-3)
     model.run(3, *loads)
     model.run(10, *loads)
@@ -184,8 +188,9 @@ def test_dear_queries_get_a_share_beside_an_overload_of_cheap_ones(lane):
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_a_debt_that_a_runaway_ran_up_by_surprise_delays_nobody_else(lane):
-    model, light, runaway = Model(lane), callers(39, "bo"), callers(1)
+@pytest.mark.parametrize("user", ["bo", "user"])
+def test_a_debt_that_a_runaway_ran_up_by_surprise_delays_nobody_else(lane, user):
+    model, light, runaway = Model(lane), callers(39, user), callers(1)
     loads = (light, CHEAP_RATE / 3, CHEAP_S), (runaway, 2000, 6e-4)
     model.run(3, *loads)
     model.surprises[runaway[0]] = 20
@@ -205,8 +210,9 @@ def test_trips_that_a_busy_machine_slows_do_not_shrink_the_window_to_nothing():
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_a_crowd_that_presses_leaves_savings_for_a_newcomers_few_queries(lane):
-    model, (newcomer,), crowd = Model(lane), callers(1, "bo"), callers(12)
+@whoever_asks
+def test_a_crowd_that_presses_leaves_savings_for_a_newcomers_few_queries(lane, user):
+    model, (newcomer,), crowd = Model(lane), callers(1, user), callers(12)
     load = (crowd, 10 * SHARE / 1e-3, 1e-3)
     model.run(10, load)
     began = model.now
@@ -231,8 +237,9 @@ def test_where_upkeep_leaves_little_a_burst_that_was_underpriced_stops_nobody_fo
 
 @pytest.mark.parametrize("lane", PAID)
 @pytest.mark.parametrize(("number", "rate"), [(40, 200), (60, 100)])
-def test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer(lane, number, rate):
-    model, (newcomer,), crowd = Model(lane), callers(1, "bo"), callers(number)
+@whoever_asks
+def test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer(lane, number, rate, user):
+    model, (newcomer,), crowd = Model(lane), callers(1, user), callers(number)
     model.rate, load = 0.3 * SHARE, (crowd, rate, 3e-4)
     model.run(10, load)
     for _ in range(4):
@@ -242,8 +249,9 @@ def test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer(la
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_a_large_crowd_that_presses_with_cheap_queries_does_not_hold_up_a_newcomers_dearer_one(lane):
-    model, (newcomer,), crowd = Model(lane), callers(1, "bo"), callers(100)
+@pytest.mark.parametrize("user", ["bo", "user"])
+def test_a_large_crowd_that_presses_with_cheap_queries_does_not_hold_up_a_newcomers_dearer_one(lane, user):
+    model, (newcomer,), crowd = Model(lane), callers(1, user), callers(100)
     load = (crowd, 5 * CHEAP_RATE, CHEAP_S)
     model.run(10, load)
     model.ask(newcomer, 20 * CHEAP_S)
@@ -400,9 +408,10 @@ def test_a_joining_crowd_is_told_from_a_burst_with_other_arrivals_too(monkeypatc
     test_a_crowd_that_joins_a_runaway_is_told_from_a_burst_before_it_waits_a_second("shared", 1.3, 40)
 
 
-def test_a_crowd_leaves_savings_for_a_newcomer_with_other_arrivals_too(monkeypatch):
+@whoever_asks
+def test_a_crowd_leaves_savings_for_a_newcomer_with_other_arrivals_too(monkeypatch, user):
     monkeypatch.setattr("tests.overload.model.Random", lambda _: Random(3))
-    test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer("shared", 40, 200)
+    test_a_crowd_of_which_few_wait_at_once_also_leaves_savings_for_a_newcomer("shared", 40, 200, user)
 
 
 def famine(lane, *loads):
@@ -444,8 +453,9 @@ def test_a_stream_of_new_connections_does_not_starve_a_user_who_presses(lane, sl
 
 
 @pytest.mark.parametrize("lane", PAID)
-def test_a_costly_query_gets_its_turn_in_a_lasting_overload(lane):
-    model, (asker,), crowd = Model(lane), callers(1, "bo"), callers(40)
+@whoever_asks
+def test_a_costly_query_gets_its_turn_in_a_lasting_overload(lane, user):
+    model, (asker,), crowd = Model(lane), callers(1, user), callers(40)
     load = (crowd, 2 * CHEAP_RATE, CHEAP_S)
     model.run(10, load)
     for _ in range(4):

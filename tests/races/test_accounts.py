@@ -10,6 +10,7 @@ import pytest
 import livesteer
 from tests.races.support import answered, outcome
 from tests.simulator.toy import PATCHES, Knobbed, Toy
+from tests.support import unmet
 
 
 def allowance_of(rank):
@@ -195,7 +196,8 @@ def share_of_binding(world, seconds):
     return 0.005 * (world.job.ranks[0].bound - bound) / (world.now - began)
 
 
-def test_binding_for_the_sake_of_queries_is_held_to_the_budget(boot):
+@pytest.mark.parametrize("least", [0.019, pytest.param(0.02, marks=unmet("a lone client's looks get 1.975%"))])
+def test_binding_for_the_sake_of_queries_is_held_to_the_budget(boot, least):
     world = boot(toy=Binding, step_s=0.025, nodes=1, ranks=1, stations=1)
     user, replies = world.user("ann").ready(), []
 
@@ -205,7 +207,7 @@ def test_binding_for_the_sake_of_queries_is_held_to_the_budget(boot):
 
     user.process.create_task(ask())
     world.run(5)
-    assert 0.015 < share_of_binding(world, 20) < 0.05 and len(replies) > 100
+    assert least < share_of_binding(world, 20) < 0.05 and len(replies) > 100
 
 
 def test_binding_that_no_request_causes_shows_as_upkeep(boot):
@@ -215,9 +217,16 @@ def test_binding_that_no_request_causes_shows_as_upkeep(boot):
     assert status.shares["upkeep"] == pytest.approx(share / (1 - share), rel=0.1) and "fewer steps" in status.advice
 
 
-def test_a_distant_schedule_for_parameters_causes_no_binding(boot):
+ANY_STEP = unmet("bugs 157 and 265: the next step may be any, so the solver must bind")
+
+
+@pytest.mark.parametrize(
+    "action",
+    [("knobs", "set", {"gain": 2}), pytest.param(("row", "add", {"field": "level", "value": 0}), marks=ANY_STEP)],
+)
+def test_a_distant_schedule_causes_no_binding(boot, action):
     world = boot(toy=Binding, step_s=0.025, nodes=1, ranks=1, stations=1)
-    world.user("ann").call(lambda run: run.schedule("knobs", "set", {"gain": 2}, at_step=10**9))
+    world.user("ann").call(lambda run: run.schedule(*action, at_step=10**9))
     world.run(5)
     assert share_of_binding(world, 10) < 0.05
 

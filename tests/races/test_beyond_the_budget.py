@@ -7,10 +7,12 @@ from contextlib import suppress
 
 from livesteer.model.errors import SteeringError
 from tests.races.support import steer
-from tests.races.test_accounts import allowance_of
+from tests.races.test_accounts import Binding, allowance_of, share_of_binding
 from tests.races.test_commands import Heavy
 from tests.races.test_dear_commands import SMALL, Toiling, applied, schedule
 from tests.races.test_drift import APART, Swaying
+from tests.simulator.toy import Toy
+from tests.support import unmet
 
 ALONE = {"nodes": 1, "ranks": 1, "stations": 1, "unevenness": 0, "checkpoint_every": 10**6}
 
@@ -19,6 +21,31 @@ def added(world, step_s, seconds):
     began, first = world.now, world.job.step
     world.run(seconds)
     return (world.now - began) / (world.job.step - first) / step_s - 1
+
+
+@unmet("bugs 165 and 166: what no clock shows, such as cold caches, is not charged")
+def test_queries_that_disturb_the_solver_more_than_their_price_are_held_to_the_budget(boot):
+    class Disturbed(Toy):
+        seen = 0
+
+        def between_steps(self):
+            self.process.sleep(2e-4 * (len(replies) - self.seen))
+            self.seen = len(replies)
+
+    async def ask():
+        while True:
+            replies.append(await user.run["row"].sum("level"))
+
+    replies = []
+    world = boot(toy=Disturbed, step_s=0.025, **ALONE)
+    user = world.user("ann").ready()
+    user.process.create_task(ask())
+    assert added(world, 0.025, 5) < 0.05
+
+
+@unmet("bug 157: the solver's own binding is charged, but can't be refused")
+def test_a_solver_that_binds_at_every_step_is_within_the_budget(boot):
+    assert share_of_binding(boot(toy=type("Eager", (Binding,), {"eager": True}), step_s=0.025, **ALONE), 5) < 0.05
 
 
 def test_drifting_ranks_whose_ballots_block_are_within_the_budget(boot):
@@ -80,6 +107,15 @@ def test_commands_that_have_piled_up_are_acked_within_a_second_of_the_healing(bo
     healed_at = world.now
     world.run(10)
     assert max(acked - max(sent, healed_at) for acks in writers for sent, acked in acks) < 1
+
+
+@unmet("bug 153: an accepted action must run, though its handler had not been timed")
+def test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget(boot):
+    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2}), **SMALL)
+    world.run(1)
+    schedule(world.user("ann"), "compute", range(200, 1000, 40))
+    world.run(25)
+    assert world.job.ranks[0].spent.total() < 0.05 * 25 + 0.2
 
 
 def test_a_series_of_a_dear_handler_that_has_never_run_runs_whole_and_is_charged_to_its_user(boot):

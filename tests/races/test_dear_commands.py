@@ -16,6 +16,7 @@ from livesteer.gateway.command_bills import DEAR_DEPTH_S
 from livesteer.model.errors import Overloaded
 from livesteer.wire import api
 from tests.simulator.toy import Toy
+from tests.support import unmet
 
 SMALL = {"nodes": 2, "ranks": 2, "stations": 1, "step_s": 0.025, "unevenness": 0, "checkpoint_every": 10**6}
 
@@ -117,15 +118,14 @@ def test_whatever_a_command_costs_the_step_is_held_to_the_budget_and_shown(boot,
     world.run(20)
     share = world.job.ranks[1].spent.total() / 20
     assert 0.025 < share < 0.05
-    world.job.ranks[1].spent.clear()  # The status is of the last few seconds, and so leaves out the first burst.
+    assert user.call(lambda run: run.status()).shares["commands"] == pytest.approx(share, abs=0.01)
+    world.job.ranks[1].spent.clear()  # The status must also be right once the first burst is left out.
     world.run(10)
     share = world.job.ranks[1].spent.total() / 10
     assert user.call(lambda run: run.status()).shares["commands"] == pytest.approx(share, abs=0.01)
 
 
-@pytest.mark.parametrize("cost_s", [0.015, 0.2])
-@pytest.mark.parametrize("frozen", [False, True])
-def test_a_first_burst_is_spread_over_boundaries(boot, cost_s, frozen):
+def spent_on_a_first_burst(boot, cost_s, frozen):
     world = boot(toy=type("Dear", (Toiling,), {"cost_s": cost_s}), **SMALL)
     world.run(2)
     user, thaw = world.user("ann").ready(), world.freeze("rank0") if frozen else lambda: None
@@ -138,7 +138,20 @@ def test_a_first_burst_is_spread_over_boundaries(boot, cost_s, frozen):
     world.run(1)
     thaw()
     world.run(10)
-    spent = world.job.ranks[0].spent
+    return world.job.ranks[0].spent
+
+
+@pytest.mark.parametrize("cost_s", [0.2, pytest.param(0.015, marks=unmet("a step may take one call more than 50 ms"))])
+@pytest.mark.parametrize("frozen", [False, True])
+def test_a_first_burst_is_spread_over_boundaries(boot, cost_s, frozen):
+    spent = spent_on_a_first_burst(boot, cost_s, frozen)
+    assert max(spent.values()) < max(0.05, 1.5 * cost_s)
+    assert 0.05 < spent.total() < 0.05 * 11 + 5 * cost_s + 4 * cost_s * frozen
+
+
+@pytest.mark.parametrize("frozen", [False, True])
+def test_a_first_burst_of_quicker_calls_takes_no_more_than_its_user_may_owe(boot, frozen):
+    spent = spent_on_a_first_burst(boot, cost_s := 0.015, frozen)
     assert max(spent.values()) < 0.05 + cost_s + 1e-9  # a second's budget, and the call that passes it
     assert 0.05 < spent.total() < 0.05 * (11 + DEAR_DEPTH_S) + 3 * cost_s + 6 * cost_s * frozen
 
@@ -180,7 +193,8 @@ def test_a_burst_is_acked_during_a_long_step_of_the_solvers_own_and_by_a_dead_ru
     assert all(it.index for it in sent)
 
 
-def test_a_loop_that_fills_a_dead_runs_allowance_leaves_others_a_command_each(boot):
+@pytest.mark.parametrize("one_token", [False, pytest.param(True, marks=unmet("a user's clients share one part of it"))])
+def test_a_loop_that_fills_a_dead_runs_allowance_leaves_others_a_command_each(boot, one_token):
     def acked(user, count):
         async def send():
             for number in range(count):
@@ -193,14 +207,15 @@ def test_a_loop_that_fills_a_dead_runs_allowance_leaves_others_a_command_each(bo
         return user.call(lambda _: send())
 
     world = boot(toy=Toiling, **SMALL)
-    loop, *others = [other_user(world, f"user{number}") for number in range(25)]
+    names = [f"user{number}" for number in range(25)]
+    loop, *others = [world.user(it).ready() if one_token else other_user(world, it) for it in names]
     world.run(1)
     assert applied(loop, "compute") and applied(loop, "compute")
     world.job.kill()
     world.run(3)
     assert 10 < acked(loop, 100) < 20
     counts = [acked(it, 2) for it in others]
-    assert all(counts[:10]) and not counts[-1]
+    assert all(counts[:10]) and not counts[-1], counts
 
 
 def test_the_solvers_own_output_is_not_charged_to_commands_that_fall_on_it(boot):

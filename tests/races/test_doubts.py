@@ -15,6 +15,7 @@ from livesteer.model.errors import Overloaded
 from livesteer.wire import api
 from tests.races.support import acked, answered
 from tests.races.test_spreading import keep_asking, places
+from tests.support import unmet
 
 
 def in_use(world, user):
@@ -54,7 +55,8 @@ def test_only_a_few_queries_are_repeated_then_and_the_rest_once_it_does(boot):
     thaw()
 
 
-def test_false_alarms_repeat_a_small_share_of_queries_and_the_client_goes_back(boot):
+@pytest.mark.parametrize("calm_s", [3, pytest.param(0, marks=unmet("a gateway that pauses so often is left for 6 s"))])
+def test_false_alarms_repeat_a_small_share_of_queries_and_the_client_goes_back(boot, calm_s):
     world = boot(gateways=3)
     user = world.user("ann").ready()
     home, moves = in_use(world, user), user.run.session.gateways.moves
@@ -64,7 +66,7 @@ def test_false_alarms_repeat_a_small_share_of_queries_and_the_client_goes_back(b
             user.ask("probe")
         keep_asking(world, [user], 1)
         assert in_use(world, user) == home
-        world.run(3)
+        world.run(calm_s)
     assert user.run.session.gateways.moves == moves + 20
     assert 0 < served(world) - len(user.asked) <= COPIES_MAX + COPIES_SHARE * len(user.asked)
 

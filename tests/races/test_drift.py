@@ -8,6 +8,7 @@ from tests.races.support import outcome
 from tests.races.test_schedules import Timed, actions, run_to, widen_at
 from tests.simulator.ranks import StartingComm
 from tests.simulator.toy import Toy
+from tests.support import unmet
 
 APART = {"reduces": False, "like_mpi": True, "nodes": 2, "ranks": 2, "stations": 1, "checkpoint_every": 10**6}
 
@@ -44,7 +45,10 @@ def test_commands_apply_within_their_timeout_if_one_rank_is_always_the_slowest(b
     assert longest_wait_s(world) < 10
 
 
-@pytest.mark.parametrize(("overlaps", "longest_s"), [(True, 10), (False, 90)])
+BLOCKING = unmet("bug 163: ballots that block must be far apart, or uneven ranks would wait")
+
+
+@pytest.mark.parametrize(("overlaps", "longest_s"), [(True, 10), (False, 90), pytest.param(False, 10, marks=BLOCKING)])
 def test_uneven_ranks_keep_the_budget_and_commands_apply_soon_unless_ballots_block(boot, overlaps, longest_s):
     world = boot(step_s=0.4, unevenness=0.9, overlaps=overlaps, **APART | {"ranks": 4})
     world.run(150)
@@ -94,7 +98,10 @@ def test_status_counts_the_waits_of_ranks_that_must_meet_for_a_model_time(boot, 
     assert user.call(lambda run: run.status()).shares["upkeep"] > 0.05
 
 
-@pytest.mark.parametrize("offer", ["independent", "overlaps"])
+MEETING = unmet("bug 244: ranks meet if their own communicator can't overlap")
+
+
+@pytest.mark.parametrize("offer", ["independent", "overlaps", pytest.param("one at a time", marks=MEETING)])
 def test_a_schedule_for_a_model_time_leaves_ranks_apart_and_runs_at_its_step(boot, monkeypatch, offer):
     monkeypatch.setattr(StartingComm, "independent", offer == "independent")
     world = boot(toy=TimedSwaying, step_s=0.02, unevenness=0, **APART | {"like_mpi": offer != "overlaps"})

@@ -15,6 +15,7 @@ from tests.races.support import acked, outcome, steer
 from tests.races.test_commands import Heavy
 from tests.simulator.checks import logged
 from tests.simulator.toy import Knobbed
+from tests.support import unmet
 
 COST_S = 2e-4  # the budget pays for about six a step
 
@@ -97,15 +98,16 @@ def test_a_pipeline_longer_than_the_logs_backlog_applies_whole_and_in_order(boot
 
 
 @pytest.mark.parametrize("timed", [False, True])
-def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot, timed):
+@pytest.mark.parametrize("timeout_s", [2.5, pytest.param(1.5, marks=unmet("few are acked until the stall is known"))])
+def test_while_the_step_is_stuck_a_pressing_client_leaves_room_for_others(boot, timed, timeout_s):
     world = boot()
     pressing, modest = world.user("ann").ready(), world.user("bob").ready()
     if timed:
         outcome(world, pressing.send())
         world.run(1)
     thaw = world.freeze("rank0")
-    flood = [pressing.send(timeout_s=2.5) for _ in range(200 + 3000 * timed)]
-    world.run(3)
+    flood = [pressing.send(timeout_s=timeout_s) for _ in range(200 + 3000 * timed)]
+    world.run(timeout_s + 0.5)
     count = sum(bool(it.index) for it in flood)
     assert 107 <= count < (len(flood) if timed else 180) and all(it.index for it in flood[:count])
     assert all(isinstance(it.error, Overloaded) for it in flood[count:])

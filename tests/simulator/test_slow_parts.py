@@ -19,6 +19,7 @@ from tests.simulator import checks
 from tests.simulator.seams import watch
 from tests.simulator.traffic import Stream, Team, probe
 from tests.simulator.world import Shape, World
+from tests.support import unmet
 
 Undo = Callable[[], Any]
 CALM = {"gateways": 3, "stations": 3, "nodes": 6, "ranks": 6, "checkpoint_every": 10**6}
@@ -161,14 +162,18 @@ def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
         assert not site.moves and not site.client_moves()
 
 
-@pytest.mark.parametrize("role", ["station", "gateway", "client"])
-def test_nobody_moves_when_all_ways_are_equally_slow(role):
+OVERDUE = unmet("until the ranks answer, a query can lose frame after frame, which sends its client away")
+
+
+@pytest.mark.parametrize(
+    ("role", "first_moves"), [("station", 2), pytest.param("station", 0, marks=OVERDUE), ("gateway", 0), ("client", 0)]
+)
+def test_nobody_moves_when_all_ways_are_equally_slow(role, first_moves):
     with running(40) as site:
         for number in range(12):
             distance(site.world, f"{role}{number}")
         site.p99_s(10)
-        # Until the ranks answer, a query can lose frame after frame and be overdue, which sends its client away.
-        assert site.client_moves() <= 2 * (role == "station")
+        assert site.client_moves() <= first_moves
         site.paths.clear()
         site.p99_s(20)
         assert not site.moves and not site.paths

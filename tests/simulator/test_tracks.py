@@ -223,17 +223,17 @@ def unserved(job, thinned):
     return thinned[job] | {step for it in parents for step in unserved(it, thinned) if step <= job.resume.step}
 
 
-@pytest.mark.parametrize("short", [False, True])
-def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, short):
-    """Few trials last until the budget leaves steps out, so `short` has it do so from the start."""
+@pytest.mark.parametrize("pace", [None, 1.0, 0.7])
+def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, pace):
+    """A `pace` fixes the share of steps that the budget affords. With all of them, no step is excused."""
 
     def note(_, mark, pieces_of, node):
-        if not pieces_of:
+        if not pieces_of and pace != 1:
             (job,) = [it for it in world.jobs if any(rank.process is world.scheduler.running for rank in it.ranks)]
             thinned[job].add(mark[0])
 
-    if short:
-        monkeypatch.setattr(OrdersPace, "settle", lambda it, *_: setattr(it, "pace", 0.7))
+    if pace:
+        monkeypatch.setattr(OrdersPace, "settle", lambda it, *_: setattr(it, "pace", pace))
     checked = resumed = lacking = 0
     for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
         print("seed", seed)
@@ -252,7 +252,7 @@ def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, short):
                 lacking += reply.steps_missed > 0
         checked += len(trial.replies)
         resumed += any(it.attempt > 1 for it in trial.replies)
-    assert checked > 100 and resumed and (lacking > 20 or not short)
+    assert checked > 100 and resumed and (lacking > 20 or pace != 0.7)
 
 
 def test_a_reply_names_the_node_that_it_lacks():

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+import pytest
+
 T = TypeVar("T")
 ROOT = Path(__file__).parents[2]
 SOLVERS = ROOT / "tests" / "solvers"
@@ -26,3 +28,8 @@ def wait_until(condition: Callable[[], T], timeout_s: float = 60.0, what: str = 
         assert time.monotonic() < deadline, f"waited {timeout_s} s in vain for {what or condition}"
         time.sleep(0.02)
     return value
+
+
+def unmet(reason: str) -> pytest.MarkDecorator:
+    """The mark of a test whose assertion must fail for now."""
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)

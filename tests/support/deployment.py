@@ -179,8 +179,3 @@ def earlier_release(home: Path) -> Path:
     program.write_text(f'#!/bin/sh\nPYTHONPATH="{source / "src"}" exec "{sys.executable}" -m livesteer "$@"\n')
     program.chmod(0o700)
     return program
-
-
-def with_and_without(trigger: object, control: object, bug: str, strict: bool = True) -> list[Any]:
-    """Two cases of a test: the one that shows a bug, and the same with the trigger left out."""
-    return [pytest.param(trigger, marks=pytest.mark.xfail(strict=strict, reason=bug, raises=AssertionError)), control]

@@ -4,9 +4,9 @@ import sys
 
 import pytest
 
-from tests.support import SOLVERS, wait_until
+from tests.support import SOLVERS, unmet, wait_until
 
-SURPRISE = pytest.mark.xfail(reason="bug 309: with MPI's reductions alone, a rank may leave while others wait for it")
+SURPRISE = unmet("bug 309: with MPI's reductions alone, a rank may leave while others wait for it")
 CASES = [
     pytest.param(dt, offer, ranks, id=f"{name}-{offer}-{ranks}", marks=[SURPRISE] * (dt > 1 and offer == "reductions"))
     for name, dt in (("steady", 0), ("leaping", 1), ("quickening", 10**5))

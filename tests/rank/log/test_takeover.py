@@ -12,8 +12,8 @@ import pytest
 
 from faults.network import Network
 from livesteer.launch import LocalCluster
-from tests.support import SOLVERS
-from tests.support.deployment import SOLVER, until, with_and_without
+from tests.support import SOLVERS, unmet
+from tests.support.deployment import SOLVER, until
 from tests.support.jobs import Job, applied, connect
 
 
@@ -50,7 +50,7 @@ def test_a_second_job_is_refused_while_the_first_is_busy(tmp_path, agent_is_down
         assert "is still running" in cluster.output("second")
 
 
-@pytest.mark.parametrize("exchanges", with_and_without(True, False, "bug 408: a hung survivor counts as at work"))
+@pytest.mark.parametrize("exchanges", [pytest.param(True, marks=unmet("bug 408: a hung survivor seems busy")), False])
 def test_a_job_that_has_lost_a_node_is_taken_over(tmp_path, exchanges):
     """A job that has lost a node must be taken over, even if its other ranks hang in the solver's own exchange."""
     pid_file = tmp_path / "pid"
