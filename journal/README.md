@@ -210,6 +210,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [A check of the courier, the new budget and the console](check-of-the-courier.md)
 - [Seventh review: fault tests changed for the roofline, scale and recovery](review-roofline-scale-recovery.md)
 - [Eighth review: tests changed for history and solvers](review-history-and-solvers.md)
+- [Ninth review: eased tests, and what is still weaker](review-last.md)
 - [Review of the tests that were changed](review-changed-tests.md)
 - [Keeping CI short](ci-time.md)
 

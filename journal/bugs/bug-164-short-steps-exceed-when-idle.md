@@ -54,6 +54,6 @@ And a last boundary with no sample leaves `close` unable to tell whether the sol
 
 So further objects now cost about 1 µs each, but a few gain little, and other fixes added calls meanwhile. **The limit is now about 0.2 ms a step.** What is left is the samples, which are still taken from Python.
 
-**Test.** `tests/races/test_beyond_the_budget.py`, marked as expected to fail.
+**Test.** None. The simulator doesn't show this cost.
 
 **Since [the budget is measured](../measured-budget.md#stated-limits),** what is left is a stated limit.

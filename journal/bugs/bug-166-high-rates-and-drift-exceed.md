@@ -24,4 +24,4 @@ The second row's turns served 2.6 times as much as a real run would, since a bar
 **Left.** Those waits can't be refused. And what queries do to the solver's caches has only a fixed price. Learning it from the
 step time was not tried, since two minutes of turns on this machine are good to only 2 to 5 points.
 
-**Tests.** `tests/races/test_drift.py`. In `tests/races/test_beyond_the_budget.py`, the case with short steps, and two expected failures.
+**Tests.** `tests/races/test_drift.py`. In `tests/races/test_beyond_the_budget.py`, the case with short steps, and an expected failure.

@@ -41,6 +41,6 @@ So this load overloads every version, and this one most. Frames and the agents' 
 **The benchmark** had relied on one command applying within 50 ms, to set its turns. It now waits for that command before it fixes the start. One run in eight had failed, and then none of 21.
 The test's assertions and load are as they were.
 
-**Tests.** `tests/budget/test_upkeep.py` has one for each change, and each failed before. `test_short_steps_leave_most_of_the_budget_to_requests`, in `tests/bench/test_commands.py`, is still expected to fail.
+**Tests.** `tests/budget/test_upkeep.py` has one for each change, and each failed before. What is left is in `tests/budget/test_controller.py`, expected to fail.
 
 **Since [the budget is measured](../measured-budget.md#stated-limits),** what is left is a stated limit.

@@ -14,5 +14,5 @@ Found by a model, trying to break the log's new rules for two voters.
 **Why the notes can't just be kept.** The founder may go on with the third member instead, and its disk may then go back to the moment of founding. Both disks are then as they would be after the kill, and reopening from them loses acks.
 Keeping the third out until the partner has joined would make that safe. It needs a new key in the log, a note that outlives its folder, and another rule for who may found, so it was weighed on paper only.
 
-**Tests.** `test_the_founder_may_stop_before_its_partner_has_joined`, in `tests/log/test_member_pairs.py`. Its `ended` case failed without either half of the fix, and `killed` is expected to fail. [Seals](../log-absent-member.md#seals) don't close it: the founder has broken its own by then.
-The finder's case, in `tests/log/test_operating_own_etcd.py`, passed 30 of 30 under load. It keeps its mark, since it depends on those 8 s.
+**Tests.** `test_the_founder_may_stop_before_its_partner_has_joined`, in `tests/log/test_member_pairs.py`. Its `ended` case failed without either half of the fix, and `killed` and `out of time` are expected to fail. [Seals](../log-absent-member.md#seals) don't close it: the founder has broken its own by then.
+The finder's case, in `tests/log/test_operating_own_etcd.py`, passed 30 of 30 under load.
