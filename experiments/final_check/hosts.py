@@ -1,4 +1,4 @@
-"""A run on hosts that are network namespaces, and the faults that befall it. Each fault is over when it returns."""
+"""A run on hosts that are network namespaces, and the faults that befall it."""
 
 from __future__ import annotations
 
@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from random import Random
 
@@ -18,6 +18,7 @@ from livesteer.launch import family
 from livesteer.model.cluster import load_cluster
 
 ROOT = Path(__file__).parents[2]
+RECOVERY_S = 40.0
 ROLES = ("log", "gateway", "station", "agent")
 Slots = list[tuple[str, str]]  # of a role and its host
 
@@ -39,6 +40,7 @@ class Hosts(Site):
         self.style, self.random, self.attempt, self.ranks = style, Random(f"{seed} {style}"), 0, 0
         self.env |= {"PYTHONPATH": str(ROOT), "MPIR_CVAR_ENABLE_HEAVY_YIELD": "1"}
         self.roles: dict[tuple[str, str], subprocess.Popen[bytes]] = {}
+        self.cuts = ExitStack()  # These last until a command has applied. Other faults are over when they return.
         self.options = ["--cell-size=2", "--own-cores", "--allow-pause", "--addresses=addresses", f"--shm-dir={shm}"]
         self.init(self.new_hosts("c", 3), self.new_hosts("g", 3), self.new_hosts("s", 2), f"--budget={budget}")
         self.start_all(top)
@@ -115,7 +117,7 @@ class Hosts(Site):
         if kills:
             self.kill("log", 3)
         time.sleep(4.0)
-        self._ip(one, *[f"rule del {it}" for it in rules])
+        self.cuts.callback(self._ip, one, *[f"rule del {it}" for it in rules])
 
     def swap_disk(self, kind: str) -> None:
         """A gateway and its log member crash, and return with an old or an empty disk."""
@@ -131,7 +133,19 @@ class Hosts(Site):
         shutil.rmtree(self.disk(host))
         if kind == "old":
             copy.rename(self.disk(host))
+        self.start_and_refill(slots)
+
+    def start_and_refill(self, slots: Slots) -> None:
+        """The log survives the loss of only one disk at a time, so this waits until a new one has its copy."""
+        votes = {it: self.votes(it) for role, it in slots if role == "log"}
         self.start_roles(slots)
+        deadline = time.monotonic() + RECOVERY_S
+        while any(self.votes(host) == before for host, before in votes.items()):
+            assert time.monotonic() < deadline, f"{slots} never joined the log"
+            time.sleep(0.1)
+
+    def votes(self, host: str) -> int:
+        return output.read_text().count("is a voter") if (output := self.output(host, "log")).exists() else 0
 
     def replace(self, role: str) -> None:
         slots, (new,) = self.on(old := self.random.choice(self.hosts(role))), self.new_hosts("x", 1)
@@ -141,7 +155,7 @@ class Hosts(Site):
             self.expect_attempt()
             time.sleep(3.0)
         self.livesteer("replace", old, new, "--address", self.addresses[new])
-        self.start_roles([(it, new) for it, _ in slots])
+        self.start_and_refill([(it, new) for it, _ in slots])
         if role == "agent":
             self.signal_rank(signal.SIGKILL, next(n for n, it in enumerate(self.hosts("agent")) if it != new))
 

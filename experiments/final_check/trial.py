@@ -16,9 +16,9 @@ import numpy as np
 import livesteer.aio
 from experiments.final_check import world
 from experiments.final_check.clients import DEFINED, RECORDS, TRACKS, WHOLE, Client, Record
-from experiments.final_check.hosts import FAULTS, Hosts, stops_ranks
+from experiments.final_check.hosts import FAULTS, RECOVERY_S, Hosts, stops_ranks
 
-RECOVERY_S, REST_S = 40.0, 150.0  # The second is for all that follows the random faults.
+REST_S = 150.0  # This is for all that follows the random faults.
 
 
 class Trial:
@@ -107,6 +107,9 @@ class Trial:
         with (self.hosts.top / "faults").open("a") as file:
             print(time.strftime("%X"), *fault, file=file)
         await asyncio.to_thread(getattr(self.hosts, fault[0]), *fault[1:])
+        if fault[0] == "sever_members":
+            with self.hosts.cuts:
+                await asyncio.wait_for(self.write(), RECOVERY_S)
         await self.await_health()
         async with asyncio.timeout(RECOVERY_S):
             await self.look()
