@@ -19,8 +19,8 @@ def boot() -> Iterator[Callable[..., World]]:
     worlds: list[World] = []
     with ExitStack() as stack:
 
-        def start(**shape: Any) -> World:
-            worlds.append(stack.enter_context(World(Shape(**shape))))
+        def start(seed: int = 0, **shape: Any) -> World:
+            worlds.append(stack.enter_context(World(Shape(**shape), seed)))
             worlds[-1].boot()
             return worlds[-1]
 

@@ -44,9 +44,9 @@ def storm(user, depth, timeout_s=60.0):
     return ends, stop
 
 
-@pytest.mark.parametrize("gateways", [1, 3])
-def test_a_storm_delays_a_modest_client_by_only_a_few_steps(boot, gateways):
-    world = boot(toy=Heavy, gateways=gateways)
+@pytest.mark.parametrize(("gateways", "seed"), [(1, 0), (3, 0), (3, 3), (3, 8), (3, 12)])
+def test_a_storm_delays_a_modest_client_by_only_a_few_steps(boot, gateways, seed):
+    world = boot(seed, toy=Heavy, gateways=gateways)
     modest = world.user("ann").ready()
     storms = [storm(world.user(f"stormer{n}", (n % gateways,)), depth=3 + 5 * n) for n in range(6)]
     world.run(3)
@@ -71,6 +71,21 @@ def test_a_user_gets_no_more_commands_by_opening_more_connections(boot):
     world.run(3)
     alone, *others = [ends["acked"] - count for (ends, _), count in zip(storms, before, strict=True)]
     assert 1 / 1.5 < alone / sum(others) < 1.5, (alone, others)
+    for _, stop in storms:
+        stop()
+
+
+def test_the_first_user_to_storm_is_not_shut_out_while_later_ones_catch_up(boot):
+    world = boot(toy=Heavy)
+    first, *later = [world.user(it, token=tokens.issue(world.folder, it, can_steer=True)) for it in "abcdef"]
+    storms = [storm(first, depth=10)]
+    world.run(1)
+    storms += [storm(it, depth=10) for it in later]
+    world.run(1)
+    before = [ends["acked"] for ends, _ in storms]
+    world.run(3)
+    served = [ends["acked"] - count for (ends, _), count in zip(storms, before, strict=True)]
+    assert min(served) > max(served) / 2 > 10
     for _, stop in storms:
         stop()
 

@@ -18,6 +18,7 @@ from livesteer.agent import Agent
 from livesteer.agent.answers import Answerer
 from livesteer.agent.cores import Cores
 from livesteer.agent.slow_views import Worker
+from livesteer.budget.sensor import Sensor
 from livesteer.rank.boundary import lane
 from livesteer.rank.boundary.voter import Voter
 from livesteer.views import batch
@@ -51,6 +52,7 @@ class Costs:
     wake_s: float = 5e-5  # of an agent, for each message from above
     command_s: float = 2e-4
     regrid_s: float = 0.004
+    orders_s: float = 0.0  # at each step at which tracks or records are served
 
     def work_s(self, rank: int, node: int, step: int) -> float:
         sway = self.sway * (-1) ** ((step + 3 * node) // 5)
@@ -326,4 +328,5 @@ class CoreWorld(World):
             patch("livesteer.agent.courier.Courier.stage_like", lambda *_: None),  # so that every message costs a wake
             watch(Agent, "_receive", before=lambda *_: self._running().compute(self.slowness * costs.wake_s)),
             watch(Voter, "count", after=lambda *_: self._running().compute(costs.upkeep_s)),
+            watch(Sensor, "end_orders", before=lambda *_: self._running().compute(costs.orders_s)),
         ]

@@ -30,7 +30,8 @@ UNSEEN_S = 2e-5  # comes off the target for each ballot, down to the next share 
 TARGET_MIN = 0.8
 COMMANDS_TARGET = 0.8  # at most, for a storm of commands, since their reductions also leave ranks out of step
 LEFT_MIN = 0.25  # of the target is left for requests, however much upkeep takes
-COMMANDS_FLOOR = 1 / 3  # of what is left, or of half the target if that is more
+COMMANDS_FLOOR = 1 / 3  # of what would be left with no orders, or of half the target if that is more
+_BESIDE_COMMANDS_MIN = 1 / 12  # of the target is left for other requests, while commands take that floor
 BACKGROUND_FLOOR = 1 / 6
 _BULK_FLOOR = 0.25  # of what threads may take, so that slow views never stop a gather
 RESTING_RATE = 4.0  # times the budget: enough for the standard load's bursts
@@ -118,17 +119,20 @@ class Controller:
         target = max(TARGET * budget - UNSEEN_S * reading.ballots / (elapsed_s or 1.0), TARGET_MIN * budget)
         # Several stalls in a row raise the mean for long, so that counts only while periods bear it out.
         now = shares_of(reading.spent, elapsed_s)
-        if recent.orders:
-            self.orders.settle(now, recent, budget, elapsed_s, reading.steps)
         fixed = min(recent.fixed, 2 * now.fixed)
-        left = max(target - fixed, LEFT_MIN * target)
-        for_background = min(recent.background + recent.copies, BACKGROUND_FLOOR * left)
-        commands_floor = COMMANDS_FLOOR * max(left, target / 2)
-        quick_aim = left - min(recent.commands, commands_floor) - for_background
+        commands_floor = COMMANDS_FLOOR * max(target - max(fixed - recent.orders, 0.0), target / 2)
+        commanded = min(recent.commands, commands_floor)
+        least = max(LEFT_MIN * target, commanded + _BESIDE_COMMANDS_MIN * target)
+        if recent.orders:
+            self.orders.settle(now, recent, budget, elapsed_s, reading.steps, least)
+        left = max(target - fixed, least)
+        background_floor = min(BACKGROUND_FLOOR * left, (left - commanded) / 2)
+        for_background = min(recent.background + recent.copies, background_floor)
+        quick_aim = left - commanded - for_background
         for_commands = left - recent.quick - for_background
         for_a_storm = for_commands - max(target - COMMANDS_TARGET * budget, 0.0)
         command_rate = max(for_a_storm, min(for_commands, COMMANDS_FLOOR * target), commands_floor)
-        background_rate = max(left - recent.quick - recent.commands, BACKGROUND_FLOOR * left)
+        background_rate = max(left - recent.quick - recent.commands, background_floor)
 
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0

@@ -32,6 +32,9 @@ class Ledger:
             return self.depth - self.total
         return self.depth - self.total - self.users[user] - self._connections[user].get(connection, 0.0)
 
+    def held(self, user: Hashable, connection: Hashable) -> float:
+        return self._connections[user].get(connection, 0.0) if user in self.users else 0.0
+
     def add(self, user: Hashable, connection: Hashable, amount: float) -> None:
         """A negative amount gives back at most what the connection holds."""
         connections = self._connections.setdefault(user, {})

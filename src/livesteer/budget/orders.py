@@ -33,10 +33,13 @@ class OrdersPace:
         self._debt_s = 0.0
         self._turn = self._cheaper_turn = 0.0
 
-    def settle(self, now: Spent, recent: Spent, budget: float, elapsed_s: float, steps: int) -> None:
-        """End a period. `now` has its shares of step time, and `recent` those of the last few seconds."""
+    def settle(self, now: Spent, recent: Spent, budget: float, elapsed_s: float, steps: int, kept: float = 0.0) -> None:
+        """End a period. `now` has its shares of step time, and `recent` those of the last few seconds.
+
+        Requests may be sure of the share `kept`, where that is more than their floor.
+        """
         others = sum(recent) - recent.orders
-        unyielding = min(others, recent.fixed - recent.orders + _FLOOR * budget)
+        unyielding = min(others, recent.fixed - recent.orders + max(_FLOOR * budget, kept))
         assured = min(max(budget - unyielding, _FLOOR * budget), ADMITTED * budget)
         allowed = max(assured, _AIM * budget - others)
         credit_s = budget * max(_CREDIT_S, _CREDIT_STEPS * elapsed_s / max(steps, 1))

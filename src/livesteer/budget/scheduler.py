@@ -129,6 +129,10 @@ class Scheduler:
         ledger = self._ledgers[job.tier]
         return (ledger.room(job.user) if on_new_connection else ledger.room(job.user, job.connection)) > 0
 
+    def owed_s(self, job: Job) -> float:
+        """What its connection owes for prompt work, in seconds of such work."""
+        return job.rate * self._ledgers[PROMPT].held(job.user, job.connection)
+
     def wait_s(self, job: Job) -> float:
         """The least time until there is room for it."""
         if job.tier is DEAR:

@@ -6,6 +6,9 @@ them in the ratio of their receipts. Until then a command is charged its receipt
 
 Commands are counted in step time, so a second of income is the budget's share of a second. The ranks say what part of
 that commands may have. Every gateway sees all receipts, and leaves the others what their commands are taking.
+
+Commands' ledger is so deep that a connection which got ahead of the others would stand still for many seconds while
+they caught up. So one that has no room may still spend a part of what has been paid off for it.
 """
 
 from __future__ import annotations
@@ -15,6 +18,7 @@ import math
 from collections import deque
 from collections.abc import Hashable
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.fading import Fading
@@ -29,6 +33,7 @@ from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 # Seconds of the whole budget. At the default, one user may be 125 ms of commands ahead of it, and 500 ms of dear ones.
 DEPTH_S, DEAR_DEPTH_S = 5.0, 10.0
 _RECENT_S = 2.0
+_RESPENT = 0.75  # of what is paid off for a connection that has no room
 # Until a period has been measured, receipts of under this long are scaled as if ranks shared cores.
 _SMALL_S, _FIRST_SCALE = 0.001, 3.0
 _SCALE_DOUBT_S = 0.001  # The scale counts as if so much more had been measured at 1.
@@ -58,6 +63,7 @@ class CommandBills:
         self._settled = self._heard = Allowance()  # the reports up to which that has been done, and will be next
         self._measured, self._receipted = Fading(_RECENT_S), Fading(_RECENT_S)  # of cheap commands
         self._scale: float | None = None
+        self._owed_s: WeakKeyDictionary[Hashable, float] = WeakKeyDictionary()  # by connection, after its last command
 
     def earn(self, now: float) -> None:
         run_state = self._run_state
@@ -81,6 +87,16 @@ class CommandBills:
         rate = self._budget() * (3 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
         self.scheduler.weigh(job, rate, self._budget())
         return job
+
+    def has_room(self, job: Job) -> bool:
+        if self.scheduler.has_room(job):
+            return True
+        owed_s = self.scheduler.owed_s(job) if job.tier is Tier.PROMPT else 0.0
+        return 0 < owed_s < self._owed_s.get(job.connection, 0.0) - job.cost_s / _RESPENT
+
+    def admit(self, job: Job) -> None:
+        self.scheduler.admit(job)
+        self._owed_s[job.connection] = self.scheduler.owed_s(job)
 
     def wait_s(self, job: Job) -> float:
         return self.scheduler.wait_s(job) / self._part(self._clock())

@@ -1,7 +1,7 @@
 """Lets commands into the log as the budget pays for them. The ranks apply at once whatever has been acked.
 
 A command is open from when it is let in until some node has applied it. The scheduler charges its sender for it, and
-for a scheduled action when that runs. A cancellation needs no credit, since it may be what ends a debt.
+for a scheduled action when that runs. Cancelling and forgetting need no credit, since they may be what ends a debt.
 
 The simulation's own code may cost anything, and may run only so often in a step. So commands that call it pace
 themselves: a user may have a few of a kind open, or as many as would apply in eight steps at their latest pace.
@@ -33,7 +33,7 @@ from livesteer.gateway.caller import Caller
 from livesteer.gateway.command_bills import CommandBills
 from livesteer.gateway.command_kinds import Guess
 from livesteer.gateway.run_state import RunState
-from livesteer.model.entries import BACKLOG_MAX, WAIT_FOR_TURN_S
+from livesteer.model.entries import BACKLOG_MAX, FORGET, WAIT_FOR_TURN_S
 from livesteer.model.errors import Overloaded, SteeringError
 from livesteer.wire import blobs
 from livesteer.wire.receipts import ACTIONS
@@ -160,7 +160,7 @@ class CommandQueue:
             if not self._is_within_bounds(caller, request, job) or (job and not self._affords(job, request)):
                 return Turn.WAIT
         if job:
-            self._bills.scheduler.admit(job)
+            self._bills.admit(job)
         self._waiting_bytes -= request.size
         self._committing += 1
         self._count(caller, request, 1)
@@ -176,10 +176,10 @@ class CommandQueue:
         self._answered(caller, request, job, None)
 
     def _affords(self, job: Job, request: Request) -> bool:
-        if request.cancels in self._log.scheduled and request.cancels not in self._cancelling:
+        if job.kind == FORGET or (request.cancels in self._log.scheduled and request.cancels not in self._cancelling):
             job.tier = Tier.DEAR
             return True
-        return self._run_state.paused or self._bills.scheduler.has_room(job)
+        return self._run_state.paused or self._bills.has_room(job)
 
     def _is_within_bounds(self, caller: Caller, request: Request, job: Job | None) -> bool:
         log = self._log
