@@ -59,7 +59,7 @@ Three earlier changes to the harness were reviewed. Leaving skipped entries out 
 
 ## Recovery
 
-[The guarantees](../docs/concepts/guarantees.md#recovery-times) have the table. With the default budget, acks took 3 s in some frozen-gateway faults, which looked like a slow failover. The timeline of the worst showed
+[The recovery times](faults-check.md#recovery-times) are in a table. With the default budget, acks took 3 s in some frozen-gateway faults, which looked like a slow failover. The timeline of the worst showed
 that the queue had formed before the freeze. 36 commands a second are close to what 5% of this run can pay for, and open commands count against the
 savings, so any hold-up leaves a backlog that drains for seconds. With the budget lifted, a frozen gateway held acks for 0.3 s at most. This is not fixed.
 

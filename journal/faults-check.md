@@ -157,7 +157,7 @@ None found a violation.
 | 5,000 simulator seeds from 95500, and 3,000 from 471080 | 45,817 faults. Seeds 98189 and 99316 pass |
 | `storm storm-lone --shared-cores`, seed 20230 | 283 faults. 95% of queries were refused, on cores shared with the simulator |
 | `targets --seed 500` | Nothing refused. The price of queries stayed at 0.1, and the run was charged 2 to 4.4%. One run can't show that the refusals are cured |
-| `targets --seed 712` and `minutes --seed 711`, at peak with the budget lifted | See [the guarantees](../docs/concepts/guarantees.md#recovery-times) |
+| `targets --seed 712` and `minutes --seed 711`, at peak with the budget lifted | See [the recovery times](#recovery-times) |
 
 A first start was abandoned after 35 s, since it had begun on the code before the fixes. Its `paused` trial named an old
 region again, so that seed does reproduce the bug.
@@ -206,7 +206,7 @@ ran each of these once. No answer was wrong, and no command was lost, repeated o
 | The campaign, seed 286858 | 1,255 faults, no violation; 314,291 replayed replies; 33,620 commands applied |
 | 3,000 simulator seeds from 531687000, then 7,000 from 531690000 | 58,308 faults. **One failed**, 531695985 |
 | `targets`, seed 446894, beside the simulator | No violation. Of 39,216 queries one was stale, and none refused or partial |
-| `targets`, seed 472686, and `minutes`, seed 837975, at peak | No violation. **Two targets missed**; see [the guarantees](../docs/concepts/guarantees.md#recovery-times) |
+| `targets`, seed 472686, and `minutes`, seed 837975, at peak | No violation. **Two targets missed**; see [the recovery times](#recovery-times) |
 | Two storms with patches of 64 cells a side and `work` at 1, seeds 90417 and 90418 | 85 faults, no violation; 72 whole gathers. 11 and 41% of queries were refused, and 5% stale, on 10 cores |
 
 The campaign's buffers are under 300 KB, and reserves begin above 1 MiB, so the last row was added. Its slow streams never
@@ -534,3 +534,27 @@ A first run of the 2,000 seeds, on two cores of a busy machine, had printed noth
 | Gathers that hurt only a client share a run; planted bugs try a known seed first; agents' turns on cores are tested in `test_slack.py` | Yes |
 
 The first four are restored in `make test`, where all passed. CI, which leaves out the tests marked `thorough`, keeps the short forms. None of those marked is the only test of a fault in steering.
+
+## Recovery times
+
+The table gives the longest wait of any request during a fault, in milliseconds. The targets are 1 s, and 2 s for commands while the log changes its leader.
+
+| Fault | Query | Acknowledgement | Outcome |
+|---|---|---|---|
+| A gateway is killed | 71 | 79 | 147 |
+| A gateway freezes | 654 | 328 | 436 |
+| A station is killed | 137 | 102 | 142 |
+| A station freezes | 898 | 137 | 902 |
+| The log's leader is killed or freezes | 123 | 803 | 841 |
+| Another log member is killed or freezes | 156 | 194 | 228 |
+| An agent returns | 567 | 253 | 499 |
+
+These figures are from four nodes and 17 ms steps on six cores of an AMD EPYC, under 400 queries and 36 commands a second.
+Each is the worst from these two commands, which lift the budget:
+
+```
+python -m faults targets --clusters 1 --budget 1 --lane chosen --memory lent
+python -m faults targets --clusters 1 --budget 1 --lane boundary --memory own
+```
+
+With the default budget, queries met their targets but commands did not. They piled up during a fault and waited up to 2.8 s, and 2% were refused.
