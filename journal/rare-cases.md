@@ -1053,6 +1053,6 @@ The run ends at an ordinary boundary, which the solver marks with `last`. The ra
 ### Failures
 
 Nodes are dealt to stations in turn. Each agent dials its own, and each station dials every gateway. A local run of up to eight nodes and one gateway has no
-station, so its agents dial the gateway. A closed link is noticed at once, and silence after 0.7 s. An agent that loses its station uses another until its own returns. Time stamps ride the tree's messages, so parents know each link's delay, and [slow parts](../docs/how-to/operating.md#slow-parts) are left too. [Guarantees](../docs/concepts/guarantees.md) lists what each failure costs.
+station, so its agents dial the gateway. A closed link is noticed at once, and silence after 0.7 s. An agent that loses its station uses another until its own returns, and leaves a frozen one after 0.5 s if another answers. Time stamps ride the tree's messages, so parents know each link's delay, and [slow parts](../docs/how-to/operating.md#slow-parts) are left too. [Guarantees](../docs/concepts/guarantees.md) lists what each failure costs.
 
 Each gateway, station and log member has a fixed slot. Replacing a host changes slots' addresses: that **topology** is logged, and pushed down the tree and to clients.
