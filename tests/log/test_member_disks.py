@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import signal
+import time
 from contextlib import AsyncExitStack, closing, suppress
 from urllib.parse import urlsplit
 
@@ -14,8 +15,10 @@ from livesteer.log.certificates import tls_context
 from livesteer.log.etcd import closed_key
 from livesteer.log.etcd_client import connect
 from livesteer.log.etcd_process import _SETTINGS
-from livesteer.log.member import Member
+from livesteer.log.founding import MemberReport
+from livesteer.log.member import TICK_S, Member
 from livesteer.log.membership import Voice
+from livesteer.log.others import report_of
 from livesteer.model.errors import Unavailable
 from tests.log.helpers import all_entries, command
 from tests.log.members import Members, until
@@ -263,6 +266,30 @@ async def test_a_connection_to_a_waiting_member_does_not_outlive_the_wait(tmp_pa
         writer.write(b"GET /v3/maintenance/status HTTP/1.1\r\nHost: member\r\n\r\n")
         await asyncio.wait_for(reader.read(), 20)
         assert reader.at_eof()
+
+
+async def test_a_relayed_question_does_not_outlive_the_wait(tmp_path, monkeypatch, caplog):
+    """aiohttp prints a traceback if a handler ends just as the time for stopping runs out, as on a busy machine."""
+    cluster, loop = Members(tmp_path).cluster, asyncio.get_running_loop()
+    relaying, answered = asyncio.Event(), asyncio.Event()
+
+    async def relay(*_):
+        relaying.set()
+        await answered.wait()
+        return MemberReport("waiting")
+
+    monkeypatch.setattr("livesteer.log.member.report_of", relay)
+    monkeypatch.setattr("livesteer.log.others.ASK_S", 20)
+    member = Member(cluster, 0, tmp_path)
+    member._client = client = connect(cluster)
+    async with client.session:
+        async with member._waiting():
+            asking = asyncio.create_task(report_of(client.session, cluster, 1, via=0))
+            await relaying.wait()
+            loop.call_later(0.5 * TICK_S, time.sleep, 2 * TICK_S)
+            loop.call_later(0.9 * TICK_S, answered.set)
+        await asking
+    assert not [it.exc_info for it in caplog.records if it.exc_info]
 
 
 async def test_with_four_voters_of_five_each_may_restart(start):

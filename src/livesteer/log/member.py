@@ -27,6 +27,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
+from weakref import WeakSet
 
 import click
 import msgspec
@@ -306,6 +307,7 @@ class Member:
     async def _waiting(self) -> AsyncIterator[None]:
         """Holds etcd's client port, which also shows that no earlier etcd of this member is alive."""
         self._disk.home.mkdir(mode=0o700, parents=True, exist_ok=True)
+        relays: WeakSet[asyncio.Task[MemberReport]] = WeakSet()
 
         async def answer(request: web.BaseRequest) -> web.Response:
             if request.path in (REPORT_PATH, RELAY_PATH):
@@ -314,7 +316,9 @@ class Member:
                 report = self._report
                 places = Places.of(self._cluster)
                 if request.path == RELAY_PATH:
-                    report = await report_of(self._client.session, self._cluster, int(request.query["to"]))
+                    asking = report_of(self._client.session, self._cluster, int(request.query["to"]))
+                    relays.add(relay := asyncio.create_task(asking))
+                    report = await relay
                     places = max(places, report.places, key=lambda it: it.version)
                 response = web.Response(body=msgspec.json.encode(replace(report, places=places)))
             else:
@@ -329,6 +333,8 @@ class Member:
             await web.TCPSite(runner, self._listen or url.hostname, url.port, ssl_context=tls).start()
             yield
         finally:
+            for relay in relays:  # aiohttp prints a traceback if one ends just as its wait for them does.
+                relay.cancel()
             await runner.cleanup()
 
     async def _join_as_learner(self, reports: dict[int, MemberReport]) -> list[ListedMember]:
