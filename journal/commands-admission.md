@@ -60,3 +60,39 @@ At 120 a second neither version refused any. If every node is behind the silent 
 
 With real processes on three cores, one gateway and 36 commands a second, a station was frozen five times. In one run of each, 16 of 669 commands
 were refused before and 2 after, and the slowest ack took 0.81 and 0.64 s. Half of the writers' deadlines are 0.1 or 0.4 s. The last two were not traced.
+
+## A lead must not shut its holder out
+
+This section and the next are about [the fair scheduler](fair-scheduler.md)'s ledger, which replaced the balance above. Their figures are from the simulator unless they say otherwise.
+
+The ledger gives all room to whoever owes least. At a storm's onset, six connections on three gateways took 118 to 211 commands each, the longer pipelines mostly more.
+The leader then stood still for five seconds while its neighbour caught up. A first user was shut out in the same way on one gateway, once others came.
+Now a connection with no room may still spend three quarters of what is paid off for it. So its debt goes on falling, but it never stops.
+
+| Acks in about two seconds: least and most of six | Before | Now |
+|---|---|---|
+| Seeds 3, 8 and 12 | 3 and 54; 1 and 62; 0 and 59 | 23 and 44; 24 and 47; 22 and 45 |
+| The most over the least, in twelve other seeds | 1.0 to 1.1 | 1.2 to 1.8 |
+
+The second row is the price: a small lead lasts four times as long. Each gateway also still lets a user run ahead by its own 125 ms.
+We did not build one entry in the ledger for all that other gateways admit. It would be paid off as one user, and so grow until modest users had no room.
+
+## Beside tracks and records
+
+On a busy host, with orders at their half of the budget, acks had a p99 of 8 to 14 s. Two traced real runs did not starve, but one showed how near it was:
+the commands' rate sat at its floor of 0.75%, and the standard load's took up to 0.8. Now orders don't lower that floor, which is about 1.3%. Queries yield the difference, down to a twelfth of the target.
+Forgetting an order needs no credit. In the model of cores, with a record at 2.4% and far too many queries, for 60 s:
+
+| Commands ask for | Ack p99, before | Now | Queries served, % | Added, % |
+|---|---|---|---|---|
+| 0.8%, at four a second | 9 ms | 10 ms | 16, then 14 | 4.7, then 4.6 |
+| 1.0% | 3.2 s | 10 ms | 15, then 11 | 4.8, then 4.7 |
+| 1.3% | 9% refused | 10 ms | 15, then 9 | 4.7, then 4.9 |
+| A storm | 92% refused | 88% refused | 15, then 7 | 4.6, then 4.8 |
+
+With more upkeep than the model's 0.6%, all three together can pass the budget, and orders then leave steps out.
+
+## What one command costs a crowded rank
+
+`NODES=1 WORK=3.2 PAD_MS=0 ROLES=rank COMMAND_RATE=12 python -m experiments.speed.account ordinary 1 20 4 1` sends about one command for each step of 80 ms. In one run on a busy machine, a rank's steering took 662 µs a step.
+Applying took 169, of which the writes were 59. Ballots with news took 94, of which 28 were the accounts, and taking entries from the mailbox 47. No part stood out, and nothing was cut.
