@@ -253,6 +253,40 @@ def test_queries_are_not_refused_for_long_where_that_would_save_nothing():
     assert queries.served == 1 and stretch.added < BUDGET
 
 
+def strides_of(world: CoreWorld, seconds: float) -> list[int]:
+    """How many steps apart the ranks answer, four times a second."""
+    strides = []
+    for _ in range(round(4 * seconds)):
+        world.run(0.25)
+        strides.append(world.roles["gateway0"].run_state.allowance.answer_steps)
+    return strides
+
+
+def test_spikes_at_long_steps_share_no_boundary_where_that_would_save_little():
+    with started("ordinary", Costs(step_s=0.07, answering_s=2e-4, query_s=2.8e-5)) as world:
+        team = Team(world, "team", 10)
+        queries, _ = Stream(team, probe, 150, burst=4), Stream(team, churn, 4, burst=2)
+        strides = strides_of(world, 10)
+        for _ in range(5):
+            for world.slowness, seconds in ((9, 0.75), (1, 6)):
+                strides += strides_of(world, seconds)
+    assert set(strides) == {1} and queries.served == 1
+
+
+def test_boundaries_that_turn_dear_are_shared_within_the_budget_until_they_are_cheap_again():
+    with started("ordinary", Costs(step_s=0.065, answering_s=4.5e-4, query_s=5e-7, wake_s=5e-6)) as world:
+        queries = Stream(Team(world, "team", 10), probe, 150, burst=4)
+        world.run(10)
+        world.slowness = 10
+        world.run(ONSET_S)
+        assert measure(world, LASTING_S).added < BUDGET
+        queries.forget()
+        assert measure(world, LASTING_S).added < BUDGET and queries.served == 1
+        world.slowness = 1
+        world.run(ONSET_S)
+        assert set(strides_of(world, 5)) == {1}
+
+
 @contextmanager
 def near_the_budget(slowness: float = 1.0, first_s: float = 0.0) -> Iterator[tuple[CoreWorld, Team, Stream]]:
     with CoreWorld(DESK, nodes=2, ranks_per_core=1) as world:

@@ -7,9 +7,10 @@ rank holds an equal copy, so they decide alike with no further collective.
 from __future__ import annotations
 
 import math
+from collections import deque
 
 from livesteer.budget.allowance import Allowance
-from livesteer.budget.controller import Controller
+from livesteer.budget.controller import TARGET, Controller
 from livesteer.budget.lane_choice import UNWATCHED_SHARE, LaneChoice
 from livesteer.budget.reading import Reading
 
@@ -32,6 +33,10 @@ _HYSTERESIS = 1.25
 _OVERDRAWN_S = 10.0
 _SAVINGS_LOW = {1: 0.25, 2: -0.25}  # Below these, twice as many steps share a boundary.
 _SAVINGS_FALL_MAX = 0.5
+_SAVINGS_SPENT = -0.5  # Refusals are near, so pairs of steps are tried however little they promise.
+# Sharing must promise this part of the budget if it adds such a wait, and less in proportion for a shorter one.
+_SHARING_GAIN, _SHARING_WAIT_S = 0.3, 0.15
+_BOUNDARY_PERIODS = 8  # The cheapest boundary of so many periods shows the most that can be fixed cost.
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -52,6 +57,7 @@ class Rhythm:
         self._lane = LaneChoice()
         self._shared_steps = 1  # the queries of so many steps share a boundary
         self._savings = 0.0
+        self._boundaries_s: deque[float] = deque(maxlen=_BOUNDARY_PERIODS)  # what the queries of one have cost
         self._blocking_owes_s = 0.0  # what the last ballots that blocked have cost
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
         self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
@@ -72,7 +78,7 @@ class Rhythm:
         self._follow_steps(reading)
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
-        self._plan_sharing(reading, controller.savings, step_s)
+        self._plan_sharing(reading, controller, step_s)
         self._plan_answers(reading, allowance.budget, step_s)
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
@@ -111,21 +117,30 @@ class Rhythm:
             span = 2
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
 
-    def _plan_sharing(self, reading: Reading, savings: float, step_s: float) -> None:
-        """Much of a boundary's cost is the same for one query as for twenty, so refusing half saves little.
+    def _plan_sharing(self, reading: Reading, controller: Controller, step_s: float) -> None:
+        """Where a boundary costs much the same for one query as for twenty, refusing half saves little.
 
-        A load that is too much is answered at every second or fourth step instead, until its savings are whole again.
-        But one user's flood must not make modest users wait longer.
+        A load that is too much is then answered at every second or fourth step instead. That saves only the fixed
+        cost, which no spike raises, and it doubles waits. One user's flood must not do that to modest users.
         """
-        before, self._savings = self._savings, savings
-        is_short, steps = reading.signals.short, self._shared_steps
+        before, savings = self._savings, controller.savings
+        self._savings = savings
+        steps, budget = self._shared_steps, controller.allowance.budget
+        apart_s = steps * step_s
+        if reading.spent.answers and reading.steps:
+            self._boundaries_s.append(reading.spent.quick / max(reading.steps // self.answer_steps, 1))
+        # Half as many steps to a boundary would add at most this share, and twice as many would save half of it.
+        gain = min(self._boundaries_s, default=0.0) / apart_s
+        more_fit = savings >= 1 or (savings > 0 and sum(controller.recent) + gain < TARGET * budget)
+        is_worthwhile = gain / 2 > _SHARING_GAIN * budget * min(apart_s / _SHARING_WAIT_S, 1.0)
+        fewer_help = 2 * apart_s < _SPAN_S_MAX and (is_worthwhile or (steps == 1 and savings < _SAVINGS_SPENT))
         # A first sudden fall may be a flood's, and gateways have yet to say whose.
-        is_falling = savings < before and (savings > before - _SAVINGS_FALL_MAX or before < 0 or is_short)
+        is_falling = savings < before and (savings > before - _SAVINGS_FALL_MAX or before < 0 or reading.signals.short)
         if reading.signals.hogged:
             self._shared_steps = 1
-        elif savings >= 1 or steps * step_s >= _SPAN_S_MAX:
+        elif more_fit or apart_s >= _SPAN_S_MAX:
             self._shared_steps = max(steps // 2, 1)
-        elif is_falling and savings < _SAVINGS_LOW.get(steps, -math.inf) and 2 * steps * step_s < _SPAN_S_MAX:
+        elif fewer_help and is_falling and savings < _SAVINGS_LOW.get(steps, -math.inf):
             self._shared_steps = 2 * steps
 
     def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
