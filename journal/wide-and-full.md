@@ -156,3 +156,12 @@ and a median or a trimmed mean would hide stalls that steering causes. So ± 2 t
 The last run's records show two causes that one machine lacks: lost packets that waited 200 ms to be sent again, and ranks that answered only every second or fourth step after one dear period.
 Both have been changed, and so have the convoys that fell apart at long steps. On Small first, and then on Wide: is the load served within two steps and 100 ms, through the faults and beside the gather?
 Then, with turns long enough for an interval of two points, what does steering add on Wide, and on as many machines as can be had?
+
+## Agents that went home under load
+
+At cb1f73d3 a tuned run had 159 stale replies in its first 25 s. The agents' logs show 87 moves in that time, in two waves 10 s apart. Agents had started before their stations and gateways,
+taken the first station that answered, and then waited the usual 10 s to go home. Each move makes the queries that are under way start again. That the moves made those replies stale is inferred, since the client's records were lost.
+An agent that has never been served by its own station now tries it again after a quarter of its age, and at least 0.5 s.
+
+Beside that run's gather the log took 0.16 to 0.6 s to answer, about a hundred times. Its members' links share the gateways' machines with the streams, and keep TCP's usual waits. The gather's pace was left as it was:
+the ranks were also answering only every second to fourth step then, and one machine can't carry enough streams to try another pace.

@@ -252,3 +252,16 @@ def test_a_query_that_has_waited_over_half_its_time_for_a_frozen_agent_is_answer
     hold_up(world, "agent1", 0, 2.5)
     assert answered(world, asked).reply.complete
     assert asked.finished - asked.began > 2.5 and asked.reply.step >= world.job.step - 2
+
+
+def test_an_agent_that_started_before_its_station_goes_to_it_within_two_seconds(boot):
+    world = boot()
+    for name in ("agent0", "station0"):
+        world.kill(name)
+    world.start("agent0")
+    world.run(1)
+    uplink = world.roles["agent0"]._uplink
+    assert uplink.link.transport.peer.host == "station1"
+    world.start("station0")
+    world.run(2)
+    assert uplink.link.transport.peer.host == "station0"

@@ -60,11 +60,13 @@ class Uplink:
         self._comparisons = 0
         self._compare_due = self._parent_admits = False
         self._home_s = _HOME_RETRY_S
+        self._has_been_home = False  # The first parent has passed on something from above.
         self.link: Link | None = None
         self.dials = 0
         self._cluster, self._name, self._addresses = cluster, name, addresses
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._loop = asyncio.get_running_loop()
+        self._started_at = self._loop.time()
         self._changed = asyncio.Event()
         self._at, self._striped = 0, striped
         self._catalogue: Catalogue | None = None
@@ -112,7 +114,7 @@ class Uplink:
                 self._changed.clear()
                 again_at = self._adopted_at + _LIFE_S_MIN
                 try:
-                    await asyncio.wait_for(self._changed.wait(), self._home_s if self._at else None)
+                    await asyncio.wait_for(self._changed.wait(), self._away_s() if self._at else None)
                 except TimeoutError:
                     await self._try(0, lags.is_no_worse, measure=self._home_s > _HOME_RETRY_S)
                 if self._compare_due:
@@ -124,6 +126,12 @@ class Uplink:
                 # Once a few have failed, nothing may be started yet; don't have every node dial every station.
                 if failures >= min(count, 3):
                     await asyncio.sleep(min(0.02 * failures, self._cluster.silence_s * (2 if self.link else 0.5)))
+
+    def _away_s(self) -> float:
+        """Roles start in any order, which scatters the agents. They go home soon, before there is a load."""
+        if self._has_been_home or self._home_s > _HOME_RETRY_S:
+            return self._home_s
+        return min(max((self._loop.time() - self._started_at) / 4, _COMPARE_S_MIN), self._home_s)
 
     async def _replace_with(self, at: int) -> bool:
         """Only a doubt is called off if the parent speaks meanwhile. One that is dialled again drops its old link."""
@@ -249,6 +257,7 @@ class Uplink:
         elif kind is tree.Moved:
             self._cluster.adopt(message.topology)
         else:
+            self._has_been_home |= not self._at
             self._on_message(link, message)
         if self._due_at - now < self._cluster.heartbeat_s * 1.5 and self._watch and not link.closed:
             self._watch.cancel()
