@@ -75,6 +75,9 @@ The index is built inside the first question that needs it, so it is charged as 
 | Frames, the same. The agent had a spare core | 100.7 | 100.5 | 1,034 | 0.13 |
 | Frames, each one new | 100.6 | 100.5 | 77 | 0.12 |
 
+A mesh that is declared at every look (`frames moving`) made busy steps take 105.6 ms. A frame's estimate left out the audit, and the first frames' left out the declaring too, so frames were tried though they could not fit.
+Counting the audit alone gave 106.2. With both counted from the second frame on it is 103.9, and the ranks answer, once in two seconds.
+
 With four million triangles the first window took 0.67 s, which is nearly the 0.7 s after which a node counts as silent. An agent builds the index of more than a million cells in a thread.
 
 ## New windows, a third time

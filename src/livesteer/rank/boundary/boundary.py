@@ -585,11 +585,12 @@ class Boundary:
         self._bound_s = 0.0
 
     def _audit_meshes(self) -> None:
-        """Like a fetch, it costs a boundary's answers the same however many they are. A frame's own time has it."""
+        """Like binding, it costs a look the same however much is asked, and is timed apart from a frame's own work."""
         began_s = clock.cpu_s()
         self._objects.prepare_look(self._comm, self._voter.parted)
-        if self._answering:
-            self._bound_s += clock.cpu_s() - began_s
+        self._bound_s += clock.cpu_s() - began_s
+        if not self._answering:
+            self._sensor.end(COPIES if self._keeping is _LASTING else FRAMES)
 
     def _serve(self, step: int, time: float) -> bool:
         """True if the orders have left something for the agent."""
@@ -708,7 +709,8 @@ class Boundary:
         objects = self._objects.own.values()
         early = self._voter.published <= _FIRST_FRAMES or self._bindings.withheld
         if early or (self._keeping is _LASTING and not self._rhythm.regular):
-            sensor.note_frame(self._publisher.estimate_s(objects) + self._bound_s * (not early), afresh=early)
+            bound_s = self._bound_s * (self._voter.published > 1)  # Before the first, the solver was setting up.
+            sensor.note_frame(self._publisher.estimate_s(objects) + bound_s, afresh=early)
         elif self._keeping is _FRESH:
             sensor.note_frame(spent_s - aside_s + self._bound_s)
         if self._keeping is _LASTING:
