@@ -1,5 +1,62 @@
 # The last check
 
+A model that wrote none of the product wrote `python -m experiments.final_check`, with its own solver, clients and judge. It takes about four minutes on five cores, draws a fresh seed, and exits with 1 on a violation.
+**No answer was wrong, no acked command was lost, repeated or reordered, and no run hung.** It found [one stray traceback, and one way to be slow](#findings).
+
+Three runs go at once. Each has three gateways with etcd, two stations and three nodes in network namespaces, and four busy clients.
+The solver is in mpi4py, with 70 ms steps. Its patches split and move, its triangles are refined on some ranks only, and now and then a rank forgets its ghost flags. Each restart is by `livesteer tend`, on another number of ranks from 3 to 5.
+The **ordinary** run has the default budget. The **lending** one, and the **drifting** one that never calls `agree`, have 50%, so that tracks seldom miss a step and can be compared exactly.
+
+There are 28 kinds of fault. Roles are killed or frozen, singly and all together. Hosts are cut off, links are cut one way, and a link between log members stays cut while all three are killed.
+A gateway returns with an old or an empty disk, each kind of host is lost and replaced, and ranks are killed or frozen.
+Each run then has a fault during a pause, a crash with a restore from a backup, a resume from a checkpoint that only some ranks took, a clean end, and a branch.
+
+| Product | Seed | Faults | Acked commands | Replies | Result |
+|---|---|---|---|---|---|
+| Soon after bd9277d3 | 690889 | 69 | 1,400 | 33,824 | Sound, once the judge was corrected |
+| ffd57851 | 929294 | 71 | 1,566 | 33,230 | One traceback |
+| d8e16608 | 332012 | 80 | 1,579 | 33,612 | Sound |
+| 77a1c30b, with `LIVESTEER_LANE=both` | 662412 | 79 | 1,487 | 27,230 | Sound |
+
+## What is promised, and how it is checked
+
+After each sound run, 31 violations are planted one at a time in a copy of its record. The judge must find each under the right promise, and has every time.
+
+| Promise | What the judge compares | Planted |
+|---|---|---|
+| A reply or a gather is of one step, or names what it lacks | Every value, expressions included, against a model. A mask may cover only the cells of ranks that are named. A sum over doubled cells is right or refused | 4 |
+| An acked command is logged once, and a refused or withdrawn one never | What was sent, and each outcome that was told, against the history after the restore | 4 |
+| It applies once, to all of its target, at one step, and a schedule at its own | Each rank's sums at each step of each attempt, against commands that don't commute | 3 |
+| One client's commands apply in order | The order of the calls against the log's | 1 |
+| A client sees its confirmed commands and never goes back. No command applies before a step that its sender saw | Each client's timeline | 2 |
+| A subscription goes on until the run ends | The order of its updates, and the last one's step | 2 |
+| A parameter follows its series | Its value on each rank at each step | 1 |
+| A track is the same to the bit after a resume, or says what it lacks | Every sample of `max`, `first` and `duration`. No more steps may be lacking than it admits, and no share may be lost if all ranks saved one | 5 |
+| A record lists its gaps, and keeps what it has shown | Every row, and the last series against all earlier ones | 3 |
+| An alarm fires once, at the first step beyond its limit | Its step, value and action, with a fault just as it falls due | 2 |
+| A pause stands, and `advance` takes so many steps | The steps of a reply and of a command | 1 |
+| A branch is the run without the skipped command | Its fields and tracks against the model | 1 |
+| The simulation never waits | No step takes 1.5 s, though steering is frozen for 3 s | 1 |
+| Faults cost only time, and restarts need no person | Every gateway is well within 40 s, and no sound request is refused for good | 1 |
+
+**Not checked:** the 5%, recovery times, power cuts, HTTP and WebSocket, points, vertex fields, nested meshes, spares that `tend` calls in, and more than three nodes.
+An ordinary run's tracks missed up to three quarters of their steps on these crowded cores, and said so. So the exact comparisons after a resume are mostly from the other two runs.
+
+## Findings
+
+| What was seen | Cause | State |
+|---|---|---|
+| A waiting log member printed `InvalidStateError`, and went on | A relayed question ended just as aiohttp's wait for it ran out | Fixed in 77a1c30b, with a test |
+| With no `agree`, uneven ranks and triangles that change, a client saw 11 steps in 20 s, against 369 with a fixed mesh. Commands took 46 steps, even with a budget of 50% | Probably the audit's wait for slow ranks is booked as a fetch. Answers and step time stay right | Measured at ffd57851 by `python -m experiments.final_check.drift`. See [the audit](audits.md) |
+| Acks stopped for 14 and 18 s when a log host was lost while another member was still rejoining | Two of three members were out. The status had called the run well, since it names a member only after 5 s | A limit. Nothing was lost |
+| Acks waited 4 to 17 s when two or three members were killed, of which they were down for 3 s at most | The log is founded again from the furthest disk | A limit. It does reopen with one link cut |
+| A few replies were partial after a gateway or a station was lost, though every node was alive | Not traced | Each named what it lacked |
+
+**The judge's own mistakes.** It first expected a schedule that arrives after its step to run late, and the product rejects it. It also took three proper errors for faults: a dead rank, an ended run, and doubled cells.
+It now requires that rejection, and accepts a complaint of doubled cells only if the solver had made that slip.
+
+## The check of a0e01cf to e07c1bb
+
 A model that wrote none of the product ran `python -m faults` three times with new seeds, on one machine whose load was 40 to 90 on 32 cores.
 **No acked command was lost, repeated or reordered, and no answer was wrong. But trials failed on service, and `abacus-timers` still fails at the default budget.**
 [The check before](last-check-8e48277.md) was of the last release.
@@ -12,7 +69,7 @@ A model that wrote none of the product ran `python -m faults` three times with n
 
 Changes after e07c1bb were not checked in this way. They include how long a gateway holds a query before the next frame.
 
-## The promises
+### The promises
 
 | Promise | What is checked |
 |---|---|
@@ -26,7 +83,7 @@ Changes after e07c1bb were not checked in this way. They include how long a gate
 | The simulation never waits | Steps go on while all of steering is frozen |
 | At most 5% | Not checked here |
 
-## Each failure
+### Each failure
 
 | Product | Trial and seed | What was seen | Cause |
 |---|---|---|---|
@@ -42,7 +99,7 @@ Changes after e07c1bb were not checked in this way. They include how long a gate
 Most of its WebSocket clients' commands are never withdrawn, so the trial fails whenever it lasts much over 90 s. Their retries then fill the gateway, which in one profile spent 45% of its samples handing each command's check of its token to a thread.
 With the present probe and the default budget it failed three times in four. Two of those are in the table, and seed 538342 failed once and passed once while this was traced.
 
-## Waits at the default budget
+### Waits at the default budget
 
 The trials of single faults send 37 commands a second. At dc5e08b, with three gateways, only 10 to 22 were logged, so a backlog stood between the faults.
 
