@@ -17,6 +17,7 @@ Each run then has a fault during a pause, a crash with a restore from a backup, 
 | ffd57851 | 929294 | 71 | 1,566 | 33,230 | One traceback |
 | d8e16608 | 332012 | 80 | 1,579 | 33,612 | Sound |
 | 77a1c30b, with `LIVESTEER_LANE=both` | 662412 | 79 | 1,487 | 27,230 | Sound |
+| c13bbcaa | 207360 | 81 | 1,587 | 35,872 | Sound, once the judge was corrected again |
 
 ## What is promised, and how it is checked
 
@@ -54,6 +55,7 @@ An ordinary run's tracks missed up to three quarters of their steps on these cro
 
 **The judge's own mistakes.** It first expected a schedule that arrives after its step to run late, and the product rejects it. It also took three proper errors for faults: a dead rank, an ended run, and doubled cells.
 It now requires that rejection, and accepts a complaint of doubled cells only if the solver had made that slip.
+Seed 207360 then paused on such a step, and two true complaints were called false, since a step is traced only after its pause. The same record passes now.
 
 ## The check of a0e01cf to e07c1bb
 

@@ -257,6 +257,7 @@ class Judge:
             if code not in PASSING and "overlap" not in words and "takes no more commands" not in words:
                 yield "a sound request was refused for good", what, code, words
         rows = [(key[0], row[0], row[-1]) for key, rows in self.record.traces.items() for row in rows.tolist()]
+        rows += [(attempt, step + 1, at) for attempt, step, at in rows if step + 1 in self.standing]  # Traced late.
         slips = [it for it in rows if world.forgets_ghosts(it[1])]
         for it in self.record.overlaps:
             if not any((attempt, step) >= it.seen and at < it.got for attempt, step, at in slips):
