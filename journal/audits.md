@@ -43,7 +43,7 @@ After `set_topology` the last verdict stood for 2 s or more, so forgotten ghosts
 | **New cells have no verdict, and the ranks meet before each look only once a mesh has changed** | Chosen |
 
 So the first change is audited after the next ballot. Meanwhile the gateway asks a sum or an extreme again at a later step, and a record has a gap. Later changes are audited inside the frame, answer or order that looks, and charged to it.
-That watch ends after 1,000 quiet looks, and twice as many as came before. One rank alone, a pause and the last step are always audited at once. All six cases of `test_slips.py` got 68 from the old code, and pass now.
+That watch ends after 1,000 quiet steps, and each later one is twice as long. One rank alone, a pause and the last step are always audited at once. All six cases of `test_slips.py` got 68 from the old code, and pass now.
 
 A doubled cell now stops extremes too, since its copy may be stale. A vertex with two owners or none is not refused, because a crack or a discontinuous element looks the same.
 Integrals never depended on it, extremes then read every corner, and replies leave out `count` and `plain`. `nonfinite` and an outcome's `pieces` still count by the flags.
@@ -60,3 +60,36 @@ Integrals never depended on it, extremes then read every corner, and replies lea
 
 **The last is over the 5%.** In the first 2.3 s the ranks try a frame at every step, before and after, seemingly because the first three frames' estimate leaves out binding. The rest of that run took 3.5%.
 Answers are also never spaced by more than 2 s for the sake of fetching, so a look that costs over 0.1 s can exceed the budget. The meeting has not been timed on many ranks.
+
+## Changing cells while ranks drift
+
+`python -m experiments.final_check.drift` has three ranks with no `agree`, which take turns at being slow. A step takes 40 ms, and one client asks for sums for 20 s. Each figure is one run on a busy machine, and no sum was wrong.
+
+| Code | Steps seen, fixed mesh | Steps seen, one rank's cells new every 5 steps | A ballot's span then, in steps |
+|---|---|---|---|
+| 57c85851, before audits at each look | 289 | 29 | Not read |
+| With those audits | 433, 435 | 12, 12 | 47, against 2 |
+| With meetings paced apart from looks (not kept) | 446 | 80 | 6 |
+
+**Cause.** Our first guess was that the audit's wait is booked as a fetch. But frames were kept and `answer_steps` was 1. The wait counts as drift, so ballots grow to 2 s or more, and a long ballot has one frame. Commands wait for those ballots.
+The wait is real: a meeting costs this solver about a step, so the budget pays for one every second or two. The older code had most of the same fault.
+
+**Fixed: a single change had the same effect almost for good.** The watch was counted in looks, which it had itself made rare, so 1,000 of them would take over half an hour. It also grew with the run's age. It is now counted in steps.
+In the simulator, two minutes after one change, the span was 74 and the median confirmation took 4.5 s. Those are now 3 and 0.16 s. Recovery takes about 85 s, of which the watch is 40 and the rest is ballots shrinking.
+
+**Not kept: `experiments/cells/paced_meetings.patch`.** Ranks meet only once their mean wait has been paid from half the budget, or when a command has just made them meet. Other looks show new cells with no verdict. These figures are from the simulator, with the world of `tests/simulator/test_changing_cells.py` and 20 probes a second.
+Each cell has the time added, and the median wait for a confirmation.
+
+| The solver's own commands, a second | Fixed mesh | Changing | Changing, paced |
+|---|---|---|---|
+| 0.3 | 1.5%, 0.18 s | 1.2%, 3.2 s | 3.5%, 0.20 s |
+| 1 | 4.9%, 0.18 s | 4.2%, 2.1 s | **5.3%**, 0.19 s |
+| 1, and the ranks answer | 4.4%, 0.20 s | 3.4%, 2.3 s | **6.1%**, 0.22 s |
+| 4 | **12.7%**, 0.60 s | 4.2%, 0.99 s | **11.9%**, 0.54 s |
+
+Pacing makes commands prompt, but takes runs over the budget that were within it. With no commands it also refused 23 to 31% of sums with a timeout of 10 s, for want of a verdict. From frames, all of those are answered now.
+
+**Left,** each with a test that is expected to fail.
+
+- While cells keep changing, looks are 2 to 5 s apart and commands take about 3.5 s. Where the ranks answer, queries take as long, and 17 of 60 sums failed at 10 s in one simulated run. An audit that doesn't block would cure that. Calling `agree` avoids it.
+- The table's 12.7% has no audit in it. A solver's own command makes drifting ranks meet, and status showed only 7.6%. Three further minutes gave 11.0 to 12.6%. The likely cause is that a period is charged the least that any rank was held, which is near nothing when it has only one or two meetings. Pacing is worth another try once that is cured.

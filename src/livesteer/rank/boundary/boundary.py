@@ -460,7 +460,7 @@ class Boundary:
         self._words[PAUSED] = int(step) + 1
         self._words[ANSWERING] = 0
         self._keeping = _LASTING if changed else _NONE
-        self._objects.prepare_look(self._comm, True)
+        self._objects.prepare_look(self._comm, self._steps, True)
         self._ordinal += 1
         try:
             with self._bindings:
@@ -587,7 +587,7 @@ class Boundary:
     def _audit_meshes(self) -> None:
         """Like binding, it costs a look the same however much is asked, and is timed apart from a frame's own work."""
         began_s = clock.cpu_s()
-        self._objects.prepare_look(self._comm, self._voter.parted)
+        self._objects.prepare_look(self._comm, self._steps, self._voter.parted)
         self._bound_s += clock.cpu_s() - began_s
         if not self._answering:
             self._sensor.end(COPIES if self._keeping is _LASTING else FRAMES)
@@ -602,7 +602,7 @@ class Boundary:
         for duty in busy:
             duty.step_s = self._rhythm.step_s
         if afforded and self._objects.audited:
-            self._objects.prepare_look(self._comm, self._voter.parted)
+            self._objects.prepare_look(self._comm, self._steps, self._voter.parted)
         news = self._lane.serve(self._node, mark, afforded)
         if afforded:  # Other steps count as upkeep, since leaving more out would save none of their time.
             self._sensor.end_orders()

@@ -19,7 +19,7 @@ from livesteer.rank.objects.unstructured import Unstructured
 from livesteer.wire import codec
 
 _BYTES_MAX = 60 << 20  # the list travels in one message of a link, with that of the nodes
-_WATCHED_LOOKS = 1000  # After a mesh has changed, it is watched for so many looks, and twice as many as came before.
+_WATCHED_STEPS = 1000  # The first watch ends once no mesh has changed for so many steps.
 
 
 class Objects:
@@ -39,8 +39,9 @@ class Objects:
         self._audits = True
         self.audited: list[str] = []  # The names of the unstructured meshes at the last comparison.
         self._judged: set[str] = set()  # Those that have had a verdict.
-        self._looks = 0  # How many times the ranks have been about to show those meshes.
-        self._watched_looks = 0  # Until there have been so many, the ranks meet before each to audit what has changed.
+        self._is_watching = False  # True while the ranks meet before each look, to audit what has changed.
+        self._quiet_from: int | None = None  # So many steps had passed at the first look since the last change.
+        self._watched_steps = _WATCHED_STEPS
 
     def add(self, made: Steerable) -> None:
         key = self._query_keys[made.spec.name] = query_key(made.spec)
@@ -79,7 +80,7 @@ class Objects:
             if not it.compared and self._shown.get(name) is not it.spec:
                 self.changed = self.unshown = True
             elif isinstance(it, Unstructured):
-                self.changed |= self._audits and it.is_audit_due and self._looks >= self._watched_looks
+                self.changed |= self._audits and it.is_audit_due and not self._is_watching
 
     def compare(self, comm: Communicator, steered: bool) -> None:
         """Collective. Raises UsageError on all ranks if two declare an object differently, or the list is too long."""
@@ -96,22 +97,30 @@ class Objects:
         self._judged &= set(self.audited)
         self._audit(comm)
 
-    def prepare_look(self, comm: Communicator, is_final: bool) -> None:
+    def prepare_look(self, comm: Communicator, steps: int, is_final: bool) -> None:
         """Call it before the objects are shown or asked about. `is_final` if no step will follow soon. Collective.
 
         Ranks need not meet for a mesh that stays as it is. So its first change is audited only after the next ballot,
         and sums wait for that. Later changes are audited here, at the expense of whatever is about to look.
+
+        That watch is measured by `steps`, the count of boundaries, since its meetings make drifting ranks look seldom.
+        Each is twice as long as the last, so that few changes come between two.
         """
-        self._looks += 1
-        if self._looks <= self._watched_looks or is_final or comm.size == 1:
+        if self._is_watching or is_final or comm.size == 1:
             self._audit(comm)
+        if self._quiet_from is None:
+            self._quiet_from = steps
+        elif self._is_watching and steps - self._quiet_from >= self._watched_steps:
+            self._is_watching = False
+            self._watched_steps *= 2
 
     def _audit(self, comm: Communicator) -> None:
         for name in self.audited:
             mesh = self.own.get(name)
             if without_traps(quietly, (copies.audit, comm, mesh if isinstance(mesh, Unstructured) else None)):
                 if name in self._judged:
-                    self._watched_looks = 3 * self._looks + _WATCHED_LOOKS
+                    self._is_watching = True
+                    self._quiet_from = None
                 self._judged.add(name)
 
     def parameters_elsewhere(self) -> list[str]:
