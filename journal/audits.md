@@ -77,7 +77,9 @@ The wait is real: a meeting costs this solver about a step, so the budget pays f
 **Fixed: a single change had the same effect almost for good.** The watch was counted in looks, which it had itself made rare, so 1,000 of them would take over half an hour. It also grew with the run's age. It is now counted in steps.
 In the simulator, two minutes after one change, the span was 74 and the median confirmation took 4.5 s. Those are now 3 and 0.16 s. Recovery takes about 85 s, of which the watch is 40 and the rest is ballots shrinking.
 
-**Not kept: `experiments/cells/paced_meetings.patch`.** Ranks meet only once their mean wait has been paid from half the budget, or when a command has just made them meet. Other looks show new cells with no verdict. These figures are from the simulator, with the world of `tests/simulator/test_changing_cells.py` and 20 probes a second.
+**Fixed: MPI's spinning was timed as the audit's work.** Once d3ff22d5 counted that time in a frame's cost, frames were given up, and the client got 13 answers in 20 s. With the spinning left out it gets 862, and a step takes 41.2 ms with or without the client.
+
+**Not kept: `experiments/cells/paced_meetings.patch`.** It applies to aecd3425. Ranks meet only once their mean wait has been paid from half the budget, or when a command has just made them meet. Other looks show new cells with no verdict. These figures are from the simulator, with the world of `tests/simulator/test_changing_cells.py` and 20 probes a second.
 Each cell has the time added, and the median wait for a confirmation.
 
 | The solver's own commands, a second | Fixed mesh | Changing | Changing, paced |

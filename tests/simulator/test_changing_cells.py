@@ -9,6 +9,7 @@ import pytest
 from livesteer import BadRequest
 from livesteer.rank.objects import copies
 from tests.simulator import cores
+from tests.simulator.loop import Process
 from tests.simulator.test_budget import BUDGET
 from tests.simulator.traffic import Stream, Team, confirmed_churn, measure, probe
 
@@ -87,6 +88,19 @@ def test_a_mesh_that_changed_once_long_ago_costs_nothing_more(lane):
             wait_s, added = commanded(world, team)
     assert not audit.called
     assert wait_s < PROMPT_S and added < BUDGET
+
+
+def test_ranks_that_spin_while_they_wait_for_an_audit_still_keep_frames():
+    def spin(process):
+        began = process.time()
+        Process.block(process)
+        process.computed_s += process.time() - began
+
+    with patch.object(cores.Pinned, "block", spin), drifting("", OFTEN) as (world, team):
+        queries = Stream(team, probe, 5)
+        stretch = measure(world, 60)
+    assert queries.percentile(0.5) < COSTS.step_s
+    assert stretch.added < BUDGET
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/audits.md: its meetings make ballots long")

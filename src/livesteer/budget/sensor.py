@@ -143,6 +143,10 @@ class Sensor(Sums):
         self._waited_s += held_s
         self._spun_s += cpu_s
 
+    def worked_s(self) -> float:
+        """A CPU clock for part of a timed call. It stands still while MPI spins."""
+        return clock.cpu_s() - self._spun_s
+
     def note_frame(self, frame_s: float, afresh: bool = False) -> None:
         """What a fresh frame takes. One slow frame says little."""
         usual_s = self.frame_s

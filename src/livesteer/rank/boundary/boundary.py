@@ -586,9 +586,9 @@ class Boundary:
 
     def _audit_meshes(self) -> None:
         """Like binding, it costs a look the same however much is asked, and is timed apart from a frame's own work."""
-        began_s = clock.cpu_s()
+        began_s = self._sensor.worked_s()
         self._objects.prepare_look(self._comm, self._steps, self._voter.parted)
-        self._bound_s += clock.cpu_s() - began_s
+        self._bound_s += self._sensor.worked_s() - began_s
         if not self._answering:
             self._sensor.end(COPIES if self._keeping is _LASTING else FRAMES)
 
