@@ -262,15 +262,16 @@ def strides_of(world: CoreWorld, seconds: float) -> list[int]:
     return strides
 
 
-def test_spikes_at_long_steps_share_no_boundary_where_that_would_save_little():
+@pytest.mark.parametrize(("times", "spike_s", "shared"), [(9, 0.75, 0.0), (7, 1.25, 0.15)])
+def test_spikes_at_long_steps_seldom_share_a_boundary_where_that_would_save_little(times, spike_s, shared):
     with started("ordinary", Costs(step_s=0.07, answering_s=2e-4, query_s=2.8e-5)) as world:
         team = Team(world, "team", 10)
         queries, _ = Stream(team, probe, 150, burst=4), Stream(team, churn, 4, burst=2)
         strides = strides_of(world, 10)
         for _ in range(5):
-            for world.slowness, seconds in ((9, 0.75), (1, 6)):
+            for world.slowness, seconds in ((times, spike_s), (1, 6)):
                 strides += strides_of(world, seconds)
-    assert set(strides) == {1} and queries.served == 1
+    assert max(strides) <= 2 and strides.count(2) <= shared * len(strides) and queries.served == 1
 
 
 def test_boundaries_that_turn_dear_are_shared_within_the_budget_until_they_are_cheap_again():
