@@ -72,3 +72,26 @@ Four ranks in lockstep at 25 ms, on a busy machine, for 50 s of turns each. Over
 | `gather:150` | 100 | 3.5 ± 0.4 | 4.4 |
 | `storm` | 99.8 | 4.5 ± 0.5 | 4.4 |
 | `tenfold:3000` | 17 | 3.4 ± 0.7 | 3.9 |
+
+## Spikes that began shared boundaries
+
+On 4,096 ranks at 260 to 335 ms steps, a spare copy or a dear period had the ranks answer at every second or fourth step, for 46 periods of a gather (`experiments/periods/wide.txt`). Replies went stale or were refused.
+Sharing saves only a boundary's fixed cost, and the cheapest boundary of the last eight periods bounds that. So sharing must now promise 1.5 points by that bound, or less for an added wait of under 0.15 s.
+It ends once nothing is owed and the bound fits. Pairs are still tried when refusals are near.
+
+`python -m experiments.periods.sharing` replays the trace, with a guess at the fixed part, and runs the model with four ranks to a core.
+
+| Case | Before | After |
+|---|---|---|
+| Replay, nothing fixed: periods at 2 and 4 steps | 36 and 10, adding 4.5% | 0 and 0, adding 4.5% |
+| Replay, 30% fixed | 24 and 18, 4.6% | 15 and 0, 4.8% |
+| Replay, 60% fixed | 33 and 11, 4.7% | 27 and 0, 4.9%, with a debt that would cut the rate |
+| Five sevenfold spikes of 1.25 s: samples in pairs, of 185 | 52 | 17 |
+| Boundaries of 7 and 10% at 260 ms: served, % | 100 and 85.5 | The same |
+| Boundaries of 8% at 100 ms: served in the first minute, % | 97.8 | **83.8** |
+| Apart on a busy machine: served, %, and the median, ms | 100 at 207; 84.9 at 272 | 100 at 121; 92.6 at 144; 83.5 at 234 |
+| The same runs: added, %, each about ± 2 | 3.4; 5.4 | 5.7; 4.2; 4.5 |
+
+The bold loss seems to come from a load's first, partial period, which looks cheap and holds off every fourth step for eight periods. A flood whose cost is by the query still reaches every fourth step.
+
+Two simpler rules lost. Sharing only while a debt grows, and until it is paid, served 60.7% of the 10% case, and kept 32 periods of the replay at four steps. Beginning at no savings, and not at a quarter, served 13 noisy seeds whole against 15.
