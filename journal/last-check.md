@@ -18,6 +18,7 @@ Each run then has a fault during a pause, a crash with a restore from a backup, 
 | d8e16608 | 332012 | 80 | 1,579 | 33,612 | Sound |
 | 77a1c30b, with `LIVESTEER_LANE=both` | 662412 | 79 | 1,487 | 27,230 | Sound |
 | c13bbcaa | 207360 | 81 | 1,587 | 35,872 | Sound, once the judge was corrected again |
+| d755492b | 618422 | 83 | 1,609 | 33,990 | Sound |
 
 ## What is promised, and how it is checked
 
@@ -48,7 +49,7 @@ An ordinary run's tracks missed up to three quarters of their steps on these cro
 | What was seen | Cause | State |
 |---|---|---|
 | A waiting log member printed `InvalidStateError`, and went on | A relayed question ended just as aiohttp's wait for it ran out | Fixed in 77a1c30b, with a test |
-| With no `agree`, uneven ranks and triangles that change, a client saw 11 steps in 20 s, against 369 with a fixed mesh. Commands took 46 steps, even with a budget of 50% | Probably the audit's wait for slow ranks is booked as a fetch. Answers and step time stay right | Measured at ffd57851 by `python -m experiments.final_check.drift`. See [the audit](audits.md) |
+| With no `agree`, uneven ranks and triangles that change, a client saw 11 steps in 20 s, against 369 with a fixed mesh. Commands took 46 steps, even with a budget of 50% | Probably the audit's wait for slow ranks is booked as a fetch. Answers and step time stay right | **Open.** `python -m experiments.final_check.drift` saw 15 steps against 452 at 1d026a95. Its answers fell from 788 to 13 at d755492b, and are back at 875. See [the audit](audits.md) |
 | Acks stopped for 14 and 18 s when a log host was lost while another member was still rejoining | Two of three members were out. The status had called the run well, since it names a member only after 5 s | A limit. Nothing was lost |
 | Acks waited 4 to 17 s when two or three members were killed, of which they were down for 3 s at most | The log is founded again from the furthest disk | A limit. It does reopen with one link cut |
 | A few replies were partial after a gateway or a station was lost, though every node was alive | Not traced | Each named what it lacked |
