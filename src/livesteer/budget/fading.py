@@ -14,6 +14,8 @@ class Fading:
         self.added_at = -math.inf
 
     def read(self, now: float) -> float:
+        if not self._count:  # Read at `added_at`, an empty count would not be a number.
+            return 0.0
         return self._count * math.exp((self.added_at - now) / self._over_s)
 
     def per_s(self, now: float) -> float:
