@@ -43,3 +43,10 @@ A report may also not yet count the last batch, so a gateway can spend the same 
 
 **Left.** Where upkeep takes the whole budget, one batch or gather costs a second of income or more. In `abacus-timers`, 19 of 85 spans of 2 s served no query, and never more than two in a row. Before, 9 of 16 did, and three in a row.
 That ends only with [less upkeep](bug-161-pipelining-client-starved.md).
+
+## Seed 7567
+
+One of 600 fresh seeds leaves an acked command unapplied for over 12 s after its faults have healed. Nothing is lost. Batches of dear commands take up to 0.26 s where 0.05 is allowed,
+seemingly because the stopwatch is read only after handlers, and the debt then stops all commands. Slowing the backlog first made the seed pass with a hold of 11 s, and an unrelated change made it fail again.
+`experiments/periods/moving_backlog.patch` runs a batch every 8 s until the debt is twice as large. It passes that seed and fifty others, but leaves the cause and lets commands take more of the step, so it was not taken.
+The seed is an expected failure.

@@ -196,3 +196,9 @@ def test_a_trial_leaves_none_of_its_files_open():
     before = open_files()
     assert not trial(0).kind
     assert open_files() <= before
+
+
+@pytest.mark.xfail(strict=True, reason="bug 167: two long batches run up a debt that holds all commands for over 12 s")
+def test_a_backlog_of_dear_commands_keeps_moving_after_the_healing():
+    result = trial(7567)
+    assert not result.kind, result.detail
