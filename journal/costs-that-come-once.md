@@ -95,3 +95,7 @@ It ends once nothing is owed and the bound fits. Pairs are still tried when refu
 The bold loss seems to come from a load's first, partial period, which looks cheap and holds off every fourth step for eight periods. A flood whose cost is by the query still reaches every fourth step.
 
 Two simpler rules lost. Sharing only while a debt grows, and until it is paid, served 60.7% of the 10% case, and kept 32 periods of the replay at four steps. Beginning at no savings, and not at a quarter, served 13 noisy seeds whole against 15.
+
+## The same load on another run
+
+At 4,000 queries a second, a tuned run added 5.2% while its status said 3.3%. The same load on another run on the same machine slowed a bare run by 3.3 ± 0.5% (`experiments.periods.stranger` at aecd3425). So sharing the machine, which the status can't see, costs enough to explain that gap.

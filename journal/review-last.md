@@ -67,3 +67,18 @@ Every known issue that loses a command or gives a wrong result has one. These ha
 - Bug 164. The release's test passes now, though the bug is open, so the simulator doesn't show it.
 - Bug 426, a million triangles declared anew, and old replies on nearly full links.
 - Two variants of issues that have a test: a function that returns the wrong array, and a track's lost file. A passing test checks that the second is reported.
+
+## A second review
+
+A model that wrote none of them read the changes to existing tests and checkers after aecd3425, up to 71afd0ff. It ran none of them. 9f99f2b6 and af475446 only add lines, and were not read. No existing case got a looser numeric limit or another seed, but the new last check was relaxed twice.
+
+| Commit | Verdict |
+|---|---|
+| 56054955 | Stricter, provided that the last step ends after the order to stop. Otherwise its two excuses could begin earlier than before. |
+| 6b24d42e, 2a79a4cb | They only add, restore or tighten. Many restored limits are strict expected failures, so they are recorded and not met. |
+| d755492b, the judge | Sound. It adds only steps at which the run stood paused, and their flags must still be wrong on purpose. |
+| d755492b, the wait for health | Wider than needed. While paused, one problem that says "as a ghost" excuses every problem that needs a person, at any step. |
+| d8e16608 | Cuts between members last longer, which is stricter. But after a disk is swapped or a host replaced, the trial now waits up to 40 s for its log member to vote. That wait comes before the recovery limit starts, and the next fault can't meet a member that is still refilling. |
+| 71afd0ff | It adds a real failure, seed 7567, as a strict expected failure. Its mark would accept any other failure of that seed too. |
+| da77f6e6 | The old case is as strict as before. Only the new one allows sharing, in 15% of samples. |
+| The rest | They only add tests, seeds or notes. |
