@@ -165,3 +165,24 @@ An agent that has never been served by its own station now tries it again after 
 
 Beside that run's gather the log took 0.16 to 0.6 s to answer, about a hundred times. Its members' links share the gateways' machines with the streams, and keep TCP's usual waits. The gather's pace was left as it was:
 the ranks were also answering only every second to fourth step then, and one machine can't carry enough streams to try another pace.
+
+## Small at 466eb64a, and Wide at cb1f73d3 and 8655d78c
+
+Each figure is one run. No answer was wrong.
+
+| Run | Mean step, ms | Served, % | p99 of those served, ms | Added, % | Status, % |
+|---|---|---|---|---|---|
+| Small, ordinary: 15 s; by turns; 40 s | 84; 77; 111 | 99.56; 99.82; 99.99 | 763; 1,554; 570 | 4.7 ± 1.6 | 4.7; 4.6; 4.8 |
+| Small, lockstep | 148 | 100 | 316 | 4.5 ± 2.8 | 4.2 |
+| Small, tuned | 87 | 99.66 | 83 | 3.3 ± 3.0 | 7.0 |
+| cb1f73d3, among faults | 310 | 97.7 | 3,600 | | 4.2 |
+| cb1f73d3, 4,000 a second | 255 | 37 | 2,715 | | 5.3 |
+| cb1f73d3, tuned | 243 | 97.7 | 228 | | 5.5 |
+| 8655d78c, ordinary, the first 20 s | 408 | 92.9 | 1,606 | | 5.2 |
+
+[The manual](../docs/performance.md#full-size) has the other phases. I went on to Wide although Small had just missed 99.9%.
+
+- **The last run failed.** Its steps grew from 394 to 808 ms. Stolen time was 10% on the median node, over 30% on 15 nodes, and 57% at worst. No older commit ran on those hosts, so a regression isn't ruled out.
+- Commands were the largest charge, at 1.6 to 3.2 points against 0.8 before. Refusing three quarters of the queries didn't bring the status under 5.
+- Its gather gave no result before the run's time limit.
+- The client's records of cb1f73d3 were lost, because I returned the machines without checking the copy.
