@@ -282,6 +282,11 @@ class CommandLog(Committed):
         """With `after`, only if there have been just so many changes. Returns whether it was set."""
         return await self._enqueue(lambda draft: draft.set_budget(budget, after, over))
 
+    async def revoke(self, digests: frozenset[str]) -> None:
+        """Returns once the log holds that the tokens with these digests are revoked."""
+        if not digests <= self.revoked:
+            await self._enqueue(lambda draft: draft.revoke(digests), reserved=True)
+
     async def set_topology(self, topology: Topology) -> Topology:
         """Returns the one that stands, which is the first to be offered for each version."""
         return await self._enqueue(lambda draft: draft.set_topology(topology), alone=True, reserved=True)

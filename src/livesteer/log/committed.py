@@ -153,6 +153,10 @@ class Committed:
         return self._state.upgraded
 
     @property
+    def revoked(self) -> frozenset[str]:
+        return self._state.control.revoked
+
+    @property
     def topology(self) -> Topology | None:
         return self._state.control.topology
 

@@ -263,6 +263,9 @@ class Draft:
         self.control = replace(self.control, budget=float(budget), budget_changes=changes + 1, budget_over=over)
         return True
 
+    def revoke(self, digests: frozenset[str]) -> None:
+        self.control = replace(self.control, revoked=self.control.revoked | digests)
+
     def set_topology(self, topology: Topology) -> Topology:
         known = self.control.topology
         layout = topology.layout
