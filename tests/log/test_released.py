@@ -1,4 +1,4 @@
-"""Runs saved by releases 61162b4, 8e7a9b2 and 8e48277 must open whole, resume, export and replay as they ran."""
+"""The runs that each release has saved must open whole, resume, export and replay as they ran."""
 
 from __future__ import annotations
 
@@ -14,7 +14,7 @@ import pytest
 
 from livesteer import Steering
 from livesteer.log import export_run
-from tests.log.released import solver, strided, varied
+from tests.log.released import awkward, solver, strided, varied
 from tests.ports import free_ports
 from tests.support import ROOT, wait_until
 
@@ -178,3 +178,40 @@ def test_a_run_of_format_3_resumes_with_its_whole_history(tmp_path, start_cluste
     assert [[it.index, name, it.status, it.step, it.revised, it.moved, it.error] for name, it in ends] == history
     # No replay can repeat a closing of format 3 exactly if the run went on from it, so that one starts after it.
     replay_format_3(read(saved / "closed4.json"), cluster.log_path, last if checkpoint == "closed3.json" else None)
+
+
+def replay_format_4(last: dict, log: Path, checkpoint: dict | None = None) -> None:
+    replayed = awkward.Solver(checkpoint, replay=log)
+    while replayed.steering.step < last["step"]:
+        replayed.advance()
+    replayed.steering.close()
+    assert replayed.state() == {key: last[key] for key in awkward.STATE}
+
+
+@pytest.mark.parametrize("checkpoint", [None, "middle1.json"])
+@pytest.mark.parametrize("exported", [False, True])
+def test_a_replay_of_format_4_ends_in_the_state_that_the_run_ended_in(tmp_path, checkpoint, exported):
+    """So what was dropped or doubled then is so again, and what a failed handler wrote stays."""
+    saved = unpack("format4.tar.gz", tmp_path) / "whole"
+    log = next(saved.glob("run/runs/*/gateway0/log-*.sqlite"))
+    if exported:
+        asyncio.run(export_run(saved / "run", log := saved / "commands.sqlite"))
+    replay_format_4(read(saved / "closed1.json"), log, checkpoint and read(saved / checkpoint))
+
+
+@pytest.mark.parametrize("checkpoint", ["closed1.json", "middle1.json"])
+def test_a_run_of_format_4_resumes_with_its_whole_history(tmp_path, start_cluster, checkpoint):
+    saved = unpack("format4.tar.gz", tmp_path) / "whole"
+    history, last = read(saved / "history.json"), read(saved / "closed1.json")
+    command = [sys.executable, awkward.__file__, saved, checkpoint]
+    cluster = start_cluster(saved / "run", nodes=1, ranks=1, command=command, resume=True, budget=1.0)
+    with cluster.connect() as run:
+        wait_until(lambda: (run.status().step or 0) > last["step"])
+        assert run["gate"].values().value == last["gate"]
+        assert run["sound"].add("u", 1.0).wait().index == history[-1][0] + 1
+        assert run["land"].command("stumble").wait().status == "failed"
+        (saved / "stop").touch()
+        cluster.wait_simulation()
+        records = run.history(after=0)[:-2]
+    assert [[it.index, it.command.name, it.outcome.status, it.outcome.step] for it in records] == history
+    replay_format_4(read(saved / "closed2.json"), cluster.log_path)

@@ -21,7 +21,10 @@ from msgspec.structs import replace
 
 from livesteer.model.shortfall import Shortfall
 
-FORMAT = 4  # of logs and checkpoints: 2 added groups and schedules, 3 marks of closing, and 4 causes, units and kinds
+# Of logs and checkpoints. 2 added groups and schedules, 3 marks of closing, and 4 causes, units and kinds.
+# 5 changed what some commands do, so that no write is dropped or doubled, and a failed handler's writes are put back.
+FORMAT = 5
+WHOLE_FORMAT = 5  # Commands of earlier formats keep the faults that they ran with.
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
 SCHEDULES_MAX = 1000  # whose actions have yet to run
@@ -81,6 +84,11 @@ class Command(Struct, frozen=True, omit_defaults=True):
     def kinds(self) -> frozenset[str]:
         """What a reader must know, to understand it and its parts."""
         return frozenset([] if self.key else [self.name]).union(*[it.kinds for it in self.parts])
+
+    @property
+    def of_objects(self) -> list[Command]:
+        """Itself if it is an object's command, and otherwise those that it holds."""
+        return [self] if self.key else [it for part in self.parts for it in part.of_objects]
 
     @property
     def uploads(self) -> list[Blob]:
