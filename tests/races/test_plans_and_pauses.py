@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import livesteer
+from tests.races.support import steer
 from tests.races.test_resumes import resume_to
 from tests.races.test_schedules import Timed, done, run_to
 from tests.simulator.toy import Toy
@@ -36,3 +37,31 @@ def test_a_pause_that_its_attempt_never_reached_holds_up_no_resume(boot):
     job = resume_to(world, None, step + 30)
     outcome = user.call(lambda run: run.outcome(ticket.index))
     assert job.step == step + 30 and outcome.status == "rejected" and "earlier attempt" in outcome.error
+
+
+def test_a_series_that_has_run_out_cannot_be_cancelled(boot):
+    world = boot(toy=Tidal)
+    user = world.user("ann").ready()
+    plan = done(user, lambda run: run.follow("sea", "tide", [-2, -1], [1, 2]))
+    assert done(user, lambda run: run.cancel(plan.index)).status == "rejected"
+
+
+class Regridding(Tidal):
+    def declare(self):
+        super().declare()
+        self.regrids = []
+        self.sea.command(lambda target: None, name="refine", effects=("regrid",))
+        self.steering.react("regrid", lambda: self.regrids.append(self.steering.step))
+
+
+def test_a_command_waits_while_actions_take_its_reactions_turns_and_others_do_not(boot):
+    world = boot(toy=Regridding)
+    user = world.user("ann").ready()
+    steer(user, "sea", "refine")  # so that it is known to be cheap
+    busy = range(world.job.step + 400, world.job.step + 440)
+    for step in busy:
+        assert done(user, lambda run, step=step: run.schedule("sea", "refine", {}, at_step=step)).status == "applied"
+    run_to(world, busy[0])
+    assert steer(user, "sea", "set", tide=1).step in busy
+    assert steer(user, "sea", "refine").step == busy.stop
+    assert all(it.regrids[1:] == [*busy, busy.stop] for it in world.job.ranks)

@@ -449,6 +449,8 @@ class Commands:
             self._apply_entry(overdue=True)
         if self._schedules.waiting:
             self._run_actions()
+        if self._reactions.is_exhausted and not self._draining and self._needs_spent_reaction():
+            last = 0
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
         while self._has_next(last):
             command = self._apply_entry()
@@ -458,6 +460,13 @@ class Commands:
                 last = 0
             if watch and command and self.ledger.applied < last:
                 last *= not watch.is_up_after(command, rarely=self._applier.is_vouched_for(command))
+
+    def _needs_spent_reaction(self) -> bool:
+        """Whether the next entry needs a reaction whose turns the actions have taken. Others, like a cancel, go on."""
+        if not self.ledger.pending:
+            return False
+        command = decode_command(self.ledger.pending[0].body)
+        return any([self._reactions.has_spent(it.effects) for it in command.of_objects])
 
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""
@@ -636,7 +645,7 @@ class Commands:
 
     def _cancel(self, index: int, has_applied: bool) -> Result:
         """`has_applied` says that it did in an earlier attempt."""
-        if self._plans.remove(index):
+        if (has_applied or index in self._plans.running) and self._plans.remove(index):
             return Result("applied", True)
         saved = self._repeats.actions.pop(index, None)
         resumed = self.resumed
