@@ -118,6 +118,20 @@ class Committed:
         return self._state.control.origins
 
     @property
+    def retested(self) -> frozenset[int]:
+        return self._state.control.retested
+
+    @property
+    def last_old_attempt(self) -> int:
+        """The newest from before this log was restored or branched off, or 0."""
+        return self._state.control.last_old_attempt
+
+    @property
+    def last_lost(self) -> int:
+        """The last entry that a restored log lacks and its checkpoint holds, or 0."""
+        return self._state.control.gap[1]
+
+    @property
     def last_step(self) -> int | None:
         """At which the attempt closed."""
         return self._state.control.last_step

@@ -75,6 +75,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     branch: str = ""  # the run's id, if it is a branch of the one that began the log
     # For each attempt since the first track, record or alarm: its number, and the attempt and step of its checkpoint.
     origins: tuple[tuple[int, int, int], ...] = ()
+    retested: frozenset[int] = frozenset()  # Alarms' firings that were skipped with what may have caused them.
     revoked: frozenset[str] = frozenset()  # the digests of tokens, which no copy of the run's folder can bring back
 
     def kept_from(self, epoch: int) -> float:

@@ -273,6 +273,7 @@ class Script(Struct):
     old_closings: int = 0  # the last entry that `close()` applied in format 3, whose closings may be passed
     holds: tuple[Hold, ...] = ()
     skipping: list[int] = []  # those of `skipped` that are saved only once this attempt comes to them
+    firings: dict[int, Command] = {}  # the entries of those `actions` that are alarms', by `rank.commands.firings`
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:

@@ -57,6 +57,7 @@ class Orders(Struct, omit_defaults=True):
     ended: dict[str, Order] = {}  # the last that were forgotten, unless their names have been taken again
     published: int = 0  # counts the steps that were published while ranks had any to serve, over all attempts
     revision: int = 0  # counts the changes
+    acted: tuple[int, ...] = ()  # These firings have run ahead of their entries, whose turns are still to come.
 
     def of(self, kind: str) -> list[Order]:
         return [it for it in self.live.values() if it.command.name == kind]
@@ -64,6 +65,11 @@ class Orders(Struct, omit_defaults=True):
     @property
     def cost_us(self) -> int:
         return sum([it.command.cost_us for it in self.live.values() if not it.state])  # A fired alarm is free.
+
+    def armed(self, firing: Command) -> Order | None:
+        """The alarm that has caused this group, unless it has fired before or has been forgotten."""
+        alarm = self.live.get(firing.args["alarm"])
+        return alarm if alarm and alarm.index == firing.args["order"] and not alarm.state else None
 
     def copy(self) -> Orders:
         return replace(self, live=dict(self.live), ended=dict(self.ended))

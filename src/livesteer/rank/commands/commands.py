@@ -49,6 +49,7 @@ from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.collectives.comm import Communicator, Counting
 from livesteer.rank.collectives.failures import BrokenWord, Failures
 from livesteer.rank.commands.applier import VETTED_FORMAT, Applier, Arrays
+from livesteer.rank.commands.firings import Firings
 from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
 from livesteer.rank.commands.overruns import Stopwatch
 from livesteer.rank.commands.pauses import Pauses
@@ -138,13 +139,16 @@ class Commands:
         self._payloads.expect_script(resumed.index + len(script.entries))
         if not self.ledger.take(script.entries):
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
+        self.ledger.end_script()
+        self._firings = Firings(script, self.ledger)
         if self._attempt and comm.rank == 0 and (closings := self._repeats.next_closing()):
             logger.warning("%s", cannot_pass(closings))
 
     @property
     def expecting(self) -> bool:
         """Whether something may run at the next boundary whatever the ballot says. It is the same on all ranks."""
-        return bool(self._repeats.steps or self._schedules.waiting or self._plans.running or self.pauses.pending)
+        actions = self._schedules.waiting or self._firings.waiting
+        return bool(self._repeats.steps or actions or self._plans.running or self.pauses.pending)
 
     @property
     def may_use_objects(self) -> bool:
@@ -152,7 +156,8 @@ class Commands:
         schedules = self._schedules
         reactions = self._reactions.by_effect
         reacts = reactions and (schedules.waiting or self._plans.may_cause(reactions))
-        return bool(self._repeats.steps or schedules.for_fields or reacts or self.pauses.pending)
+        actions = schedules.for_fields or self._firings.waiting
+        return bool(self._repeats.steps or actions or reacts or self.pauses.pending)
 
     @property
     def busy(self) -> bool:
@@ -211,7 +216,9 @@ class Commands:
             _native.without_traps(self._follow_plans, ())
         self._compare_times()
         self.timeline.untimed_call |= self.timeline.time is None  # Another rank may have given none.
-        if self._has_next(last) or self._due_actions():
+        if self._attempt > 1:
+            self._firings.find(last)
+        if self._has_next(last) or self._due_actions() or (self._firings.waiting and self._firings.due(self.step)):
             self._run_batch(last, allowed_s)
         if self.failures.held is not None and not self.is_last:
             self._raise_held()
@@ -449,6 +456,8 @@ class Commands:
             self._apply_entry(overdue=True)
         if self._schedules.waiting:
             self._run_actions()
+        if self._attempt != 1:
+            self._run_firings()
         if self._reactions.is_exhausted and not self._draining and self._needs_spent_reaction():
             last = 0
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
@@ -675,11 +684,19 @@ class Commands:
 
     def _fire(self, index: int, group: Command) -> Result | None:
         """End the alarm that has caused this group. None if its commands are to run."""
-        alarm = self.orders.live.get(group.args["alarm"])
-        if not alarm or alarm.index != group.args["order"] or alarm.state:
+        if index in self.orders.acted:
+            self.orders.acted = tuple([it for it in self.orders.acted if it != index])
+            return Result("applied", True)
+        if not (alarm := self.orders.armed(group)):
             return refusal(Cause.ORDER, "the alarm had been forgotten")
         self.orders.amend(alarm.name, group.args | {"index": index})
         return None if group.parts else Result("applied", True)
+
+    def _run_firings(self) -> None:
+        for index, group in self._firings.take(self.step):
+            if self._fire(index, group) is None:
+                self.orders.acted += (index,)
+                self._run_action(index, replace(group, parts=(group,)))
 
     def _due_actions(self) -> Sequence[int]:
         return self._schedules.due(self.timeline.now) if self._schedules.waiting else ()

@@ -37,10 +37,17 @@ class Ledger:
         self.fates = fates or Fates(Alone(), None, [])  # It has the fates of the entries that have applied.
         self._hold_blobs = hold_blobs
         self._bytes = 0
+        self._script_end = self._script_bytes = 0
 
     @property
     def full(self) -> bool:
+        if self.applied < self._script_end:
+            return self.have - self._script_end >= BACKLOG_MAX or self._bytes >= HELD_BYTES_MAX + self._script_bytes
         return self.have - self.applied >= BACKLOG_MAX or self._bytes >= HELD_BYTES_MAX
+
+    def end_script(self) -> None:
+        """The entries that it holds now are to be repeated. However many they are, they leave room for new ones."""
+        self._script_end, self._script_bytes = self.have, self._bytes
 
     def holds_cancellation(self, last: int) -> bool:
         """Whether an entry up to `last` that has yet to apply cancels a schedule."""
