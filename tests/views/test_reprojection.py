@@ -6,6 +6,7 @@ import numpy as np
 import pyproj
 import pytest
 import shapely
+from msgspec.structs import replace
 
 from livesteer import BadRequest, Region, commands
 from livesteer.model import params
@@ -106,3 +107,24 @@ def test_a_simulations_own_polygons_are_on_its_own_datum():
     by_default = params.check(spec, {"region": params.typed(Param(bay, type="region"))}, {})
     by_name = commands.prepare(spec, "scatter", {"field": "f", "values": np.ones((2, 2)), "region": "bay"})[0]
     assert [Region.from_wire(it["region"]).bounds for it in (by_default, by_name)] == [bay.bounds] * 2
+
+
+@pytest.mark.parametrize("kind", ["mesh", "points"])
+@pytest.mark.parametrize(("west", "x"), [(0, -8), (0, -30), (-180, 175), (-180, 350)])
+def test_a_globe_that_names_no_system_has_a_seam_too(kind, west, x):
+    spec = replace(mesh("", (west, -90, west + 360, 90), kind), unit="degrees")
+    longitudes = west + np.arange(0.5, 360)
+    assert placed(spec, box(x, 50, x + 10, 59), "").contains(longitudes, 55).sum() == 10
+
+
+@pytest.mark.parametrize("kind", ["mesh", "points"])
+@pytest.mark.parametrize("system", ["", "EPSG:4326"])
+def test_a_box_is_refused_if_it_would_miss_what_is_beyond_the_seam(kind, system):
+    spec, declared = replace(mesh(system, GLOBE[1], kind), unit="degrees"), {"region": Param(type="region")}
+    for west, east in [(-8, 2), (-30, -20), (350, 370), (-180, 180)]:
+        with pytest.raises(BadRequest, match="would miss"):
+            params.check(spec, declared, {"region": [west, 50, east, 59]})
+        assert params.check(spec, declared | {"shape": Param((2, 2), type="shape")}, {"region": [west, 50, east, 59]})
+    for west, east in [(0, 10), (350, 360), (-5, 365), (-1e30, 10)]:
+        assert params.check(spec, declared, {"region": [west, 50, east, 59]})
+    assert params.check(replace(spec, domain=(0, 40, 20, 60)), declared, {"region": [-8, 50, 2, 59]})

@@ -70,7 +70,7 @@ class Object(Declared):
         **named: Any,
     ) -> Reply:
         """Ask for a view at the newest finished step. With `last_kept`, a hung or dead run may give an older one."""
-        given = compound.view_args(self, view, args, named, timeout)
+        given = compound.view_args(self, view, args, named, timeout, allow_partial=allow_partial, last_kept=last_kept)
         request = api.Query(0, self.spec.name, view, given, last_kept=bool(last_kept), key=self._key)
         answer = await self.session.request(request, seconds(timeout, self.run.timeout))
         return whole(Reply(answer, self.spec, view, given), allow_partial)
@@ -88,14 +88,14 @@ class Object(Declared):
         view: str,
         /,
         *args: Any,
-        every: int = 1,
+        every: int | None = None,
         timeout: float | None = None,
         allow_partial: bool = False,
         **named: Any,
     ) -> Subscription:
         """A view every `every` steps, until the run ends. A reply's `skipped` counts updates missed before it."""
-        given = compound.view_args(self, view, args, named, timeout)
-
+        given = compound.view_args(self, view, args, named, timeout, allow_partial=allow_partial, every=every)
+        every = 1 if every is None else every
         request = api.Subscribe(0, self.spec.name, view, given, self._key, every=every, interval_s=0.0)
 
         def wrap(answer: api.Reply, skipped: int) -> Reply:

@@ -95,12 +95,19 @@ def _by_name(
             most = f"{len(params)} arguments ({', '.join(params)})"
             raise BadRequest(f"{owner}.{name} takes at most {most}, not {len(positional)}")
         raise BadRequest(f"{owner}.{name} was given {next(it for it in params if it in given)} twice")
-    if "timeout" in params and timeout is not None and "timeout" not in args:
-        raise BadRequest(
-            f"{owner}.{name} has an argument named timeout, and timeout= is the client's own; give the argument by "
-            "position, or as set('timeout', value) on parameters, and the client's as run.timeout"
-        )
+    if timeout is not None:
+        check_unshared(owner, name, params, args, "timeout")
     return args
+
+
+def check_unshared(owner: str, name: str, params: Mapping[str, Param], args: dict[str, Any], option: str) -> None:
+    """Refuses one of the client's options that the caller gave, if it may as well have been meant as an argument."""
+    if option in params and option not in args:
+        more = ", or as set('timeout', value) on parameters, and the client's as run.timeout" * (option == "timeout")
+        raise BadRequest(
+            f"{owner}.{name} has an argument named {option}, and {option}= is the client's own; give the argument by "
+            f"position{more}"
+        )
 
 
 def _sendable(spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any]) -> dict[str, Any]:

@@ -181,7 +181,7 @@ class Object(Declared):
         **named: Any,
     ) -> Reply:
         """Ask for a view at the newest finished step. With `last_kept`, a hung or dead run may give an older one."""
-        given = compound.view_args(self, view, args, named, timeout)
+        given = compound.view_args(self, view, args, named, timeout, allow_partial=allow_partial, last_kept=last_kept)
         run = self._inner.run
         request = api.Query(0, self.spec.name, view, given, last_kept=bool(last_kept), key=self._key)
         answer = self._worker.call(run.session.request, request, seconds(timeout, run.timeout))

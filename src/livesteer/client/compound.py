@@ -24,11 +24,15 @@ _QUESTION = 'give each as (object, view, arguments), such as ("water", "max", {"
 
 
 def view_args(
-    target: Declared, view: str, args: tuple[Any, ...], named: dict[str, Any], timeout: Any
+    target: Declared, view: str, args: tuple[Any, ...], named: dict[str, Any], timeout: Any, **options: Any
 ) -> dict[str, Any]:
+    """`timeout` and `options` are the client's own, and are None or false unless the caller gave them."""
     spec = target.spec
     params = spec.views[view].params if view in spec.views else target.view_params(view)
     given = arguments.kept(arguments.named(spec, view, params, args, named, timeout))
+    for option, value in options.items():
+        if value:
+            arguments.check_unshared(spec.name, view, params, given, option)
     if "packed" in params and spec.views[view].path in PACKING:
         given.setdefault("packed", True)
     return given

@@ -31,6 +31,7 @@ from livesteer.wire import api
 OBJECT = "/api/objects/{object:[^/]+}"  # The default pattern would not match a name with a brace.
 BINARY = "application/octet-stream"
 JSON = "application/json"
+OPTION = "option."  # Before a name in a query string, this says that it is the route's option and no argument.
 # Each of these characters in JSON becomes about so many bytes in Python.
 _DECODED_BYTES = {",": 32, "[": 64, "{": 96, '"': 32}
 _DECODED_BYTES_MAX = 48 << 20
@@ -162,6 +163,9 @@ async def add_headers(request: web.Request, response: web.StreamResponse) -> Non
 
 
 def read_options(query: dict[str, str], kind: type[Chosen]) -> Chosen:
+    names, query = len(query), {name.removeprefix(OPTION): it for name, it in query.items()}
+    if len(query) != names:
+        raise BadRequest(f"an option is in the query string both with and without {OPTION!r} before it")
     # A flag needs no value, as in `?wait`.
     flags = {name: "true" for name, it in query.items() if not it and getattr(kind(), name, None) is False}
     try:
@@ -177,12 +181,23 @@ async def read_call(
     query = dict(request.query)
     if len(query) != len(request.query):
         raise BadRequest("a name is repeated in the query string; write a list as region=0,0,10,10")
-    options = read_options({name: query.pop(name) for name in kind.__struct_fields__ if name in query}, kind)
+    own = [name for name in query if name.removeprefix(OPTION) in kind.__struct_fields__]
+    options = read_options({name: query.pop(name) for name in own}, kind)
     args = await read_body(request, dict[str, Any]) or {}
     if twice := args.keys() & query.keys():
         raise BadRequest(f"{twice.pop()} is in both the body and the query string")
     args |= {name: arguments.from_text(it, None if it[:1] == '"' else params.get(name)) for name, it in query.items()}
     return options, args
+
+
+def check_unshared(request: web.Request, params: dict[str, Param], args: dict[str, Any]) -> None:
+    """Refuses a name that `read_call` took for an option, if it may as well have been meant as an argument."""
+    for name in request.query:
+        if name in params and name not in args:
+            raise BadRequest(
+                f"{name} in the query string could be the simulation's argument or this route's option; put the "
+                f"argument in a JSON body, and write the option as {OPTION}{name}"
+            )
 
 
 async def read_body(request: web.Request, kind: Any, what: str = "a JSON object of arguments") -> Any:

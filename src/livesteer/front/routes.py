@@ -24,6 +24,7 @@ from livesteer.front.http import (
     add_headers,
     ask,
     caller_of,
+    check_unshared,
     connection_of,
     conversation_of,
     failure_response,
@@ -196,7 +197,9 @@ async def _view(request: web.Request) -> web.StreamResponse:
     """Answers a query."""
     options, args = await read_call(request, ViewOptions, _params(request, "views"))
     query = api.Query(0, request.match_info["object"], request.match_info["name"], args, *_freshness(options))
-    return await _replies(request, await ask(request, query, options), options)
+    answer = await ask(request, query, options)
+    check_unshared(request, _params(request, "views"), args)  # A gateway that has just started knows them only now.
+    return await _replies(request, answer, options)
 
 
 async def _updates(request: web.Request) -> web.StreamResponse:
@@ -205,6 +208,7 @@ async def _updates(request: web.Request) -> web.StreamResponse:
     options, args = await read_call(request, UpdateOptions, _params(request, "views"))
     asked = request.match_info["object"], request.match_info["name"], args
     answer = await ask(request, api.Query(0, *asked, options.timeout, options.newest_seen), options)
+    check_unshared(request, _params(request, "views"), args)
     if isinstance(answer, api.Failure):
         return failure_response(answer)
     del answer
@@ -241,6 +245,7 @@ async def _replies(request: web.Request, answer: Any, options: ViewOptions) -> w
 async def _command(request: web.Request) -> web.StreamResponse:
     """Logs a command."""
     options, args = await read_call(request, CommandOptions, _params(request, "commands"))
+    check_unshared(request, _params(request, "commands"), args)
     in_url = args.keys() & request.query.keys() - set(CommandOptions.__struct_fields__)
     untyped = {name: _untyped(request.query[name]) for name in in_url}
     return await _submit(request, options, request.match_info["object"], request.match_info["name"], args, untyped)
@@ -269,7 +274,7 @@ async def _define(request: web.Request) -> web.StreamResponse:
     options, args = await read_call(
         request, CommandOptions, dict.fromkeys(api.Define.__struct_fields__, Param(type="str"))
     )
-    return await _submit(request, options, "", DEFINE, args | {"object": request.match_info["object"]})
+    return await _submit(request, options, "", DEFINE, _with_path(request, args))
 
 
 async def _schedule(request: web.Request) -> web.StreamResponse:
@@ -330,13 +335,13 @@ async def _alarms(request: web.Request) -> web.StreamResponse:
 async def _track(request: web.Request) -> web.StreamResponse:
     """Starts a track. It takes the arguments of `Object.track`."""
     options, args = await read_call(request, CommandOptions, {"field": FIELD, "region": REGION})
-    return await _submit(request, options, "", TRACK, args | dict(request.match_info))
+    return await _submit(request, options, "", TRACK, _with_path(request, args))
 
 
 async def _tracked(request: web.Request) -> web.StreamResponse:
     """Gives the `rows` of a track that fit. For more, ask this gateway within 10 s with `at_step`, `first_row`."""
     options, args = await read_call(request, ViewOptions, {})
-    query = api.Query(0, "", api.TRACKED, args | dict(request.match_info), *_freshness(options))
+    query = api.Query(0, "", api.TRACKED, _with_path(request, args), *_freshness(options))
     return await _replies(request, await ask(request, query, options), options)
 
 
@@ -453,6 +458,14 @@ def _params(request: web.Request, kind: str) -> dict[str, Param]:
     spec = connection_of(request).all.gateway.run_state.specs.get(request.match_info["object"])
     declared = getattr(spec, kind).get(request.match_info["name"]) if spec else None
     return declared.params if declared else {}
+
+
+def _with_path(request: web.Request, args: dict[str, Any]) -> dict[str, Any]:
+    """The arguments, with those that the path gives."""
+    for name, given in request.match_info.items():
+        if str(args.get(name, given)) != given:
+            raise BadRequest(f"the path and the arguments differ in their {name}; give it only in the path")
+    return args | dict(request.match_info)
 
 
 def _missing(example: str) -> Any:

@@ -108,6 +108,28 @@ def turn(text: str) -> float:
     return round(math.tau / found.axis_info[0].unit_conversion_factor, 6) if found.is_geographic else 0.0
 
 
+def turn_of(spec: ObjectSpec) -> float:
+    """As `turn`, for an object, which may be in degrees and yet name no system."""
+    globe = globe_of(spec) if spec.domain else None
+    return round(math.tau / globe.radians, 6) if globe else 0.0
+
+
+def check_off_seam(name: str, low: float, high: float, spec: ObjectSpec) -> None:
+    """Refuses a range of longitudes that stands for places which the object has only a whole turn away."""
+    west, east = spec.domain[0], spec.domain[spec.dim]
+    if (west <= low and high <= east) or not (turn := turn_of(spec)):
+        return
+    slack = 0.501 * grain_of(spec)  # No cell has its centre in so thin a strip.
+    for shift in shifts(low, high, west + slack, east - slack, turn):
+        start, end = max(low + shift, west), min(high + shift, east)
+        if start < low - slack or end > high + slack:
+            raise BadRequest(
+                f"{name} runs from longitude {low:.15g} to {high:.15g}, and {spec.name} from {west:.15g} to "
+                f"{east:.15g}, so it would miss {start:.15g} to {end:.15g}; keep the box within the domain, or give "
+                "a GeoJSON polygon, which may cross the seam"
+            )
+
+
 @lru_cache(32)
 def coincide(one: str, other: str, box: tuple[float, ...], tolerance: float) -> bool:
     """Whether two systems put the places in a box at the same x and y, though they may be named or written otherwise.

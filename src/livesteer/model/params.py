@@ -13,7 +13,7 @@ from typing import Annotated, Any, Literal, Union, get_args, get_origin, get_typ
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.model import features
+from livesteer.model import crs, features
 from livesteer.model.coordinates import NUMBERS, box, brief, coordinates
 from livesteer.model.errors import BadRequest, UsageError
 from livesteer.model.region import Everywhere, Point, Region
@@ -133,7 +133,15 @@ def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]
             if value is None and param.type == "region" and not param.nullable and not spec.traits.roams:
                 value = spec.domain
         checked[name] = None if value is None else _CHECKS[param.type](spec, name, param, value)
+        if param.type == "region" and type(checked[name]) is list and spec.domain:
+            _check_box(spec, params, name, checked[name])
     return checked
+
+
+def _check_box(spec: ObjectSpec, params: Mapping[str, Param], name: str, corners: list[float]) -> None:
+    is_picture = "shape" in params and params["shape"].type == "shape"  # It shows what is beyond the domain as missing.
+    if not is_picture:
+        crs.check_off_seam(name, corners[0], corners[len(corners) // 2], spec)
 
 
 def check_names(params: Mapping[str, Param], args: Mapping[str, Any]) -> None:

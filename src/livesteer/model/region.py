@@ -110,8 +110,10 @@ class Region:
         """
         if self._polygons is None:
             return self
+        if not spec.crs and self.crs:
+            return self._as_drawn(spec)
         if not spec.crs:
-            return self._as_drawn(spec) if self.crs else self
+            return self._wrapped(spec, turn) if (turn := crs.turn_of(spec)) else self
         if self.crs and not crs.same(self.crs, spec.crs):
             return _made(reprojection.converted(self._polygons, self.crs, spec))
         own, outline = self._wrapped(spec, crs.turn(spec.crs)), crs.outline_of(spec)
