@@ -349,7 +349,9 @@ class Run:
         self, object: str, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None
     ) -> str:
         """As an object's `tiles`."""
-        answer = await self._ask(compound.tiles(object, {"field": field, "limits": limits, "hours": hours}), timeout)
+        spec = self.known[object].spec if object in self.known else None
+        asked = compound.tiles(object, {"field": field, "limits": limits, "hours": hours}, spec)
+        answer = await self._ask(asked, timeout)
         gateways = self.session.gateways
         address = max(gateways.peers, key=lambda peer: peer.ready and peer.link is gateways.link).place.address
         is_local = public.is_loopback(split_address(address)[0])

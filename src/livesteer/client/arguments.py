@@ -86,6 +86,12 @@ def for_command(
     return args
 
 
+def unit_of_field(spec: ObjectSpec, args: Mapping[str, Any]) -> str:
+    """Of the field that the arguments name. An expression has none."""
+    field = spec.fields.get(str(args.get("field")))
+    return field.unit if field else ""
+
+
 def _by_name(
     owner: str, name: str, params: Mapping[str, Param], positional: tuple[Any, ...], given: dict[str, Any], timeout: Any
 ) -> dict[str, Any]:

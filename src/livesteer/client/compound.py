@@ -10,12 +10,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from livesteer.client import arguments
+from livesteer.client import arguments, meanings
 from livesteer.client.declared import Declared
 from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import GROUP
 from livesteer.model.errors import BadRequest
+from livesteer.model.spec import ObjectSpec
 from livesteer.wire import api
 
 Find = Callable[[str], Declared]
@@ -89,7 +90,9 @@ def schedule(find: Find, target: Any, command: Any, args: Any, at_step: Any, at_
     return {"action": action, "at_step": int(at_step)}
 
 
-def tiles(name: str, args: dict[str, Any]) -> api.AskTiles:
+def tiles(name: str, args: dict[str, Any], spec: ObjectSpec | None = None) -> api.AskTiles:
+    meanings.check("limits", args.get("limits"), arguments.unit_of_field(spec, args) if spec else "")
+    meanings.check("hours", args.get("hours"), "h")
     try:
         plain = msgspec.to_builtins(args, enc_hook=lambda it: it.tolist())
         return msgspec.convert(plain | {"type": "AskTiles", "id": 0, "object": name}, api.AskTiles)

@@ -75,8 +75,10 @@ class Reply:
 
     def contours(self, levels: Any, lines: bool = False) -> Any:
         """Of a picture, as GeoJSON with a `save`: the polygons above each level, or the `lines` at it."""
+        from livesteer.client import meanings
         from livesteer.export.contours import contours
 
+        meanings.check("levels", levels, self.result.get("unit", ""))
         if (self.args.get("axis") or "z") != "z":
             raise BadRequest("an upright plane is on no map, so it has no contours")
         facts = {"field": self.args.get("field") or self.view, "step": self.step, "time": self.time}

@@ -133,8 +133,8 @@ def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]
             if value is None and param.type == "region" and not param.nullable and not spec.traits.roams:
                 value = spec.domain
         checked[name] = None if value is None else _CHECKS[param.type](spec, name, param, value)
-        if param.type == "region" and type(checked[name]) is list and spec.domain:
-            _check_box(spec, params, name, checked[name])
+        if param.type == "region" and isinstance(corners := checked[name], list) and spec.domain:
+            _check_box(spec, params, name, corners)
     return checked
 
 

@@ -17,7 +17,7 @@ from livesteer.frames.folder import sweep
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
 from livesteer.model.errors import UsageError
-from livesteer.model.spec import Field, ObjectSpec, Param, name_in
+from livesteer.model.spec import Field, ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of_values
 from livesteer.rank.boundary.boundary import Boundary
 from livesteer.rank.collectives.comm import Communicator, Timed, adapt, release
@@ -201,13 +201,17 @@ class Steering:
             made.ids_last = bool(ids)
             return made
 
-    def parameters(self, name: str, /, effects: Sequence[str] = (), **declared: Param) -> Parameters:
-        """Declare values that clients may set. They start from a checkpoint's, or those that commands have set."""
+    def parameters(self, name: str, /, effects: Sequence[str] = (), **declared: Any) -> Parameters:
+        """Declare values that clients may set. They start from a checkpoint's, or those that commands have set.
+
+        Each is a `Param`. A model with no mesh or points gives the unit of its time here, as in `time_unit="s"`.
+        """
+        time_unit = declared.pop("time_unit") if isinstance(declared.get("time_unit"), str) else ""
         typed = {}
         for key, param in declared.items():
             with declaring(f"{name}[{key!r}]"):
                 typed[key] = params.typed(param)
-        spec = ObjectSpec(name, "parameters", params=typed, effects=effects)  # type: ignore[arg-type]
+        spec = ObjectSpec(name, "parameters", params=typed, effects=effects, time_unit=time_unit)  # type: ignore[arg-type]
         with declaring(f"the parameters {name!r}"), self._boundary.upkeep():
             self._check_units(spec)
             made = self._declare(Parameters, spec)
