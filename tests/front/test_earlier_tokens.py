@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -64,9 +65,24 @@ def test_only_the_tokens_that_were_not_revoked_are_kept(tmp_path, environment_of
         if step == "init":
             site.must(*init, "--resume")
         site.start("gateway", "livesteer", "gateway", "--dir", copy if gateway_folder == "copy" else site.folder)
-        if step == "adopt":
+        if step:  # Release 8e7a9b2 left nothing by which `init` could tell the original folder from a copy.
             assert refusal(site, "ada") and "`livesteer token adopt`" in refusal(site, "ben")
             site.must("livesteer", "token", "adopt")
             shutil.copytree(site.folder / "tokens", copy / "tokens", dirs_exist_ok=True)
         wait_until(lambda: not refusal(site, "ben"))
         assert refusal(site, "ada")
+
+
+@pytest.mark.parametrize("is_adopted", [False, True])
+def test_an_owners_token_that_was_printed_does_not_steer_the_resumed_run(tmp_path, environment_of, is_adopted):
+    attach = "import livesteer; it = livesteer.attach(None); it.agree(1.); it.apply(0, 0); it.publish(0, 0); it.close()"
+    with deployment(tmp_path) as site:
+        said = site.must("livesteer", "run", "--", sys.executable, "-c", attach, env=environment_of("8e48277"))
+        printed = re.search(r"#token=(\S+)", said)[1]
+        if is_adopted:
+            site.must("livesteer", "token", "adopt")
+        (connection := site.folder / "connection.json").unlink(missing_ok=True)
+        site.start("resumed", "livesteer", "run", "--resume", "--stay", "--", "true")
+        wait_until(connection.exists)
+        (site.home / "reader.json").write_text(json.dumps(json.loads(connection.read_text()) | {"token": printed}))
+        assert "revoked" in refusal(site, "reader")

@@ -12,6 +12,8 @@ import click
 from livesteer.cli.client_options import json_option
 from livesteer.cli.console import refuse_shared_output
 from livesteer.front import tokens
+from livesteer.launch.claims import Claims
+from livesteer.launch.folder import HOSTS, adopt_tokens, write_cluster
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.errors import Unavailable, UsageError
 
@@ -61,9 +63,15 @@ def add(folder: Path, user: str, steer: bool, out: Path | None) -> None:
 @token.command()
 @_folder
 def adopt(folder: Path) -> None:
-    """Keep the tokens that an earlier release made. Run this in the folder where you revoke, not in a copy of it."""
-    load_cluster(folder)
-    adopted = tokens.adopt(folder)
+    """Keep the tokens of a folder that was copied or moved here, or that an earlier release made.
+
+    This becomes the original folder, in which you revoke. So don't run it in a gateway's copy.
+    """
+    if _is_copy(folder, load_cluster(folder)):
+        with Claims() as claims:
+            claims.folder(folder)
+            write_cluster(folder, load_cluster(folder))
+    adopted = adopt_tokens(folder)
     for permit in adopted:
         click.echo(f"Kept {permit.id}, of {permit.user}")
     if not adopted:
@@ -108,10 +116,20 @@ def revoke(folder: Path, who: str) -> None:
             f"revoked in {folder}, but not on {', '.join(untold)}. A gateway with its own copy of the folder takes the "
             "token until it hears of this: copy tokens/ there, or run this again once it is up"
         )
+    if _is_copy(folder, cluster):
+        raise UsageError(
+            f"revoked in {folder} and on the gateways, but this is a copy of the run's folder. A run that is started "
+            "from the original would take the token, so revoke it there too. If the original is gone for good, "
+            "`livesteer token adopt` makes this the original"
+        )
     if not revoked:
         raise UsageError("no token has that user or id any more; every gateway has been told so")
     for id, user in revoked.items():
         click.echo(f"Revoked {id}, of {user}")
+
+
+def _is_copy(folder: Path, cluster: Cluster) -> bool:
+    return cluster.home not in (0, folder.stat().st_ino)
 
 
 def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[str, str]) -> str | None:
@@ -128,6 +146,7 @@ def _tell(folder: Path, cluster: Cluster, index: int, who: str, revoked: dict[st
             revoked.update(theirs)
             swap(cluster, index, Revoked(digests))
     except OSError as error:
-        if not (folder / "runs" / cluster.run_id / SAVED).exists():  # only a local run's gateways must read it
+        # Only a local run's gateways must read this folder. One that `init` has moved is local no longer.
+        if (folder / HOSTS).exists() or not (folder / "runs" / cluster.run_id / SAVED).exists():
             return f"gateway{index} at {address} ({error or 'no answer'})"
     return None

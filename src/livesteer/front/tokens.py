@@ -4,6 +4,9 @@ With a file apiece, issuing and revoking need no lock, and gateways that share t
 adds a file too, so copying the folder in either direction can only spread it. Beside them is the authority by which
 clients know those gateways, so that it is copied with them and lasts as they do.
 
+A copy of the folder lacks the revocations since it was made. So the run's log holds them too (see `revocations`), and
+a copy that is made to start or restore a run puts its tokens in doubt, until the owner adopts them.
+
 Release 8e7a9b2 revoked a token by deleting its file, which left it in every copy of the folder. So an earlier release's
 token counts only in the original folder, or once it has been adopted there.
 """
@@ -15,7 +18,7 @@ import os
 import secrets
 import ssl
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -38,6 +41,10 @@ NOT_ADOPTED = (
     "the token is from an earlier release, which may have revoked it in another copy of the run's folder. To keep such "
     "tokens, the run's owner runs `livesteer token adopt` in the original folder, and copies tokens/ to any copies"
 )
+IN_DOUBT = (
+    "the run was started from what may be a copy of its folder, and the token may have been revoked in the original. "
+    "To keep such tokens, the run's owner checks `livesteer token list`, and runs `livesteer token adopt`"
+)
 
 
 class Permit(msgspec.Struct, frozen=True):
@@ -46,6 +53,7 @@ class Permit(msgspec.Struct, frozen=True):
     can_steer: bool
     issued_at: float  # Unix time
     adopted: bool = False  # Earlier releases' files lack this.
+    in_doubt: bool = False  # It may have been revoked in the folder that this one was copied from.
 
     @property
     def id(self) -> str:
@@ -64,15 +72,13 @@ def issue(folder: str | Path, user: str, can_steer: bool) -> str:
     return token
 
 
-def adopt(folder: str | Path) -> list[Permit]:
-    """Keep the tokens that earlier releases left in this folder. Returns them."""
+def mark(folder: str | Path, marked: Iterable[Permit], in_doubt: bool) -> None:
+    """Have gateways refuse these tokens as in doubt, or take them whichever release made them."""
     home = Path(folder) / FOLDER_NAME
-    earlier = [permit for permit in permits(folder) if not permit.adopted]
-    for permit in earlier:
-        draft = _draft(home, msgspec.json.encode(msgspec.structs.replace(permit, adopted=True)))
-        os.replace(draft, home / f"{permit.digest}.json")
+    for permit in marked:
+        changed = msgspec.structs.replace(permit, adopted=not in_doubt, in_doubt=in_doubt)
+        os.replace(_draft(home, msgspec.json.encode(changed)), home / f"{permit.digest}.json")
         sync_folder(home)
-    return earlier
 
 
 def authority(folder: str | Path) -> bytes:
@@ -160,6 +166,8 @@ class Keyring:
         self.permits: dict[str, Permit] = {}  # by digest
         self.authority: bytes | None = None  # as last read
         self.is_original = False  # True if the folder is known not to be a copy.
+        self.logged: Callable[[], frozenset[str]] = frozenset  # gives the revocations that the run's log holds
+        self._logged: frozenset[str] = frozenset()
         self._found: dict[str, Permit] = {}
         self._banned: set[str] = set()
         self._applied = self._found  # as `permits` was last made from
@@ -173,8 +181,10 @@ class Keyring:
         with suppress(OSError):
             self._disk.call(partial(self._look, if_changed), wait_s)
             is_fresh = True
-        if self._found is not self._applied:
-            self.ban(())
+        logged = self.logged()
+        if self._found is not self._applied or len(logged) != len(self._logged):
+            self._logged = logged
+            self.ban(logged)
         return is_fresh
 
     def ban(self, digests: Iterable[str]) -> None:
@@ -184,8 +194,11 @@ class Keyring:
         self.permits = {
             digest: permit
             for digest, permit in self._applied.items()
-            if (permit.adopted or self.is_original) and digest not in self._banned
+            if self._counts(permit) and digest not in self._banned
         }
+
+    def _counts(self, permit: Permit) -> bool:
+        return (permit.adopted or self.is_original) and not permit.in_doubt
 
     def check(self, token: str) -> Permit:
         return self.check_digest(digest_of(token))
@@ -196,13 +209,15 @@ class Keyring:
         if permit is None and not is_sure:
             raise Unavailable("this gateway doesn't know the token, and can't read the run's folder just now")
         if permit is None and digest in self._found and digest not in self._banned:
-            raise Unauthorized(NOT_ADOPTED)
+            raise Unauthorized(IN_DOUBT if self._found[digest].in_doubt else NOT_ADOPTED)
         if permit is None or self.revoked(permit):
             raise Unauthorized("the token is wrong or has been revoked; `livesteer token add` makes a new one")
         return permit
 
     def revoked(self, permit: Permit) -> bool:
         """Asks the disk, so it is true from the moment that `revoke` returns."""
+        if permit.digest in self.logged():
+            return True
         with suppress(OSError):
             return permit.digest in self._banned or self._disk.call(partial(_is_revoked, self._home / permit.digest))
         return permit.digest not in self.permits
@@ -221,9 +236,7 @@ class Keyring:
         is_known = self._stamped_at + _SETTLED_S < self._listed_at and now < self._listed_at + _LISTED_S
         if if_changed and is_known and len(self._found) > _FEW:
             return
-        self._found = _valid(
-            self._home, {name: it for name, it in self._found.items() if it.adopted or self.is_original}
-        )
+        self._found = _valid(self._home, {name: it for name, it in self._found.items() if self._counts(it)})
         self._listed_at = now
         with suppress(FileNotFoundError):
             self.authority = (self._home / AUTHORITY).read_bytes()

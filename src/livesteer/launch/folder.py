@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import os
 import secrets
 import tempfile
@@ -12,13 +13,15 @@ from typing import Any
 
 import msgspec
 
-from livesteer.front.tokens import adopt, issue, permits, revoke
+from livesteer.front.tokens import Permit, issue, mark, permits, revoke, revoke_digests
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.model.errors import SteeringError, UsageError
 
 CONNECTION = "connection.json"
 HOSTS = "hosts"  # only a real cluster's folder has this
 OWNER = "owner"  # the user that connection.json's token belongs to
+
+logger = logging.getLogger(__name__)
 
 
 class LaunchError(SteeringError):
@@ -92,8 +95,37 @@ def write_connection(folder: Path, urls: list[str], token: str, ca: Path | None 
 
 
 def issue_owner_token(folder: Path, resumed: bool) -> str:
-    """An earlier run's connection file doesn't open a new run. Researchers' own tokens stay valid."""
+    """An earlier run's connection file doesn't open a new run. Researchers' own tokens stay valid, except in a copy.
+
+    Call this before `write_cluster`, which makes a copy of the folder the original.
+    """
     if not resumed:
         revoke(folder, OWNER)
-    adopt(folder)
+    _revoke_printed(folder)
+    with suppress(UsageError):  # There has been no run here.
+        if load_cluster(folder).home == folder.stat().st_ino:
+            mark(folder, [it for it in permits(folder) if not (it.adopted or it.in_doubt)], in_doubt=False)
+        else:
+            mark(folder, permits(folder), in_doubt=True)
+    if any(it.in_doubt and it.user != OWNER for it in permits(folder)):
+        logger.warning(
+            "%s may be a copy that lacks revocations, so its tokens are refused. To keep them, check `livesteer token "
+            "list`, and run `livesteer token adopt`.",
+            folder,
+        )
     return issue(folder, OWNER, True)
+
+
+def adopt_tokens(folder: Path) -> list[Permit]:
+    """Keep the tokens that are in doubt, or that earlier releases left, on the owner's word. Returns them."""
+    _revoke_printed(folder)
+    adopted = [it for it in permits(folder) if not it.adopted]
+    mark(folder, adopted, in_doubt=False)
+    return adopted
+
+
+def _revoke_printed(folder: Path) -> None:
+    """Up to release 8e48277, `run` and `demo` printed the owner's token, often into a batch job's public output."""
+    if not (folder / HOSTS).exists():
+        earlier = [it for it in permits(folder) if not (it.adopted or it.in_doubt)]
+        revoke_digests(folder, [it.digest for it in earlier if it.user == OWNER])

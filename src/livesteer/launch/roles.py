@@ -279,7 +279,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     address = _bound(role, place.public)
     front = Front(gateway, Path(role.folder), place.public, tls, listen=role.listen)
     front.connections.keyring.is_original = cluster.home == Path(role.folder).stat().st_ino
-    revocations = Revocations(Path(role.folder), cluster, front.connections.keyring)
+    revocations = Revocations(Path(role.folder), cluster, front.connections.keyring, log)
     gateway.services[tree.Revoked] = revocations.answer
     await _start(gateway, stack)
     await revocations.keep_up(role.index, gateway.spawn)
