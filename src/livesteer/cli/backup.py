@@ -86,18 +86,37 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
     }
     if old:
         kept |= {"heartbeat_s": old.heartbeat_s, "silence_s": old.silence_s}
-    for other, indices in seed.drops:
-        if other is old:
-            keep_cluster_file(folder, other)
+        keep_cluster_file(folder, old)
+    if seed.origin != seed.run_id:
+        kept["branch"] = old.branch if old else Branch(seed.origin, seed.revisable)
+    return replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
+
+
+def name_dropped_commands(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> None:
+    """Once cluster.json is written, after which the earlier logs' marks show all that they will ever ack."""
+    from livesteer.log import dropped, marks, restoring
+
+    assert new.restore
+    for other, indices in dropped.commands_dropped(folder, new, old):
+        when = "" if old and other.log_id == old.log_id else " after" if other.restore else " before"
+        has_run = marks.read_marks(marks.marks_in(folder, other))
+        cure = (
+            f"If that log's disks are sound, end any roles, move {restoring.kept_path(folder, other)} back to "
+            f"{FILE_NAME}, back up again, and start from that."
+            if has_run
+            else f"{restoring.seed_path(folder, other)} is a backup that has them."
+        )
         click.echo(
             f"{source} lacks commands {indices[0]} to {indices[-1]}, which were acked"
-            f"{'' if other is old else ' after an earlier restore'}. If that log's disks are sound, move "
-            f"{restoring.kept_path(folder, other)} back to {FILE_NAME}, back up again, and start from that.",
+            f"{when and f'{when} an earlier restore'}. {cure}",
             err=True,
         )
-    if seed.origin != seed.run_id:
-        kept["branch"] = old.branch if old else Branch(seed.origin)
-    return replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
+    if not (old and marks.are_current(folder, old)):
+        click.echo(
+            f"{source} ends with command {new.restore.head}. Any that were acked later are dropped, and can't all be "
+            f"named, since {folder} doesn't have the marks of every gateway.",
+            err=True,
+        )
 
 
 def keep_cluster_file(folder: Path, cluster: Cluster) -> None:

@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from livesteer.cli import launch_options as options
-from livesteer.cli.backup import keep_cluster_file, restored
+from livesteer.cli.backup import keep_cluster_file, name_dropped_commands, restored
 from livesteer.launch import process_list, roles, system
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
@@ -68,15 +68,28 @@ ASK_S = 5.0
     "--resume", is_flag=True, help="Move the folder's run to these hosts, keeping its log, tokens and budget."
 )
 @click.option("--from", "source", type=options.FILE, help="With --resume: start the log anew from this backup.")
+@click.option(
+    "--gone",
+    metavar="HOSTS",
+    help="With --resume: these earlier gateways' hosts, which don't answer, are gone for good.",
+)
 @click.option("--force", is_flag=True, help="Replace the folder's run with a new one. Its log stays on disk.")
 def init(
-    folder: Path, https: bool | None, ca: Path | None, resume: bool, source: Path | None, force: bool, **given: Any
+    folder: Path,
+    https: bool | None,
+    ca: Path | None,
+    resume: bool,
+    source: Path | None,
+    gone: str | None,
+    force: bool,
+    **given: Any,
 ) -> None:
     """Write a new run's folder: addresses, secrets and a first token.
 
     Put it on a shared file system, or copy it to every machine. With no hosts, all addresses are on loopback.
     """
     from livesteer.client.places import load_connection
+    from livesteer.launch.moving import Move
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
 
     if source and not resume:
@@ -86,14 +99,17 @@ def init(
     claims = click.get_current_context().with_resource(Claims())
     with suppress(FileNotFoundError):  # which loading the run explains
         claims.folder(folder if resume and not source else private_folder(folder))
+    has_old = resume and (not source or (folder / FILE_NAME).exists())
+    old = load_cluster(folder) if has_old else None
+    move = Move(folder, old, expand_hosts(gone) if gone else []) if old else None
     if resume:
-        old = None if source and not (folder / FILE_NAME).exists() else load_cluster(folder)
         if https is None and not ca and (folder / CONNECTION).exists():
             before = load_connection(folder)
             https, ca = before.gateways[0].startswith("https:"), Path(before.ca) if before.ca else None
-        if old:
-            cluster = cluster if source else _moved(old, cluster)
-            _check_not_running(old, [] if source else [it.tree for it in cluster.gateways])
+        if old and move:
+            cluster = move.after_them(cluster if source else _moved(old, cluster))
+            keeps_etcd = not source and bool(old.log.endpoints) and old.log.endpoints == cluster.log.endpoints
+            move.check(keeps_etcd)
         cluster = restored(source, folder, old, cluster) if source else cluster
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
@@ -108,9 +124,13 @@ def init(
         if hosts:
             where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / HOSTS / kind}"
             lines.append(f"  livesteer {kind:7}  on {where}")
+    if move:
+        move.fence()
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
     if cluster.restore:
         keep_cluster_file(folder, cluster)
+    if source:
+        name_dropped_commands(source, folder, old, cluster)
     click.echo("\n".join(lines))  # last, so that a closed pipe leaves no half-made folder
 
 
@@ -145,15 +165,6 @@ def _moved(old: Cluster, new: Cluster) -> Cluster:
         *([] if new.log.endpoints and not new.log.peers else ["log"]),
     ]
     return replace(new, budget_id=options.budget_id(old), **{name: getattr(old, name) for name in kept})
-
-
-def _check_not_running(old: Cluster, staying: list[str]) -> None:
-    """A job that is submitted twice would otherwise take the log from the first, and its clients' addresses too."""
-    from livesteer.wire import secure
-
-    for address in (it.tree for it in old.gateways if it.tree not in staying):
-        with suppress(OSError), secure.connect_blocking(secure.run_keys(old), address, 2.0):
-            raise UsageError(f"the run's gateway is still running at {address}; end it, and its job, first")
 
 
 def _plan(

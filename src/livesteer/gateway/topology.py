@@ -43,7 +43,12 @@ class Mover:
             await asyncio.sleep(topology.CALL_EVERY_S)
 
     async def _log_own(self) -> None:
-        """A lone gateway is replaced in the run's folder, with nobody to log that. So its successor does."""
-        if self._cluster.layout.version and self._log.topology != self._cluster.topology:
+        """A lone gateway is replaced in the run's folder, with nobody to log that. So its successor does.
+
+        A move is logged too if earlier gateways may share the log, so that they learn of it.
+        """
+        layout = self._cluster.layout
+        is_news = layout.version or (layout.generation and self._log.store.shared)
+        if is_news and self._log.topology != self._cluster.topology and not self._cluster.is_superseded:
             with suppress(SteeringError):
                 await self._log.set_topology(self._cluster.topology)

@@ -28,6 +28,7 @@ from msgspec.structs import replace
 from livesteer.launch import process_list, system, topology
 from livesteer.launch.folder import private_folder, run_folder
 from livesteer.log.disk import try_lock
+from livesteer.log.fence import SUPERSEDED
 from livesteer.model.cluster import Cluster, load_cluster, split_address
 from livesteer.model.errors import UsageError
 from livesteer.model.kinds import TRAITS
@@ -41,7 +42,7 @@ LAST_WORDS_S = 1.5  # for what the ranks say as they close
 _MODULES = {
     "agent": ["agent", "views"],
     "station": ["station", "views"],
-    "gateway": ["gateway", "front.server", "front.revocations", "log.opening", "views"],
+    "gateway": ["gateway", "front.server", "front.revocations", "launch.moving", "views"],
     "log": ["log.member"],
 }
 
@@ -170,12 +171,24 @@ async def _follow_moves(role: Role, cluster: Cluster) -> None:
 
 
 def _check_slot(role: Role, cluster: Cluster) -> None:
+    if role.kind == "gateway" and cluster.layout.id:
+        _check_not_superseded(Path(role.folder), cluster)
     if (
         role.address
-        and cluster.layout.version
+        and (cluster.layout.version or role.kind == "gateway")
         and (now := topology.address_of(cluster, role.kind, role.index)) != role.address
     ):
         raise UsageError(f"{role.name} has been replaced by the one at {now}, so this one ends")
+
+
+def _check_not_superseded(folder: Path, cluster: Cluster) -> None:
+    """A copy of the folder, which `init` has not reached, keeps the news for any later start."""
+    note = folder / f"superseded-{cluster.layout.id}"
+    if cluster.is_superseded or note.exists():
+        with suppress(OSError, UsageError):
+            if load_cluster(folder).layout.id == cluster.layout.id:
+                note.touch()
+        raise UsageError(f"{SUPERSEDED}, so it ends; start gateways from the folder that `init` was last given")
 
 
 async def _linger(role: Role, asked: asyncio.Event, uses: list[InUse]) -> None:
@@ -264,6 +277,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     from livesteer.front.revocations import Revocations
     from livesteer.front.server import Front
     from livesteer.gateway import Gateway
+    from livesteer.launch.moving import tell_former_gateways
     from livesteer.log.opening import open_for_gateway
     from livesteer.log.restoring import seed_path
     from livesteer.wire import secure, tree
@@ -282,6 +296,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     revocations = Revocations(Path(role.folder), cluster, front.connections.keyring, log)
     gateway.services[tree.Revoked] = revocations.answer
     await _start(gateway, stack)
+    gateway.spawn(tell_former_gateways(Path(role.folder), cluster))
     await revocations.keep_up(role.index, gateway.spawn)
     await _start(front, stack)
     return f"serving clients on {'https' if tls else 'http'}://{address}, with data in {data}", _asking(gateway.in_use)

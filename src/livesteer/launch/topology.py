@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import CONNECTION, HOSTS, sync_files, write_json, write_private
 from livesteer.launch.plan import count_up_from
+from livesteer.log.fence import supersedes
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace, Topology, load_cluster, same_host, split_address
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.tree import topology as calls
@@ -161,6 +162,8 @@ def match_folder(folder: Path, cluster: Cluster, keeps_on: bool) -> None:
         with suppress(SteeringError, OSError, RuntimeError), Claims() as claims:
             if keeps_on or cluster.home != folder.stat().st_ino:
                 loop.call_soon_threadsafe(cluster.adopt, (stored := load_cluster(folder)).topology)
+                if supersedes(stored, cluster):
+                    loop.call_soon_threadsafe(cluster.supersede)
                 if stored.layout.id == cluster.layout.id and stored.layout.version < cluster.layout.version:
                     claims.folder(folder)
                     update_folder(folder, asyncio.run_coroutine_threadsafe(own(), loop).result())

@@ -13,10 +13,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from livesteer.log import chain, marks
 from livesteer.log.command_log import CommandLog
-from livesteer.log.disk import sync_folder
+from livesteer.log.export_target import Target
 from livesteer.log.marks import marks_in
 from livesteer.log.opening import etcd_name, etcd_store, log_path, with_credentials_in
 from livesteer.log.records import decode_record, first_link, tag_of
@@ -28,17 +29,18 @@ from livesteer.log.store import Store
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.entries import ALARM, RECORD, TRACK, Blob
 from livesteer.model.errors import Unavailable, UsageError
-from livesteer.wire import blobs, packed
+from livesteer.wire import blobs, codec, link, packed, secure, tree
 
 _GATEWAYS_S = 3.0
-_TELLING = re.compile(b"skipped|record|alarm|track")
+_SWAP_TRIES = 20
+_TELLING = re.compile(b"skipped|record|alarm|track|branch|gap")
 
 AddPast = Callable[[Cluster, list[Path], Path, list[Path]], Awaitable[str]]  # as `past.backups.add_past`
 
 
 async def export(log: CommandLog, path: str | Path) -> None:
     """Writes all that is committed as a SQLite log, which `read_script` reads. The file appears whole or not at all."""
-    await _copy(log.store, log.run_id, Path(path), [], None)
+    await _copy(_Source(log.store), log.run_id, Path(path), [], None)
 
 
 async def export_run(
@@ -51,7 +53,8 @@ async def export_run(
     """Exports the log of the run in `folder`. It needs no running role.
 
     `data` is the gateway's --data, or the folder that holds a SQLite log. If a large array is neither there nor on a
-    running gateway, the file is written without it, and UsageError says so.
+    running gateway, the file is written without it, and UsageError says so. It does the same if the run may have acked
+    commands that the log here lacks. If a gateway says that it has, nothing is written.
     """
     cluster = with_credentials_in(Path(folder), load_cluster(folder))
     heeded = marks_in(Path(folder), cluster)
@@ -60,9 +63,10 @@ async def export_run(
     async with AsyncExitStack() as stack:
         try:
             if cluster.log.endpoints:
-                store = await _open_etcd(stack, cluster, Path(folder), data, Path(path).absolute().parent)
+                source = await _open_etcd(stack, cluster, Path(folder), data, Path(path).absolute().parent)
             else:
-                store = _open_file(stack, _find_log(cluster, folder, data), cluster, heeded)
+                source = await _open_file(stack, _find_log(cluster, folder, data), cluster, heeded)
+            store = source.store
             if cluster.restore and not await store.record_at(cluster.restore.position):
                 raise Unavailable("the log has yet to be started from its backup")
         except (Unavailable, UsageError) as error:
@@ -72,21 +76,54 @@ async def export_run(
             raise UsageError(f"{error}. If no gateway has run since the restore, {seed} is a backup") from None
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
-        await _copy(
-            store, cluster.origin, Path(path), folders, cluster, arrays, add_past and partial(add_past, cluster, homes)
-        )
+        past = add_past and partial(add_past, cluster, homes)
+        await _copy(source, cluster.origin, Path(path), folders, cluster, arrays, past)
 
 
-def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded: list[Path]) -> Store:
+class _Source(NamedTuple):
+    store: Store
+    acked: int = 0  # It must hold so many commands, by a running gateway's word.
+    doubt: str = ""  # It says why the store may lack some, if no gateway could tell.
+
+
+async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> int | None:
+    """How many commands have been acked, if a gateway can tell. Only those beyond the marks are fetched."""
+    marked = max([it.head for it in marks.read_marks(heeded).values()], default=0)
+    decoder, keys = codec.decoder(tree.Verdict | tree.Beat), secure.run_keys(cluster)
+
+    def ask(address: str) -> int | None:
+        head = marked
+        with suppress(OSError):
+            while True:
+                page = link.exchange(address, [tree.Hello(""), tree.Fetch(head)], decoder, _GATEWAYS_S, keys)
+                if not isinstance(page, tree.Page):
+                    break
+                if not page.script.entries:
+                    return head
+                head = page.script.entries[-1].index
+        return None
+
+    answers = await asyncio.gather(*(asyncio.to_thread(ask, it.tree) for it in cluster.gateways))
+    return max([it for it in answers if it is not None], default=None)
+
+
+async def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded: list[Path]) -> _Source:
     check_not_parted(log, heeded)
+    acked = await _ask_gateways(cluster, [*heeded, beside := marks.mark_beside(log.resolve())])
     store = SqliteStore(log, cluster.origin, read_only=True, marks=heeded)
     stack.push_async_callback(store.close)
-    return store
+    if acked is not None or not marks.is_left_behind(cluster, 0, beside):
+        return _Source(store, acked or 0)
+    doubt = (
+        f"the run's gateway has moved to {cluster.gateways[0].tree} since {log} was written, and doesn't answer. If it "
+        "has run with its own copy of the folder, or its own --data, back up there"
+    )
+    return _Source(store, doubt=doubt)
 
 
 async def _open_etcd(
     stack: AsyncExitStack, cluster: Cluster, folder: Path, data: str | Path | None, room: Path
-) -> Store:
+) -> _Source:
     """The running log, or else the furthest of its members' disks."""
     from livesteer.log import stopped
 
@@ -96,13 +133,18 @@ async def _open_etcd(
         if cluster.log.peers and await store.etcd.all_refuse():
             raise Unavailable("none of the log's members is running")
         await store.read(1, 1)
-        return store
+        return _Source(store)
     except Unavailable as error:
         if not cluster.log.peers:
             raise
         if not (disks := stopped.find_disks(cluster, [Path(it) for it in (data, folder / "runs", folder) if it])):
             raise Unavailable(f"{error}, and none has its disk here; give a member's --data, on its machine") from None
-    return await stack.enter_async_context(stopped.furthest(cluster, disks, room))
+    acked = await _ask_gateways(cluster, marks_in(folder, cluster))
+    copy, unread = await stack.enter_async_context(stopped.furthest(cluster, disks, room))
+    if acked is not None or 2 * len(unread) < len(cluster.log.peers) or marks.are_current(folder, cluster):
+        return _Source(copy, acked or 0)
+    doubt = f"the disks of log members {unread} were not read. Start the members, and back up again"
+    return _Source(copy, doubt=doubt)
 
 
 def _find_log(cluster: Cluster, folder: str | Path, data: str | Path | None) -> Path:
@@ -119,23 +161,8 @@ def _find_log(cluster: Cluster, folder: str | Path, data: str | Path | None) -> 
     return files[0]
 
 
-def _check_replaceable(path: Path, run_id: str) -> tuple[int, bytes] | None:
-    """Only an earlier export is replaced, or an empty file such as mktemp makes. Returns its last record."""
-    if not path.exists() or (path.is_file() and not path.stat().st_size):
-        return None
-    try:
-        with closing(sqlite3.connect(f"{path.as_uri()}?immutable=1", uri=True)) as database:
-            (owner,) = database.execute("SELECT max(id) FROM run").fetchone()
-            position, record = database.execute("SELECT max(position), record FROM records").fetchone()
-    except sqlite3.Error:
-        raise UsageError(f"{path} exists, and is not an earlier export; name a new file") from None
-    if owner != run_id and path.name == f"log-{owner}.sqlite":
-        raise UsageError(f"{path} is run {owner}'s own log; name a new file")
-    return (position, record) if position else None
-
-
 async def _copy(
-    source: Store,
+    source: _Source,
     run_id: str,
     path: Path,
     folders: Sequence[Path],
@@ -144,56 +171,76 @@ async def _copy(
     add_past: Callable[[Path, list[Path]], Awaitable[str]] | None = None,
 ) -> None:
     path = Path(os.path.realpath(path))
-    logs = [source.path.resolve()] if isinstance(source, SqliteStore) else []
-    if path in logs or Path(f"{path}-wal").exists() or marks.mark_beside(path).exists():
+    logs = [source.store.path.resolve()] if isinstance(source.store, SqliteStore) else []
+    if path in logs:
         raise UsageError(f"{path} is a log in use; export to another path")
-    earlier = _check_replaceable(path, run_id)
+    Target(path, run_id)  # This refuses the wrong file before any work is done.
     arrays = _Arrays([*(it.parent / blobs.FOLDER for it in logs), *folders], [*logs, path], cluster)
     try:
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
-            copy = SqliteStore(Path(scratch) / "log", run_id)
-            try:
-                has_past = await _copy_records(source, copy, run_id, arrays)
-                if earlier and await copy.record_at(earlier[0]) != earlier[1]:
-                    raise UsageError(f"{path} holds records that the log lacks; keep it, and name a new file")
-            finally:
-                await copy.close()
-            if Path(f"{copy.path}-wal").exists():
-                raise OSError("there was no room to finish the file")
-            lacking = await asyncio.to_thread(arrays.pack_into, copy.path) if with_arrays else []
-            lacking_past = await add_past(copy.path, [path] if earlier else []) if add_past and has_past else ""
-            os.replace(copy.path, path)
-        sync_folder(path.parent)
+            copied = await _copy_records(source, copy := Path(scratch) / "log", run_id, arrays)
+            for _ in range(_SWAP_TRIES):
+                (target := Target(path, run_id)).check_records(copy, copied.branched_at)
+                lacking = await asyncio.to_thread(arrays.pack_into, copy, with_arrays, packed.digests(path))
+                lacking_past = await add_past(copy, [path] * bool(target.last)) if add_past and copied.has_past else ""
+                target.check_tables(copy)
+                if target.give_way_to(copy):
+                    break
+                await asyncio.sleep(0.05)
+            else:
+                raise OSError("another program is writing it")
     except (OSError, sqlite3.Error) as error:
         raise UsageError(f"cannot write {path}: {error}") from error
-    if lacking_past and not lacking:
-        raise UsageError(f"{path} has every command, but {lacking_past}")
+    faults = [f"it may lack the newest commands, since {source.doubt}"] * bool(source.doubt)
     if lacking:
-        raise UsageError(
-            f"{path} has every command, but can't be replayed: it lacks the large arrays of {len(lacking)} of them, "
-            f"from command {lacking[0]} on. Export again with a gateway running, or give its --data on its machine, or "
-            f"copy its {blobs.FOLDER} folder beside the file"
+        faults.append(
+            f"can't be replayed: it lacks the large arrays of {len(lacking)} of them, from command {lacking[0]} on. "
+            f"Export again with a gateway running, or give its --data on its machine, or copy its {blobs.FOLDER} "
+            "folder beside the file"
         )
+    if faults := [*faults, *filter(None, [lacking_past])]:
+        count = f"{copied.head} commands" if source.doubt else "every command"
+        raise UsageError(f"{path} has {count}, but {'. Also, '.join(faults)}")
 
 
-async def _copy_records(source: Store, copy: SqliteStore, run_id: str, arrays: _Arrays) -> bool:
-    """Returns whether the run has had a record, an alarm or a track."""
-    link, kinds = first_link(run_id), set[str]()
-    await copy.extend(1, [], link)  # an empty log is a file too
-    with suppress(Unavailable):  # It only saves time. Read first, it can't be ahead of the records.
-        if snapshot := await source.load_snapshot():
-            await copy.save_snapshot(State.restore(snapshot).position, snapshot)
-    async for position, found in chain.pages(source.read, run_id):
-        await copy.extend(position, found, link)
-        link = tag_of(found[-1])
-        for offset, stored in enumerate(found):
-            if BLOB_KEY not in stored and not _TELLING.search(stored):  # Looking is quicker than decoding.
-                continue
-            record = decode_record(stored, position + offset)
-            arrays.named.update(blobs.blobs_in(list(record.entries())))
-            arrays.skipped = record.control.skipped if record.control else arrays.skipped
-            kinds.update(record.kinds)
-    return not kinds.isdisjoint((RECORD, ALARM, TRACK))
+class _Copied(NamedTuple):
+    head: int
+    has_past: bool  # The run has had a record, an alarm or a track, or has lost commands that may have made one.
+    branched_at: int  # the position of the record that made it a run of its own, or 0
+
+
+async def _copy_records(source: _Source, path: Path, run_id: str, arrays: _Arrays) -> _Copied:
+    last, kinds, has_gap = first_link(run_id), set[str](), False
+    head, branch, branched_at = 0, "", 0
+    copy = SqliteStore(path, run_id)
+    try:
+        await copy.extend(1, [], last)  # an empty log is a file too
+        with suppress(Unavailable):  # It only saves time. Read first, it can't be ahead of the records.
+            if snapshot := await source.store.load_snapshot():
+                await copy.save_snapshot(State.restore(snapshot).position, snapshot)
+        async for position, found in chain.pages(source.store.read, run_id):
+            await copy.extend(position, found, last)
+            last, record = tag_of(found[-1]), decode_record(found[-1], position + len(found) - 1)
+            head = record.head + len(list(record.entries()))
+            for offset, stored in enumerate(found):
+                if BLOB_KEY not in stored and not _TELLING.search(stored):  # Looking is quicker than decoding.
+                    continue
+                record = decode_record(stored, position + offset)
+                arrays.named.update(blobs.blobs_in(list(record.entries())))
+                kinds.update(record.kinds)
+                if control := record.control:
+                    arrays.skipped, has_gap = control.skipped, has_gap or any(control.gap)
+                    branch, branched_at = control.branch, branched_at if control.branch == branch else position + offset
+    finally:
+        await copy.close()
+    if Path(f"{path}-wal").exists():
+        raise OSError("there was no room to finish the file")
+    if head < source.acked:
+        raise UsageError(
+            f"the run's gateway has acked {source.acked} commands, and the log here has only {head}, so it is an old "
+            "copy. Do this on the gateway's machine, with its folder and its --data"
+        )
+    return _Copied(head, has_gap or not kinds.isdisjoint((RECORD, ALARM, TRACK)), branched_at)
 
 
 class _Arrays:
@@ -204,12 +251,14 @@ class _Arrays:
         self.skipped = frozenset[int]()
         self._folders, self._exports, self._cluster = folders, exports, cluster
 
-    def pack_into(self, path: Path) -> list[int]:
-        """Returns the entries that a replay would need and that lack an array."""
-        needed = {index: uploads for index, uploads in self.named.items() if index not in self.skipped}
+    def pack_into(self, path: Path, with_needed: bool, kept: list[str]) -> list[int]:
+        """Returns the entries that a replay would need and that lack an array. Those with `kept` digests go in too."""
+        needed = {index: it for index, it in self.named.items() if with_needed and index not in self.skipped}
+        known = {it.digest: it for uploads in self.named.values() for it in uploads}
+        wanted = {*kept, *(it.digest for uploads in needed.values() for it in uploads)} - {*packed.digests(path)}
         missing = set()
         with closing(sqlite3.connect(f"{path.as_uri()}?vfs=unix-none", uri=True)) as database:
-            for digest, blob in {it.digest: it for uploads in needed.values() for it in uploads}.items():
+            for digest, blob in [it for it in known.items() if it[0] in wanted]:
                 if data := self._find(blob):
                     packed.pack(database, digest, data)
                 else:

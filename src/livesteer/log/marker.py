@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from livesteer.log.fence import Fence
 from livesteer.log.marks import MarkFile
 from livesteer.log.store import cancel
 from livesteer.log.thread import DiskThread
@@ -22,21 +23,30 @@ logger = logging.getLogger(__name__)
 class Marker:
     """Each file has threads of its own, so one that hangs doesn't hold up the others."""
 
-    def __init__(self, paths: Sequence[Path], place: str, data: str = "") -> None:
-        self._keepers = [_Keeper(MarkFile(path, place, data)) for path in paths]
+    def __init__(
+        self, paths: Sequence[Path], place: str, data: str = "", host: int = 0, fence: Fence | None = None
+    ) -> None:
+        """The last path is in the folder of the `fence`."""
+        self._fence = fence
+        self._keepers = [_Keeper(MarkFile(it, place, data, host), fence if it is paths[-1] else None) for it in paths]
 
     async def advance(self, position: int, link: bytes, head: int) -> None:
-        """The record at `position`, whose tag is `link`, is durable. `head` commands are logged up to it."""
+        """The record at `position`, whose tag is `link`, is durable. `head` commands are logged up to it.
+
+        Raises Unavailable if they must not be acked, since the run has moved.
+        """
         for keeper in self._keepers:
             await keeper.advance(position, link, head)
+        if self._fence:
+            self._fence.check()
 
     async def close(self) -> None:
         await asyncio.gather(*(keeper.close() for keeper in self._keepers))
 
 
 class _Keeper:
-    def __init__(self, file: MarkFile) -> None:
-        self._file = file
+    def __init__(self, file: MarkFile, fence: Fence | None) -> None:
+        self._file, self._fence = file, fence
         self._writer, self._syncer = DiskThread(), DiskThread()
         self._wanted = self._written = (0, b"", 0)
         self._hung = self._has_failed = False
@@ -74,6 +84,8 @@ class _Keeper:
     def _write(self) -> None:
         wanted = self._wanted
         self._try(lambda file: file.write(*wanted))
+        if self._fence:
+            self._fence.look()
         self._written, self._hung = wanted, False
 
     def _renew(self) -> None:

@@ -8,6 +8,7 @@ durable. It may therefore lag, but a log that lacks a marked record has lost it.
 from __future__ import annotations
 
 import os
+import zlib
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -17,7 +18,7 @@ from msgspec import Struct
 
 from livesteer.log.disk import sync_folder
 from livesteer.log.records import TAG_BYTES, Damaged, tag, tag_of
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import Cluster, split_address
 
 _SLOT_BYTES = 1024  # there are two, written in turn, so a torn write leaves the other
 _PLACE_BYTES_MAX, _DATA_BYTES_MAX = 900, 700  # the first includes the second
@@ -29,6 +30,7 @@ class Mark(Struct, frozen=True, array_like=True):
     head: int  # commands up to it
     place: bytes  # where the log was, for the operator
     data: bytes = b""  # the gateway's data folder, unless that holds the log
+    host: int = 0  # the gateway's `host_code`; formats 1 to 4 have none
 
     def is_of(self, record: bytes | None) -> bool:
         return isinstance(record, bytes) and tag_of(record) == self.tag
@@ -46,6 +48,25 @@ def mark_in(folder: Path, run_id: str, gateway_index: int) -> Path:
 def marks_in(folder: Path, cluster: Cluster) -> list[Path]:
     count = max(len(cluster.gateways), len(cluster.log.peers), 1)
     return [mark_in(folder, cluster.log_id, index) for index in range(count)]
+
+
+def host_code(cluster: Cluster, gateway_index: int) -> int:
+    places = cluster.gateways[gateway_index:]
+    return zlib.crc32(split_address(places[0].tree)[0].encode()) if places else 0
+
+
+def is_left_behind(cluster: Cluster, gateway_index: int, path: Path) -> bool:
+    """Whether the gateway has moved since this mark was written, and so may have gone on in a copy of the folder."""
+    mark = read_marks([path]).get(path)
+    if mark and mark.host:
+        return mark.host != host_code(cluster, gateway_index)
+    return any(it.public in cluster.layout.moved.values() for it in cluster.gateways[gateway_index:][:1])
+
+
+def are_current(folder: Path, cluster: Cluster) -> bool:
+    """Whether every gateway leaves its marks here, so that they show all that has been acked."""
+    paths = marks_in(folder, cluster)[: len(cluster.gateways)]
+    return all(path.exists() and not is_left_behind(cluster, index, path) for index, path in enumerate(paths))
 
 
 def read_marks(paths: Iterable[Path]) -> dict[Path, Mark]:
@@ -79,7 +100,8 @@ def lost(what: str, unmet: dict[Path, Mark]) -> Damaged:
 class MarkFile:
     """One thread writes, and another may sync."""
 
-    def __init__(self, path: Path, place: str, data: str = "") -> None:
+    def __init__(self, path: Path, place: str, data: str = "", host: int = 0) -> None:
+        self._host = host
         self.path, self._data = path, os.fsencode(data)[-_DATA_BYTES_MAX:]
         self._place = os.fsencode(place)[len(self._data) - _PLACE_BYTES_MAX :]
         self._fd: int | None = None
@@ -87,7 +109,7 @@ class MarkFile:
         self.is_new = False
 
     def write(self, position: int, link: bytes, head: int) -> None:
-        body = msgspec.msgpack.encode(Mark(position, link, head, self._place, self._data))
+        body = msgspec.msgpack.encode(Mark(position, link, head, self._place, self._data, self._host))
         body = (len(body).to_bytes(2) + body).ljust(_SLOT_BYTES - TAG_BYTES, b"\0")
         if self._fd is None:
             self.path.parent.mkdir(mode=0o700, exist_ok=True)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from livesteer.log import chain, marks, restoring
 from livesteer.log.command_log import CommandLog
+from livesteer.log.fence import Fence
 from livesteer.log.marker import Marker
 from livesteer.log.marks import marks_in
 from livesteer.log.records import Damaged
@@ -60,7 +61,8 @@ async def open_for_gateway(cluster: Cluster, run_folder: Path, data: Path, index
     for path in (log_path(cluster, data), restoring.seed_path(run_folder, cluster)):
         _unpack_arrays(path, data / blobs.FOLDER)
     try:
-        return await open_log(with_credentials_in(run_folder, cluster), data, index, run_folder, waits=False)
+        fence = Fence(run_folder, cluster) if cluster.layout.id else None
+        return await open_log(with_credentials_in(run_folder, cluster), data, index, run_folder, False, fence)
     except Damaged as error:
         return CommandLog.refused(cluster.origin, str(error))
 
@@ -81,7 +83,12 @@ def _unpack_arrays(log: Path, folder: Path) -> None:
 
 
 async def open_log(
-    cluster: Cluster, folder: str | Path, gateway_index: int = 0, run_folder: Path | None = None, waits: bool = True
+    cluster: Cluster,
+    folder: str | Path,
+    gateway_index: int = 0,
+    run_folder: Path | None = None,
+    waits: bool = True,
+    fence: Fence | None = None,
 ) -> CommandLog:
     """A run's processes start in any order. If it `waits` for etcd, it does so for as long as that takes."""
     if len(cluster.gateways) > 1 and not cluster.log.endpoints:
@@ -111,7 +118,8 @@ async def open_log(
     except BaseException:
         await store.close()
         raise
-    log.marker = Marker(kept, place, os.path.abspath(folder) * store.shared) if kept else None
+    host = marks.host_code(cluster, gateway_index)
+    log.marker = Marker(kept, place, os.path.abspath(folder) * store.shared, host, fence) if kept else None
     return log
 
 

@@ -21,10 +21,9 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
-from livesteer.log import marks
 from livesteer.log.command_log import CommandLog
 from livesteer.log.disk import sync_folder
-from livesteer.log.records import Damaged, first_link, tag_of
+from livesteer.log.records import Control, Damaged, decode_record, first_link, tag_of
 from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted, reading
 from livesteer.model.cluster import Cluster, Restore
@@ -42,7 +41,7 @@ class Seed(NamedTuple):
     origin: str
     restore: Restore
     attempt: int
-    drops: list[tuple[Cluster, range]]  # the acked commands of the folder's logs that it lacks
+    revisable: int  # as `Branch` has it
 
 
 def seed_path(folder: Path, cluster: Cluster) -> Path:
@@ -54,19 +53,19 @@ def kept_path(folder: Path, cluster: Cluster) -> Path:
     return folder / f"cluster-{cluster.log_id}.json"
 
 
-def _restored_since(folder: Path, old: Cluster) -> list[Cluster]:
-    """There are some if an earlier cluster.json has been put back."""
-    paths = sorted(folder.glob(f"cluster-{glob.escape(old.run_id)}-*.json"))
-    kept = [msgspec.json.decode(path.read_text("utf-8-sig"), type=Cluster) for path in paths]
-    number = old.restore.number if old.restore else 0
-    return [it for it in kept if it.run_id == old.run_id and it.restore and it.restore.number > number]
+def kept_clusters(folder: Path, run_id: str) -> list[Cluster]:
+    """Those of the run's logs that a restore has begun or replaced."""
+    kept = []
+    for path in sorted(folder.glob(f"cluster-{glob.escape(run_id)}*.json")):
+        try:
+            kept.append(msgspec.json.decode(path.read_text("utf-8-sig"), type=Cluster))
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            raise UsageError(f"cannot read {path}: {error}") from error
+    return [it for it in kept if it.run_id == run_id]
 
 
-def _dropped(folder: Path, other: Cluster, log: CommandLog) -> range:
-    found = marks.read_marks(marks.marks_in(folder, other)).values()
-    is_apart = other.restore and log.has_lost(other.restore.epoch, 1)
-    shared = min(other.restore.head, log.head) if other.restore and is_apart else log.head
-    return range(shared + 1, max([it.head for it in found], default=0) + 1)
+def restore_number(cluster: Cluster) -> int:
+    return cluster.restore.number if cluster.restore else 0
 
 
 async def make_seed(
@@ -77,7 +76,7 @@ async def make_seed(
     With `branch`, the seed is for a new run of that id, which leaves out the commands in `skip`.
     """
     try:
-        others = [old, *_restored_since(folder, old)] if old else []
+        others = [old, *kept_clusters(folder, old.run_id)] if old else []
         with tempfile.TemporaryDirectory(dir=folder, prefix=".restore-") as scratch:
             origin = _copy(backup, copy := Path(scratch) / "log")
             async with AsyncExitStack() as stack:
@@ -91,12 +90,23 @@ async def make_seed(
                 raise UsageError(f"{backup} is from run {run_id}, and {folder} holds {old.run_id}; give another --dir")
             if Path(f"{copy}-wal").exists():
                 raise OSError(f"{folder} has no room for it")
+            revisable = _revisable(copy) if log.branch and not branch else 0
             os.replace(copy, seed_path(folder, Cluster(run_id, "", [], [], [], restore=restore)))
         sync_folder(folder)
     except (sqlite3.Error, OSError, Unavailable, msgspec.DecodeError) as error:
         raise UsageError(f"cannot restore from {backup}: {error}") from error
-    drops = [(other, indices) for other in others if (indices := _dropped(folder, other, log))]
-    return Seed(run_id, origin, restore, log.attempt, drops)
+    return Seed(run_id, origin, restore, log.attempt, revisable)
+
+
+def _revisable(path: Path) -> int:
+    """How many commands the log had at the last branching that skipped any."""
+    count, before = 0, Control()
+    with reading(path) as database:
+        for position, stored in database.execute("SELECT position, record FROM records ORDER BY position"):
+            if control := (record := decode_record(stored, position)).control:
+                has_skipped = {*control.skipped, *control.skipping} - {*before.skipped, *before.skipping}
+                count, before = record.head if control.branch != before.branch and has_skipped else count, control
+    return count
 
 
 def _copy(backup: Path, path: Path) -> str:

@@ -29,6 +29,7 @@ from livesteer.model.errors import Unavailable
 
 _SIDES = ("-wal", "-journal")
 HEADER_BYTES = 100  # the log's holds its user_version, and the -wal file's a number that is new after each fold
+_RECORD = "SELECT max(record) FROM records WHERE position = ?"
 _COPY_TRIES = 50
 _NAME_BYTES = 512
 _MUST_END = b"-must-end-"  # In an owner's name, this comes before its process id.
@@ -69,11 +70,13 @@ def marks_of(path: Path, more: Sequence[Path]) -> dict[Path, marks.Mark]:
     return expected
 
 
+def record_in(database: sqlite3.Connection, position: int) -> bytes | None:
+    found: bytes | None = database.execute(_RECORD, (position,)).fetchone()[0]
+    return found
+
+
 def check_marks(database: sqlite3.Connection, path: Path, expected: dict[Path, marks.Mark]) -> None:
-    query = "SELECT max(record) FROM records WHERE position = ?"
-    unmet = {
-        at: it for at, it in expected.items() if not it.is_of(database.execute(query, (it.position,)).fetchone()[0])
-    }
+    unmet = {at: it for at, it in expected.items() if not it.is_of(record_in(database, it.position))}
     if unmet:
         raise marks.lost(str(path), unmet)
 
@@ -120,6 +123,13 @@ def _headers(path: Path) -> list[bytes]:
 def owner_path(path: Path) -> Path:
     """It exists while a gateway has the log, and after one has been killed."""
     return Path(f"{os.path.realpath(path)}-owner")
+
+
+def disown(path: Path) -> None:
+    """The log's gateway, if it lives, then acks nothing more, as after a takeover."""
+    with suppress(FileNotFoundError), open(owner_path(path), "r+b", 0) as file:
+        file.write(secrets.token_hex(8).encode())  # Its host, and any word that it must end, stay.
+        os.fsync(file.fileno())
 
 
 class Ownership:

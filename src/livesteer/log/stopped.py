@@ -31,14 +31,14 @@ def find_disks(cluster: Cluster, roots: Sequence[Path]) -> dict[Path, int]:
 
 
 @asynccontextmanager
-async def furthest(cluster: Cluster, disks: dict[Path, int], room: Path) -> AsyncIterator[Store]:
-    """The furthest of these disks. Its copy is kept in `room` meanwhile."""
+async def furthest(cluster: Cluster, disks: dict[Path, int], room: Path) -> AsyncIterator[tuple[Store, list[int]]]:
+    """The furthest of these disks, and the members whose disks were not read. Its copy is kept in `room` meanwhile."""
     with tempfile.TemporaryDirectory(dir=room, prefix=".export-") as scratch:
 
-        async def read(data: Path) -> tuple[Reading, Trials, int] | None:
+        async def read(data: Path) -> tuple[Reading, Trials, Path] | None:
             trials = Trials(cluster, disks[data], Path(tempfile.mkdtemp(dir=scratch)))
             try:
-                return await trials.read(data), trials, disks[data]
+                return await trials.read(data), trials, data
             except (SteeringError, OSError) as error:
                 logger.warning("%s is damaged, or can't be copied and read: %s", data, error)
                 return None
@@ -46,9 +46,13 @@ async def furthest(cluster: Cluster, disks: dict[Path, int], room: Path) -> Asyn
         sound = [it for it in await asyncio.gather(*map(read, disks)) if it]
         if not sound:
             raise Unavailable("the log's members have no quorum, and none of their disks here can be read")
-        unread = sorted({*range(len(cluster.log.peers))} - {index for _, _, index in sound})
-        if 2 * len(unread) > len(cluster.log.peers):
-            logger.warning("the disks of log members %s were not read, and may hold later commands", unread)
+        present = {disks[data] for _, _, data in sound if _is_present_members(cluster, data, disks[data])}
         reading, trials, _ = max(sound, key=lambda it: it[0].rank)
         async with trials.serving(reading) as store:
-            yield store
+            yield store, sorted({*range(len(cluster.log.peers))} - present)
+
+
+def _is_present_members(cluster: Cluster, data: Path, index: int) -> bool:
+    """A member that has replaced another keeps its disk in a folder of its own."""
+    joined = cluster.log.joined.get(index)
+    return not joined or f"log{index}-{joined}" in data.parts

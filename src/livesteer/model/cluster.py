@@ -52,6 +52,11 @@ class Layout(Struct, frozen=True, forbid_unknown_fields=True):
     addresses: dict[str, str] = {}  # of the hosts whose names are not their addresses
     moved: dict[Address, Address] = {}  # gateways' earlier public addresses, each with its present one
 
+    @property
+    def generation(self) -> int:
+        """It is greater after each `init --resume`, which puts it at the start of the id."""
+        return int(self.id.rpartition("-")[0] or 0)
+
 
 class Topology(Struct, frozen=True):
     """Where the roles are. A replacement changes a slot's address, and never its number or the count of slots."""
@@ -129,8 +134,21 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
         """These are called after each change."""
         return []
 
+    @property
+    def is_superseded(self) -> bool:
+        """Whether this process has learnt that `init` has since moved or restored the run."""
+        return "_superseded" in self.__dict__
+
+    def supersede(self) -> None:
+        if not self.is_superseded:
+            self.__dict__["_superseded"] = True
+            for follow in self.followers:
+                follow()
+
     def adopt(self, topology: Topology | None) -> bool:
         """Whether it was news."""
+        if topology and self.layout.id and topology.layout.generation > self.layout.generation:
+            self.supersede()
         if not topology or topology.layout.id != self.layout.id or topology.layout.version <= self.layout.version:
             return False
         for name in ("gateways", "stations", "standbys", "nodes", "layout"):

@@ -27,8 +27,10 @@ def started_file(folder: Path, run_id: str) -> Path:
 
 
 def note_attempt(folder: Path, run_id: str, attempt: int) -> None:
-    with open(os.open(started_file(folder, run_id), os.O_CREAT | os.O_WRONLY | os.O_TRUNC, 0o600), "w") as file:
+    """It is written in place, where NFS clients look. It is never emptied first, as a kill would leave it so."""
+    with open(os.open(started_file(folder, run_id), os.O_CREAT | os.O_WRONLY, 0o600), "w") as file:
         file.write(str(attempt))
+        file.truncate()
     sync_folder(folder)
 
 

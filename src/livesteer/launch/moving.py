@@ -1,0 +1,134 @@
+"""Makes sure that no earlier gateway acks once `init --resume` has moved or restored a run.
+
+Each earlier gateway must be accounted for in one of these ways. Silence is none of them.
+
+1. Its host answers that it isn't there.
+2. It shares an etcd log with its successors, so what it acks is in the run.
+3. Its log is a file in this folder, and is taken from it.
+4. The operator says that its host is gone.
+
+One that lives all the same ends as soon as it learns of the move: from the folder (log/fence.py), its log, a station,
+or its successors, which keep calling it. journal/old-gateways.md gives the reasons.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import secrets
+import socket
+import ssl
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from livesteer.launch.folder import write_json
+from livesteer.log import marks
+from livesteer.log.opening import log_path
+from livesteer.log.restoring import kept_clusters, restore_number
+from livesteer.log.sqlite_files import disown
+from livesteer.model.cluster import Cluster, same_host, split_address
+from livesteer.model.errors import UsageError
+from livesteer.rank.log.takeover import started_file
+from livesteer.tree import topology as calls
+from livesteer.wire import secure, tree
+
+ASK_S = 2.0
+
+
+class Move:
+    """From the folder's run, and from any later restore whose cluster.json has been put aside."""
+
+    def __init__(self, folder: Path, old: Cluster, gone: Sequence[str]) -> None:
+        later = [it for it in kept_clusters(folder, old.run_id) if restore_number(it) > restore_number(old)]
+        self._folder, self._earlier = folder, [old, *later]
+        self._gone = gone
+
+    def check(self, keeps_etcd: bool) -> None:
+        """A job that is submitted twice would otherwise take the log from the first, and its clients' addresses too."""
+        slots = [(it, index) for it in self._earlier for index in range(len(it.gateways))]
+        with ThreadPoolExecutor() as threads:
+            troubles = list(threads.map(lambda slot: _call(*slot), slots))
+        unheard: dict[str, OSError] = {}
+        for (cluster, index), trouble in zip(slots, troubles, strict=True):
+            address = cluster.gateways[index].tree
+            if not trouble:
+                raise UsageError(f"the run's gateway is still running at {address}; end it, and its job, first")
+            names = [*cluster.layout.hosts.get("gateway", [])[index : index + 1], split_address(address)[0]]
+            is_given_up = any(same_host(name, host) for name in names for host in self._gone)
+            is_harmless = (keeps_etcd and cluster is self._earlier[0]) or self._log_here(cluster)
+            is_misspelt = isinstance(trouble, socket.gaierror) and not self._has_been_used(cluster)
+            if not (_shows_absence(trouble) or is_given_up or is_harmless or is_misspelt):
+                unheard[names[0]] = trouble
+        if unheard:
+            hosts = ",".join(unheard)
+            raise UsageError(
+                f"the run's gateway on {hosts} doesn't answer ({next(iter(unheard.values()))}). If it is only cut off "
+                "or frozen, it could go on acking commands that the moved run never sees. End it, or make sure that "
+                f"its host is gone for good, and then add --gone {hosts}"
+            )
+
+    def after_them(self, new: Cluster) -> Cluster:
+        """The clock only helps where the folder has gone back, and so has forgotten a move."""
+        generation = max(int(time.time()), *(it.layout.generation + 1 for it in self._earlier))
+        return replace(new, layout=replace(new.layout, id=f"{generation}-{secrets.token_hex(4)}"))
+
+    def fence(self) -> None:
+        """Just before cluster.json is written."""
+        for cluster in self._earlier:
+            if log := self._log_here(cluster):
+                disown(log)
+            if cluster.layout.id and (not log or self._gone):
+                write_json(self._folder / f"former-{cluster.layout.id}.json", cluster)
+
+    def _log_here(self, cluster: Cluster) -> Path | None:
+        """The file that its gateway writes, if that is in this folder and is no copy."""
+        log = log_path(cluster, self._folder / "runs" / cluster.run_id / "gateway0")
+        is_original = cluster.home in (0, self._folder.stat().st_ino) and not cluster.log.endpoints
+        found = marks.read_marks([marks.mark_beside(log), *marks.marks_in(self._folder, cluster)]).values()
+        is_in_use = len({it.place for it in found}) < 2 and not marks.is_left_behind(cluster, 0, marks.mark_beside(log))
+        return log if is_original and log.exists() and is_in_use else None
+
+    def _has_been_used(self, cluster: Cluster) -> bool:
+        has_started = started_file(self._folder, cluster.run_id).exists() and not cluster.restore
+        return has_started or bool(marks.read_marks(marks.marks_in(self._folder, cluster)))
+
+
+def _call(cluster: Cluster, index: int) -> OSError | None:
+    try:
+        secure.connect_blocking(secure.run_keys(cluster), cluster.gateways[index].tree, ASK_S).close()
+    except OSError as error:
+        return error
+    return None
+
+
+def _shows_absence(error: OSError) -> bool:
+    """Whether the port is free, or some other program has it."""
+    is_another = isinstance(error, ssl.SSLError) and not isinstance(error, ssl.SSLEOFError)
+    return is_another or isinstance(error, ConnectionRefusedError)
+
+
+async def tell_former_gateways(folder: Path, cluster: Cluster) -> None:
+    """For a gateway. It calls each until that has been told, or is known not to run."""
+
+    async def tell(former: Cluster, address: str) -> None:
+        while all(address != it.tree for it in cluster.gateways):
+            try:
+                return await calls.call(former, address, tree.Moved(cluster.topology), ASK_S / 2)
+            except OSError as error:
+                if _shows_absence(error):
+                    return
+            await asyncio.sleep(calls.CALL_EVERY_S)
+
+    async def tell_all(path: Path) -> None:
+        with suppress(OSError, msgspec.DecodeError):
+            former = msgspec.json.decode(await asyncio.to_thread(path.read_bytes), type=Cluster)
+            if former.run_id == cluster.run_id and former.layout.generation < cluster.layout.generation:
+                await asyncio.gather(*(tell(former, it.tree) for it in former.gateways))
+                await asyncio.to_thread(path.unlink)
+
+    await asyncio.gather(*map(tell_all, folder.glob("former-*.json")))

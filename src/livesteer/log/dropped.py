@@ -1,0 +1,49 @@
+"""Which acked commands a restore drops.
+
+Each of the run's logs began as a seed, or is the first. It had acked what its seed holds, and what its marks show. It
+shares with the new log only the records up to where the two part.
+"""
+
+from __future__ import annotations
+
+import sqlite3
+from bisect import bisect_left
+from collections.abc import Iterator
+from pathlib import Path
+
+from livesteer.log import marks
+from livesteer.log.records import Control, decode_record
+from livesteer.log.restoring import kept_clusters, restore_number, seed_path
+from livesteer.log.sqlite_files import reading, record_in
+from livesteer.model.cluster import Cluster
+
+
+def commands_dropped(folder: Path, new: Cluster, old: Cluster | None) -> Iterator[tuple[Cluster, range]]:
+    """By log. Logs that had been given up before the backup's own began are left out, unless one is `old`."""
+    assert new.restore
+    others = [it for it in kept_clusters(folder, new.run_id) if it.log_id != new.log_id]
+    with reading(seed_path(folder, new)) as seed:
+        control = decode_record(record_in(seed, new.restore.position) or b"", new.restore.position).control
+        assert control
+        first = min([restore_number(it) for it in others if _epoch(it) == control.epochs[-2]], default=0)
+        for other in others:
+            if restore_number(other) >= first or (old and other.log_id == old.log_id):
+                heads = [it.head for it in marks.read_marks(marks.marks_in(folder, other)).values()]
+                acked = max([*heads, other.restore.head if other.restore else 0])
+                if indices := range(_count_shared(seed, control, other, seed_path(folder, other)) + 1, acked + 1):
+                    yield other, indices
+
+
+def _epoch(cluster: Cluster) -> int:
+    return cluster.restore.epoch if cluster.restore else 0
+
+
+def _count_shared(seed: sqlite3.Connection, control: Control, other: Cluster, its_seed: Path) -> int:
+    if not other.restore or _epoch(other) in control.epochs:
+        return int(control.kept_from(_epoch(other)))
+    if not its_seed.exists():
+        return min(other.restore.head, *control.restores)
+    with reading(its_seed) as theirs:
+        positions = range(1, other.restore.position)
+        parting = 1 + bisect_left(positions, True, key=lambda at: record_in(seed, at) != record_in(theirs, at))
+        return decode_record(record_in(theirs, parting) or b"", parting).head

@@ -1,0 +1,171 @@
+"""Only the run's current log acks, and a backup or a restore says what it lacks. Hosts are loopback addresses."""
+
+from __future__ import annotations
+
+import asyncio
+import secrets
+import shutil
+import signal
+from itertools import count
+from random import Random
+
+import pytest
+from click.testing import CliRunner
+
+from livesteer.cli import main
+from livesteer.launch import moving
+from livesteer.launch.folder import write_cluster
+from livesteer.log.opening import open_for_gateway
+from livesteer.model.cluster import FILE_NAME, load_cluster
+from livesteer.model.errors import Unavailable
+from tests.log.helpers import command
+from tests.ports import free_ports
+from tests.support.deployment import deployment, until
+
+
+@pytest.fixture
+def site(tmp_path):
+    with deployment(tmp_path) as made:
+        yield made
+
+
+@pytest.fixture
+def silence(monkeypatch):
+    monkeypatch.setattr(moving, "_call", lambda *_: TimeoutError("timed out"))
+
+
+def tool(site, *words, code=0):
+    more = ["--port", free_ports(8)] if words[0] == "init" and "--port" not in words else []
+    result = CliRunner().invoke(main, list(map(str, [*words, "--dir", site.folder, *more])))
+    assert result.exit_code == code, (result.output, result.exception)
+    return result.output
+
+
+def gateway(site, name, *options):
+    job = site.role("gateway", *options, name=name)
+    until(lambda: "serving clients" in site.output(name), "the gateway")
+    return job
+
+
+class Log:
+    """As a gateway has it. No port is open, and nothing watches the folder."""
+
+    def __init__(self, folder, data=None):
+        self._runner, cluster = asyncio.Runner(), load_cluster(folder)
+        (home := (data or folder / "runs") / cluster.run_id / "gateway0").mkdir(parents=True, exist_ok=True)
+        self._log = self._runner.run(open_for_gateway(cluster, folder, home, 0))
+
+    def ack(self):
+        async def submit():
+            return await self._log.submit(command(secrets.token_hex(), 1))
+
+        return self._runner.run(submit())
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        with self._runner:
+            self._runner.run(self._log.close())
+
+
+def ack(folder, count):
+    with Log(folder) as log:
+        return [log.ack() for _ in range(count)]
+
+
+def test_a_silent_gateway_loses_a_log_that_is_in_the_folder_even_if_it_cannot_read_the_news(site, silence):
+    tool(site, "init")
+    before = (site.folder / FILE_NAME).read_bytes()
+    with Log(site.folder) as log:
+        log.ack()
+        tool(site, "backup", site.home / "backup")
+        assert "lacks" not in tool(site, "init", "--resume", "--from", site.home / "backup")
+        (site.folder / FILE_NAME).write_bytes(before)  # as from an NFS client's cache
+        with pytest.raises(Unavailable, match="taken over"):
+            log.ack()
+
+
+def test_a_move_from_a_silent_gateway_with_its_own_disk_waits_for_the_operators_word(site, silence):
+    tool(site, "init")
+    before, move = load_cluster(site.folder), ("init", "--resume", "--from", site.home / "backup")
+    with Log(site.folder, site.home / "disk") as log:
+        log.ack()
+        tool(site, "backup", site.home / "backup", "--data", site.home / "disk")
+        for words in (move, (*move, "--gone", "other"), move[:2]):
+            assert "add --gone 127.0.0.1" in tool(site, *words, code=2)
+        assert load_cluster(site.folder) == before and log.ack() == 2
+        assert "lacks commands 2 to 2" in tool(site, *move, "--gone", "127.0.0.1")
+        with pytest.raises(Unavailable, match="moved or restored"):
+            log.ack()
+
+
+def test_a_gateway_with_a_copy_of_the_folder_is_told_by_its_successor_and_stays_down(site, silence):
+    tool(site, "init")
+    ack(site.folder, 1)
+    tool(site, "backup", site.home / "backup")
+    old = gateway(site, "old", "--dir", copy := shutil.copytree(site.folder, site.home / "copy"))
+    old.send_signal(signal.SIGSTOP)
+    tool(site, "init", "--resume", "--from", site.home / "backup", "--gone", "127.0.0.1")
+    gateway(site, "new")
+    old.send_signal(signal.SIGCONT)
+    assert old.wait(60) == site.role("gateway", "--dir", copy, name="again").wait(60) == 2
+    assert all("moved or restored" in site.output(it) for it in ("old", "again"))
+
+
+def test_a_gateway_learns_of_a_move_from_the_etcd_that_it_shares(site, silence):
+    tool(site, "init", "--etcd", site.etcd()[1])
+    old = gateway(site, "old", "--dir", shutil.copytree(site.folder, site.home / "copy"))
+    tool(site, "init", "--resume")
+    for path in site.folder.glob("former-*"):
+        path.unlink()
+    new = gateway(site, "new")
+    assert old.wait(60) == 2 and "moved or restored" in site.output("old") and new.poll() is None
+
+
+def test_init_refuses_while_a_gateway_runs_that_would_keep_its_address(site):
+    tool(site, "init")
+    gateway(site, "first")
+    assert "still running" in tool(site, "init", "--resume", "--port", load_cluster(site.folder).layout.port, code=2)
+
+
+def test_a_later_restores_gateway_must_be_accounted_for_too(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    first = load_cluster(site.folder)
+    tool(site, "backup", site.home / "backup")
+    tool(site, *(restore := ("init", "--resume", "--from", site.home / "backup")))
+    gateway(site, "restored", "--dir", shutil.copytree(site.folder, site.home / "copy"))
+    write_cluster(site.folder, first)
+    assert "still running" in tool(site, *restore, code=2)
+
+
+def test_the_log_that_a_moved_gateway_left_behind_is_not_backed_up_as_the_runs(site):
+    tool(site, "init", "--gateway-hosts", "127.0.0.2")
+    ack(site.folder, 1)
+    tool(site, "replace", "127.0.0.2", "127.0.0.3")
+    ack(copy := shutil.copytree(site.folder, site.home / "copy"), 2)
+    moved = gateway(site, "moved", "--dir", copy)
+    assert "has acked 3 commands" in tool(site, "backup", site.home / "backup", code=2)
+    assert not (site.home / "backup").exists()
+    site.end(moved)
+    assert "may lack the newest commands" in tool(site, "backup", site.home / "backup", code=2)
+    assert "can't all be named" in tool(site, "init", "--resume", "--from", site.home / "backup")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_any_series_of_restores_names_the_commands_that_each_drops(site, seed):
+    random, names, held, backups = Random(seed), count(), [], {}
+    tool(site, "init")
+    for turn in range(7):
+        for _ in range(random.randrange(not turn, 3)):  # With none, no gateway starts between two restores.
+            held = held + [next(names) for _ in ack(site.folder, random.randint(1, 2))]
+            tool(site, "backup", backup := site.home / f"backup{len(backups)}")
+            backups[backup] = held
+        backup = random.choice(list(backups))
+        said = tool(site, "init", "--resume", "--from", backup)
+        if dropped := [index for index, name in enumerate(held, 1) if name not in backups[backup]]:
+            assert f"lacks commands {dropped[0]} to {dropped[-1]}, which were acked." in said
+        else:
+            assert "which were acked." not in said
+        held = backups[backup]
