@@ -25,7 +25,7 @@ def test_polygons_have_holes_and_reach_the_edges():
 
 
 def test_missing_samples_are_in_no_polygon():
-    assert shapes(RADIUS, -1, mask=np.broadcast_to(AT < 0, RADIUS.shape))[0].bounds == pytest.approx((0.01, -2, 2, 2))
+    assert shapes(RADIUS, -1, mask=np.broadcast_to(AT < 0, RADIUS.shape))[0].bounds == pytest.approx((0, -2, 2, 2))
 
 
 def test_polygons_are_valid_where_samples_equal_the_level():
@@ -43,3 +43,14 @@ def test_longitudes_wrap_unless_that_would_tear_them(west, expected):
 def test_bad_levels_are_refused(levels):
     with pytest.raises(BadRequest, match="levels"):
         shapes(RADIUS, levels)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_sample_beside_a_missing_one_fills_its_pixel(seed):
+    rng = np.random.default_rng(seed)
+    values, mask = rng.uniform(1, 3, (10, 16)), rng.random((10, 16)) < (seed + 0.5) / 11
+    x, y = np.meshgrid(np.arange(-1.875, 2, 0.25), np.arange(-1.8, 2, 0.4))
+    wet, deep = shapes(values, [0.05, 2], mask=mask)
+    assert wet.is_valid and deep.is_valid and wet.area == pytest.approx(0.1 * (~mask).sum())
+    np.testing.assert_array_equal(shapely.contains_xy(deep, x, y), ~mask & (values > 2))
+    assert shapes(values, 0.05, lines=True, mask=mask)[0].is_empty

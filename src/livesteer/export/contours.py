@@ -54,13 +54,12 @@ def contours(
         raise BadRequest("only a picture, such as a window, has contours")
     values = np.where(picture.get("mask", False), np.nan, np.asarray(picture["value"], float)).clip(-1e300, 1e300)
     x0, y0, x1, y1 = picture["extent"]
-    rows, columns = values.shape
     passes = sum([np.count_nonzero(np.diff(values > level, axis=axis)) for level in levels for axis in (0, 1)])
     if passes > VERTICES_MAX:
         raise BadRequest(f"the contours would have over {VERTICES_MAX} vertices; ask for fewer samples or levels")
-    tracer = contourpy.contour_generator(
-        _places(x0, x1, columns), _places(y0, y1, rows), np.ma.masked_invalid(np.pad(values, 1, "edge"))
-    )
+    x, across = _with_rims(values.T, x0, x1)
+    y, values = _with_rims(across.T, y0, y1)
+    tracer = contourpy.contour_generator(x, y, np.ma.masked_invalid(values, copy=False), corner_mask=False)
     shapes = [_lines(tracer, level) if lines else _polygons(tracer, level) for level in levels.astype(float)]
     shapes, system = _on_the_map(spec, shapes)
     facts = {**facts, "unit": picture.get("unit", "")}
@@ -71,9 +70,17 @@ def contours(
     return Contours(type="FeatureCollection", **naming(system), features=features)
 
 
-def _places(low: float, high: float, count: int) -> np.ndarray:
-    """The samples' centres, and the picture's edges, as far as which the outermost hold."""
-    return low + np.r_[0, np.arange(0.5, count), count] * ((high - low) / count)
+def _with_rims(values: np.ndarray, low: float, high: float) -> tuple[np.ndarray, np.ndarray]:
+    """The places and values of the rows, and of one more on each edge where a sample has no neighbour.
+
+    So a sample holds as far as its pixel's edge, beside a missing one as at the edge of the picture.
+    """
+    count = len(values)
+    edges = np.r_[0, 1 + np.flatnonzero(np.diff(np.isnan(values), axis=0).any(1)), count]
+    before, after = values.take(edges - 1, 0, mode="clip"), values.take(edges, 0, mode="clip")
+    rims = (np.fmin(before, after) + np.fmax(before, after)) / 2
+    places = np.insert(np.arange(0.5, count), edges, edges)
+    return low + places * ((high - low) / count), np.insert(values, edges, rims, 0)
 
 
 def _lines(tracer: Any, level: float) -> Any:
