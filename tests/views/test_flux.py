@@ -5,6 +5,7 @@ from itertools import pairwise
 import numpy as np
 import pyproj
 import pytest
+import shapely
 from msgspec.structs import replace
 
 from livesteer.model.errors import BadRequest
@@ -36,7 +37,11 @@ def test_any_polyline(seed):
             vertices = mesh.low + mesh.spacing(0) * rng.integers(-1, 5, (6, 2))
         for sign in (1, -1):
             start, *via, end = vertices[::sign].tolist()
-            found = ask(nodes, "flux", x="level * u", y="v", start=start, end=end, via=via)
+            try:
+                found = ask(nodes, "flux", x="level * u", y="v", start=start, end=end, via=via)
+            except BadRequest:
+                assert (shapely.LineString(vertices) & shapely.box(*mesh.spec.domain)).length < 1e-9
+                continue
             assert found["value"] == pytest.approx(sign * integral(mesh, vertices), abs=1e-8)
 
 
@@ -65,3 +70,22 @@ def test_refusals(change, end, message):
     spec, parts = plain(8, 2, 2)
     with pytest.raises(BadRequest, match=message):
         ask(on_nodes(replace(spec, **change), parts, 1), "flux", x="level", y="level", start=[0, 0], end=end)
+
+
+@pytest.mark.parametrize("origin", [(0, 0), (500_000, 6_000_000), (-2e7, -1e7)], ids=str)
+def test_lines_through_corners_read_the_same_cells_at_any_origin(origin):
+    (spec, parts), rng = plain(64, 2, 2), np.random.default_rng(0)
+    whole = on_nodes(spec, parts, 2)
+    small = on_nodes(replace(spec, domain=(*origin, *np.add(origin, 6.4).tolist())), parts, 2)
+    for way in [(1, -1), (-1, -1), (1, 1), (20, -1), (-20, -1), (-1, 20), (-1, -20), (3, -2), (0, -5), (-5, 0)]:
+        start = np.where(np.less(way, 0), 61, 0) + rng.integers(3, size=2)
+        end = start + np.multiply(way, 60 // np.abs(way).max())
+        expected = ask(whole, "flux", x="level", y="level ** 0.5", start=start.tolist(), end=end.tolist())["value"]
+        start, end = (origin + 0.1 * np.array([start, end])).tolist()
+        found = ask(small, "flux", x="level", y="level ** 0.5", start=start, end=end)["value"]
+        assert found == pytest.approx(0.1 * expected, rel=1e-6)
+
+
+def test_a_line_that_misses_the_domain_is_refused():
+    with pytest.raises(BadRequest, match="the line is outside the domain"):
+        ask(on_nodes(*plain(8, 2, 2), 1), "flux", x="level", y="level", start=[-3, 1], end=[1, -3])

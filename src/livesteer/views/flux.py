@@ -22,7 +22,8 @@ from livesteer.views.basis import basis_of
 from livesteer.views.sampling import LINE_SAMPLES_MAX, VIA_MAX, Line, checked_via
 from livesteer.views.several import Several
 
-_NUDGE = 1e-7  # of a cell, by which a sample lies beyond its crossing, so that one at a corner is past both edges
+_ROUNDING = 2.0**-47  # of a coordinate's size: four times what the kernel allows, so that an edge stays an edge
+_DRIFT = 1e-10  # of a stretch, by which the kernel's evenly spaced samples may be off
 
 
 class Flux(Several):
@@ -42,8 +43,11 @@ class Flux(Several):
         vertices = np.array([args["start"], *checked_via(spec, args["via"]), args["end"]])
         pieces = _Pieces(basis.grid.halved(resolve(spec, args["x"]).halved | resolve(spec, args["y"]).halved), vertices)
         steps, samples = pieces.steps, len(pieces.steps)
+        cells = np.column_stack([basis.grid.indices(axis, pieces.middles[:, axis]) for axis in (0, 1)])
+        if not ((cells >= 0) & (cells < basis.grid.counts)).all(1).any():
+            raise BadRequest(f"the line is outside the domain of {spec.name}, {list(spec.domain)}")
         if globe := crs.globe_of(spec):
-            steps *= _metres(globe, pieces.heights)
+            steps *= _metres(globe, pieces.middles[:, 1])
         # The kernel puts a line's last sample at its very end, so there is one more, which no segment has.
         segments, first = [], 0
         for count, start, end in pieces.runs:
@@ -73,7 +77,7 @@ class Flux(Several):
 class _Pieces:
     """Each of `runs` is a count of samples, and the places of the first and the last.
 
-    `steps` has the extent in x and y of each sample's piece, and `heights` the y of its middle.
+    `steps` has the extent in x and y of each sample's piece, and `middles` its place.
     """
 
     def __init__(self, grid: Grid, vertices: np.ndarray) -> None:
@@ -83,15 +87,15 @@ class _Pieces:
         self._grid = grid
         starts = self._starts = vertices[:-1][moves]
         ways = self._ways = ways[moves]
-        self._nudges = _NUDGE / np.abs(ways / [grid.thinnest(0), grid.thinnest(1)]).max(1, initial=1)
-        self.runs = [(1, it, it) for it in (starts + self._nudges[:, None] * ways).tolist()]
+        self._nudges = _nudges(grid, starts, ways)
+        self.runs = [(1, it, it) for it in (starts + self._nudges).tolist()]
         beginnings = (np.arange(len(ways)), np.zeros(len(ways))), self._cross(0), self._cross(1)
         stretch = np.concatenate([it[0] for it in beginnings])
         begins = np.concatenate([it[1] for it in beginnings])
         order, ends = np.lexsort((begins, stretch)), np.ones_like(begins)
         ends[order[:-1]] = np.where(np.diff(stretch[order]), 1, begins[order[1:]])
         self.steps = (ends - begins)[:, None] * ways[stretch]
-        self.heights = starts[stretch, 1] + (begins + ends) / 2 * ways[stretch, 1]
+        self.middles = starts[stretch] + (begins + ends)[:, None] / 2 * ways[stretch]
 
     def _cross(self, axis: int) -> tuple[np.ndarray, np.ndarray]:
         """Add the runs for one axis's edges. Gives the stretch of each crossing, and the share of the way along it."""
@@ -108,16 +112,29 @@ class _Pieces:
         if counts.sum() + sum([run[0] for run in self.runs]) >= LINE_SAMPLES_MAX:
             raise BadRequest(f"the line crosses over {LINE_SAMPLES_MAX - 1} of the finest cells; split it")
         stretch, after = np.repeat(np.arange(len(ways)), counts), counts.cumsum()
-        numbers = first[stretch] + np.arange(len(stretch)) - (after - counts)[stretch]
-        edges = low + numbers * spacing if uneven is None else uneven[numbers]
-        shares = (edges - starts[stretch, axis]) / ways[stretch, axis]
-        places = starts[stretch] + (shares + self._nudges[stretch])[:, None] * ways[stretch]
-        places[:, axis] = edges + np.copysign(spacing / 2, ways[stretch, axis])
+        turns, begins = np.arange(len(stretch)) - (after - counts)[stretch], starts[stretch, axis]
+        if uneven is None:  # Counting from the first crossing keeps them evenly spaced, however far the origin is.
+            ahead = low + first[stretch] * spacing - begins + turns * spacing
+        else:
+            ahead = uneven[first[stretch] + turns] - begins
+        shares = ahead / ways[stretch, axis]
+        places = starts[stretch] + shares[:, None] * ways[stretch] + self._nudges[stretch]
+        places[:, axis] = begins + ahead + np.copysign(spacing / 2, ways[stretch, axis])
         counts, after = counts[counts > 0], after[counts > 0]
         if uneven is not None:
             counts, after = np.ones_like(stretch), np.arange(len(stretch)) + 1
         self.runs += zip(counts.tolist(), places[after - counts].tolist(), places[after - 1].tolist(), strict=True)
         return stretch, shares.clip(0, 1)
+
+
+def _nudges(grid: Grid, starts: np.ndarray, ways: np.ndarray) -> np.ndarray:
+    """How far each stretch's samples lie beyond their crossings, so that one at a corner is past both edges.
+
+    Each axis has its own, since a shallow line would otherwise stay within rounding of the edge that it has crossed.
+    """
+    rounding = _ROUNDING * (np.abs(starts) + np.abs(grid.low)) + _DRIFT * np.abs(ways)
+    sizes = np.minimum(rounding, [grid.thinnest(0) / 4, grid.thinnest(1) / 4])
+    return np.where(np.abs(ways) > sizes, np.copysign(sizes, ways), 0)
 
 
 def _metres(globe: crs.Globe, heights: np.ndarray) -> np.ndarray:
