@@ -17,7 +17,7 @@ so ranks need no definitions, and a definition can't mean one thing on one node 
 | An interpreter, not Numba or numexpr | Neither was timed. Compiling inside a rank would make the solver wait, and numexpr is a call into Python for each chunk, which is what we were removing |
 | A definition logs its program | Forgetting one then changes no other. The text alone would double in length with each level of a chain |
 | `Field(derive="level - bed")`, with no new member | Every test of "is it stored?" kept working, and C and Fortran got it through their TOML with no change |
-| A number beside a float32 or 64-bit field takes that type | The old conditions did so, to find no-data marks and ids. Pure float64 would have brought those wrong answers back. For float32 this was [later confined](history-testing.md) to conditions of the old form |
+| A number beside a float32 or 64-bit field takes that type | The old conditions did so, to find no-data marks and ids. Pure float64 would have brought those wrong answers back. For float32 this was [later confined](history-testing.md) to conditions of the old form, which was [a bug](bugs/bug-904-float32-condition-depends-on-spelling.md) |
 | False `and` NaN is false; true `or` NaN is NaN | The first is what the old conditions did. The second keeps the rule that a condition which meets NaN is skipped and counted |
 | `hypot` by Borges's correction | It vectorises, where libm's does not. `sqrt(a * a + b * b)` is one operation, and about half the price, so Saltmarsh uses that |
 

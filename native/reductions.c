@@ -346,7 +346,7 @@ static void weigh_row(Scan *scan, const Job *row, const double *widths, const ui
     double sum = 0, width = 0;
     for (int32_t at = 0; at < row->size[0]; at++) {
         double value = values ? values[first + at] : 0;
-        if ((!keep || keep[first + at] == KEPT) && isfinite(value)) sum += value * widths[at], width += widths[at];
+        if ((!keep || keep[first + at] == KEPT) && !isnan(value)) sum += value * widths[at], width += widths[at];
     }
     weigh(&scan->tally, (Pair){sum, 0}, width, cell_area(scan, row, 1));
 }

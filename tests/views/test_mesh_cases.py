@@ -229,14 +229,17 @@ def test_where_leaves_out_the_no_data_values_of_float32(marker):
 
 
 @pytest.mark.parametrize("name", ["level", "water depth", "a-b"])
-def test_only_a_plain_condition_rounds_to_float32_and_takes_any_name(name):
+def test_a_number_beside_float32_values_is_a_float32_however_that_is_spelled(name):
     spec, parts = plain(8, 2, 1)
     spec = replace(spec, fields={name: Field(dtype="float32")})
     parts[0].fields[name] = np.full_like(parts[0].fields.pop("level"), 0.1, np.float32)
     nodes = on_nodes(spec, parts, 1)
     assert ask(nodes, "area", where=f"{name} <= 0.1 and {name}!=-1e3")["count"] == 64
-    assert ask(nodes, "area", where=f"`{name}` <= 0.1 or 0")["count"] == 0
-    assert ask(nodes, "min", field=f"`{name}` > 0.1")["value"] == 1
+    spellings = ["@ <= 0.1 or 0", "(@ == 0.1)", "0.1 >= @", "not @ > 0.1", "0 < @ <= 0.1", "-@ >= -0.1"]
+    for spelling in [*spellings, "abs(@) <= 0.1", "max(@, 0) <= 0.1", "where(@ > 0, @, 0) <= 0.1", "@ > 1e-50"]:
+        text = spelling.replace("@", f"`{name}`")
+        assert ask(nodes, "area", where=text)["count"] == ask(nodes, "sum", field=text)["plain"] == 64
+        assert ask(nodes, "window", field=text, shape=[8, 8])["value"].all()
 
 
 def test_a_whole_threshold_is_exact_however_it_is_written():

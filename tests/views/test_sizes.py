@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from livesteer.model.errors import BadRequest
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.tree.fanout import send_up
@@ -44,7 +45,7 @@ def test_large_answers_count_as_missed_rather_than_overfill_a_link():
     assert [(it.asked, it.answered, it.records) for it in sent] == [((7, 7), (1, 0), [])]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 140: reductions are refused beyond 50,000 finer boxes")
+@pytest.mark.xfail(strict=True, raises=BadRequest, reason="bug 140: reductions are refused beyond 50,000 finer boxes")
 def test_a_maximum_can_be_had_of_any_number_of_finer_patches():
     spec = ObjectSpec("water", "mesh", 0, (0, 0, 1, 1), (640, 640), 2, 2, 0, True, {"h": Field()})
     lo = np.argwhere(np.indices((320, 320)).sum(0) % 2 == 0) * 4

@@ -2,9 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from livesteer.model.errors import BadRequest
+from livesteer.model.spec import Field
 from tests.views.meshes import Mesh, ask, on_nodes
+from tests.views.test_mesh_cases import plain
 
 
 def layer(*geometries):
@@ -46,3 +49,12 @@ def test_refusals(args, message):
     mesh = Mesh(0)
     with pytest.raises(BadRequest, match=message):
         ask(on_nodes(mesh.spec, mesh.deal(1), 1), "totals", **{"regions": layer(None), "field": "u"} | args)
+
+
+def test_a_whole_number_is_never_rounded():
+    spec, parts = plain(8, 2, 1)
+    parts[0].fields["level"] = parts[0].fields["level"].astype(np.int64) + 2**60
+    nodes = on_nodes(replace(spec, fields={"level": Field(dtype="int64")}), parts, 1)
+    ward = {"type": "Polygon", "coordinates": [[[0, 0], [8, 0], [8, 8], [0, 0]]]}
+    with pytest.raises(BadRequest, match="would round whole numbers"):
+        ask(nodes, "totals", regions=layer(ward), field="level", how="max")

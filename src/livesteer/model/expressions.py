@@ -30,6 +30,8 @@ from livesteer.model.staggering import stagger_of, staggers
 
 Source = str | bytes
 
+WHOLE_END = 1 << 53  # From here on, float64 lacks some whole numbers.
+
 _BLANK = struct.pack("Q", 0x7FFD5A << 40)
 _KEPT_MAX = 4096
 _FLOAT32_END = 2.0**128 - 2.0**103  # From here on, numbers round to infinity.
@@ -37,6 +39,7 @@ _DIGITS = r"\d+(?:_\d+)*"  # of any script, as `float` reads them
 _NUMBER = rf"[-+]?(?:{_DIGITS}(?:\.(?:{_DIGITS})?)?|\.{_DIGITS})(?:[eE][-+]?{_DIGITS})?"
 _PLAIN_TERM = re.compile(rf"([^<>=]+?)([<>=!]=|<|>)\s*({_NUMBER})")
 _WEIGHTS = {Op.POWER: 20.0, Op.HYPOT: 2.0, Op.NORM: 1.0, Op.SQRT: 1.0, Op.DIVIDE: 1.0}  # of others, a quarter
+_CHOOSING = (Op.COPY, Op.NEGATE, Op.ABS, Op.MIN, Op.MAX, Op.WHERE)  # Each gives one of its last operands, but for sign.
 _WIDE = {"int64": (INT64, Op.ORDER_SIGNED, "q", -(1 << 63)), "uint64": (UINT64, Op.ORDER_UNSIGNED, "Q", 0)}
 
 
@@ -83,11 +86,31 @@ def is_blank(values: np.ndarray) -> np.ndarray:
     return values.view(bits) == np.frombuffer(_BLANK).astype(values.dtype).view(bits)[0]
 
 
+def may_round(spec: ObjectSpec, text: str) -> bool:
+    """Whether it names a field of 64-bit integers that is read as float64, since it has a mask."""
+    field = spec.fields.get(text)
+    return bool(field and field.valid and field.dtype in _WIDE)
+
+
+def check_unrounded(values: np.ndarray) -> None:
+    """Raise BadRequest if any value of such a field may have been rounded."""
+    if (np.abs(values) >= WHOLE_END).any():
+        raise BadRequest(
+            "a field with `valid` is read as float64, which would round its whole numbers from 2^53 on; "
+            "declare it without `valid`"
+        )
+
+
 def within_masks(spec: ObjectSpec, where: Formula | None, masks: Iterable[str]) -> Formula:
     """A condition that also leaves out the places where it, or a field with these masks, has no value."""
     builder = _Builder(spec)
     root = builder.number(1) if not where else builder.formula(where)
     return resolve(spec, builder.program(root, masks, builder.number(0)).pack())
+
+
+def _as_float32(value: float) -> float | None:
+    """None if it is too large for one."""
+    return struct.unpack("f", struct.pack("f", value))[0] if abs(value) < _FLOAT32_END else None
 
 
 def _placed(spec: ObjectSpec, formula: Formula) -> Formula:
@@ -111,7 +134,7 @@ def _masks_of(spec: ObjectSpec, inputs: Iterable[str]) -> list[str]:
 
 def _plain_condition(spec: ObjectSpec, where: str) -> Formula | None:
     """If it only compares fields with numbers, as `water depth > 0.01 and speed < 2` does."""
-    builder, terms = _Builder(spec, rounds_to_float32=True), []
+    builder, terms = _Builder(spec), []
     for term in re.split(r"\sand\s", where):
         if not (found := _PLAIN_TERM.fullmatch(term.strip())):
             return None
@@ -159,11 +182,11 @@ class _Builder:
     Each is ("field", name, kind), ("number", bytes, the number as written), or an Op and its operands.
     """
 
-    def __init__(self, spec: ObjectSpec, rounds_to_float32: bool = False) -> None:
+    def __init__(self, spec: ObjectSpec) -> None:
         self._spec = spec
-        self._rounds_to_float32 = rounds_to_float32
         self._terms: list[tuple[Any, ...]] = []
         self._places: dict[tuple[Any, ...], int] = {}
+        self._singles: set[int] = set()  # the terms whose every value is a float32
 
     def parse(self, text: str) -> int:
         if text in self._spec.fields:
@@ -213,28 +236,40 @@ class _Builder:
             squares = [self._terms[it] for it in first[1:]]
             if all(it[0] is Op.MULTIPLY and it[1] == it[2] for it in squares):
                 return self._place(Op.NORM, squares[0][1], squares[1][1])
-        if Op.LESS <= op <= Op.UNEQUAL and {first[0], last[0]} == {"field", "number"}:
-            order = 1 if first[0] == "field" else -1
+        if Op.LESS <= op <= Op.UNEQUAL and (first[0] == "number") != (last[0] == "number"):
+            order = 1 if last[0] == "number" else -1
             operands = self._as_stored(*operands[::order])[::order]
         return self._place(op, *operands)
 
-    def _as_stored(self, field: int, number: int) -> tuple[int, int]:
-        """What to compare in place of a field and a number, so that `==` finds the cells that were set to it."""
-        name, value = self._terms[field][1], self._terms[number][2]
-        dtype = "" if self._spec.fields[name].derive else self._spec.fields[name].dtype
-        if dtype == "float32" and self._rounds_to_float32 and abs(value) < _FLOAT32_END:
-            return field, self.number(struct.unpack("f", struct.pack("f", value))[0])
-        if dtype in _WIDE and value % 1 == 0:
+    def _as_stored(self, term: int, number: int) -> tuple[int, int]:
+        """What to compare in place of a term and a number, so that `==` finds the cells that were set to it."""
+        name, value = self._terms[term][1], self._terms[number][2]
+        if term in self._singles:
+            return term, self.number(_as_float32(value) or value)
+        if (dtype := self._stored_type(self._terms[term])) in _WIDE and value % 1 == 0:
             kind, op, code, least = _WIDE[dtype]
             if abs(value) >= 1 << 53 and least <= value < least + (1 << 64):
                 whole = self._place("number", struct.pack(code, int(value)), None)
                 return self._place(op, self._place("field", name, kind), whole), self.number(0)
-        return field, number
+        return term, number
+
+    def _stored_type(self, term: tuple[Any, ...]) -> str:
+        """Empty unless the term is a stored field."""
+        return self._spec.fields[term[1]].dtype if term[0] == "field" and not self._spec.fields[term[1]].derive else ""
+
+    def _is_single(self, term: tuple[Any, ...]) -> bool:
+        if term[0] == "number":
+            return term[1] == _BLANK or (term[2] is not None and _as_float32(term[2]) == term[2])
+        if term[0] in _CHOOSING:
+            return self._singles.issuperset(term[1:][-2:])
+        return self._stored_type(term) == "float32"
 
     def _place(self, *term: Any) -> int:
         if term not in self._places:
             self._places[term] = len(self._terms)
             self._terms.append(term)
+            if self._is_single(term):
+                self._singles.add(self._places[term])
         return self._places[term]
 
     def _needed(self, root: int) -> set[int]:

@@ -138,8 +138,11 @@ class Grid:
         x0, y0, x1, y1 = bounds
         return [x0, y0, 0.0, x1, y1, 1.0] if self.dim == 2 else [x0, y0, self.low[2], x1, y1, self.high[2]]
 
-    def reach(self, box: Sequence[float]) -> list[int] | None:
-        """Finest cells around a six-number box, with one to spare for rounding. None if it misses the domain."""
+    def reach(self, box: Sequence[float], widened: int = 0) -> list[int] | None:
+        """Finest cells around a six-number box, with one to spare for rounding. None if it misses the domain.
+
+        Along the `widened` axes it has half of a coarsest cell more on each side.
+        """
         cells = [0, 0, 0, 1, 1, 1]
         for axis, low, high, density, count in self.axes:
             start, end = box[axis::3]
@@ -149,6 +152,9 @@ class Grid:
                 first, last = self.index(axis, start) - 1, self.index(axis, end) + 2
             else:
                 first, last = int((start - low) * density) - 1, int((end - low) * density) + 2
+            if widened >> axis & 1:
+                half = (self.by_level[0][0][axis] + 1) // 2
+                first, last = first - half, last + half
             cells[axis::3] = first if first > 0 else 0, last if last < count else count
         return cells
 

@@ -16,7 +16,7 @@ from msgspec import Meta, ValidationError, convert
 from msgspec.structs import asdict
 
 from livesteer.model.coordinates import COORDINATE_MAX
-from livesteer.model.expressions import resolve
+from livesteer.model.expressions import may_round, resolve
 from livesteer.model.grid import Grid, geometry_of, grid_of
 from livesteer.model.outlines import is_nested
 from livesteer.model.params import SAMPLES_MAX, check
@@ -47,6 +47,7 @@ class _Fields(dict[str, Reading]):
     def __missing__(self, text: str) -> Reading:
         formula = resolve(self._spec, text)
         flags = formula.halved << formats.HALVED_AT | formats.WITH_BLANKS * bool(formula.masks)
+        flags |= formats.MAY_ROUND * may_round(self._spec, text)
         grid = grid_of(self._spec).halved(formula.halved)
         found = Reading(formula.encoded, formats.kind_of(formula.field), formula.field.unit, flags, grid)
         return self.setdefault(text, found) if text in self._spec.fields else found

@@ -17,7 +17,7 @@ Buffer = bytes | bytearray | memoryview
 QUESTION = struct.Struct("=IqHB")  # size, number, size of the key, and kernel
 IN_PYTHON, PROBE, LINE, WINDOW, REDUCTION, LAYOUT, SEVERAL = range(7)
 NESTED, WITH_OUTLINE, ONLY_OUTLINE, ON_GLOBE, ROUNDING, MIXED = 1, 2, 4, 8, 16, 32
-WITH_BLANKS = 64  # Only `sampling.picture` reads this one.
+WITH_BLANKS, MAY_ROUND = 64, 128  # No kernel reads these: see sampling.py.
 HALVED_AT, PLACED_AT = 8, 11
 _FLAGS = struct.Struct("=96xi")
 _BODY = struct.Struct("=6q6d8i5Ii")

@@ -13,7 +13,7 @@ from typing import Any, ClassVar
 from livesteer import _native
 from livesteer.model import crs, outlines
 from livesteer.model.expressions import Formula, resolve, within_masks
-from livesteer.model.spec import ObjectSpec
+from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import KNOWN, Again, Plan, Result
 from livesteer.views import formats
 from livesteer.views.basis import Basis, basis_of
@@ -35,14 +35,16 @@ class OverCells(Reduction):
     def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
         basis = basis_of(spec)
         args = basis.check(self, args)
-        selection, where = Selection(basis, args["region"]), condition(spec, args["where"])
-        lists = args["lists"] = {"edges": selection.edges} if selection.edges else {}
+        where, placed = condition(spec, args["where"]), 0
         if not basis.in_cells:
             field = resolve(spec, args["field"]) if "field" in args else None
             if (masks := field.masks if field else ()) or (where and where.masks):
                 where = within_masks(spec, where, masks)
             if (field and field.halved) or (where and where.halved):
                 args["staggers"] = _staggers(field, where)
+                placed = field.placed if field else 0
+        selection = Selection(basis, args["region"], placed)
+        lists = args["lists"] = {"edges": selection.edges} if selection.edges else {}
         if where:
             lists["where"] = where.encoded
         cost_s = args["cost_s"] = selection.cost_s(nodes, _SEARCH_S if self.sign and not where else _SCAN_S)
@@ -69,7 +71,9 @@ class OverCells(Reduction):
         elif whole and tally.count and KNOWN not in args:
             return self._again(spec, args, 0, None)
         result = self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
-        if "staggers" in args:  # Those would be of parts of cells, and count each value several times.
+        if "staggers" in args:  # The kernel counts parts of cells, and a value has one on each side of it.
+            parts = 1 << (args["staggers"] >> formats.HALVED_AT & _ALL_AXES).bit_count()
+            result["nonfinite"] = -(-tally.bad // parts)
             return {key: it for key, it in result.items() if key not in ("count", "plain")}
         return result
 
@@ -86,8 +90,8 @@ class OverCells(Reduction):
     def _ask(self, basis: Basis, args: dict[str, Any], flags: int) -> None:
         field = basis.fields[args["field"]] if "field" in args else None
         name, kind = (field.name, field.kind) if field else (b"", 0)
-        if field and field.flags and (declared := basis.spec.fields.get(args["field"])) and declared.valid:
-            name = args["field"].encode()  # The condition has its mask, so it can be read where it lies.
+        if field and field.flags and (declared := _as_read(basis.spec, args["field"])).valid:
+            name, kind = args["field"].encode(), formats.kind_of(declared)
         lists = formats.lists(**args["lists"]) if args["lists"] else formats.NO_LISTS
         args["flags"] = flags
         flags |= args.get("staggers", 0)
@@ -101,6 +105,12 @@ class OverCells(Reduction):
         args = args | {"guess": guess, "lists": args["lists"] | {"boxes": guess["covering"] if guess else b""}}
         self._ask(basis, args, flags | formats.WITH_OUTLINE)
         return Again(Plan(args, basis.grid.cover(args["reach"]), None, args["cost_s"], SMALL_REPLY_BYTES))
+
+
+def _as_read(spec: ObjectSpec, text: str) -> Field:
+    """A masked field is read where it lies, in its own type, since the question's condition has its mask."""
+    declared = spec.fields.get(text)
+    return declared if declared and declared.valid else resolve(spec, text).field
 
 
 def _staggers(field: Formula | None, where: Formula | None) -> int:
@@ -135,7 +145,7 @@ class Max(OverCells):
     sign = 1
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
-        declared = resolve(spec, field).field
+        declared = _as_read(spec, field)
         return self.extreme(spec, declared, tally) | {"unit": declared.unit}
 
 
@@ -149,7 +159,7 @@ class Sum(OverCells):
     """The integral over a region: each value times its cell's area, or volume in 3-D."""
 
     def report(self, spec: ObjectSpec, field: str, tally: Totals) -> dict[str, Any]:
-        declared = resolve(spec, field).field
+        declared = _as_read(spec, field)
         result = {"value": sum(tally.weighted), "count": tally.count, "area": sum(tally.weight)}
         unit = "" if declared.expression and not declared.unit else integral_unit(spec, declared.unit)  # "" is unknown.
         return result | {"plain": exactly(declared, tally.plain), "unit": unit}

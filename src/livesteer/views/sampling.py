@@ -12,7 +12,7 @@ import numpy as np
 from livesteer import _native
 from livesteer.model import cover, outlines
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import is_blank, resolve
+from livesteer.model.expressions import check_unrounded, is_blank, resolve
 from livesteer.model.grid import Grid, grid_from
 from livesteer.model.params import point_in
 from livesteer.model.spec import ObjectSpec, Param
@@ -46,9 +46,11 @@ def picture(
     values, found = np.empty(shape, formats.DTYPES[kind]), np.empty(shape, np.uint8)
     if (missing := _native.paint(grid.native, question, partials, doubted, values, found)) is None:
         raise BadRequest("patches of the mesh overlap, so samples have two values; only levels may, with nested=True")
-    if formats.flags_of(question) & formats.WITH_BLANKS:
+    if (flags := formats.flags_of(question)) & formats.WITH_BLANKS:
         found[is_blank(values)] = 0
         missing = not found.all()
+        if flags & formats.MAY_ROUND and kind != formats.FLOAT32:
+            check_unrounded(values[found != 0])
     return values, found == 0 if missing else None
 
 
@@ -129,9 +131,13 @@ class Probe(PartsView):
         if level < 0 or (silent and basis.nested and level < spec.levels - 1 and silent & grid.cover(args["reach"])):
             return {"value": math.nan, "mask": True, "level": None, "rank": None, "position": None, "unit": unit}
         position = basis.grid.centre(level, args["reach"], formula.halved, formula.placed)
-        value = int(value) if formats.is_whole(formula.field) else value
         result = {"value": value, "level": level, "rank": rank, "position": position, "unit": unit}
-        return result | {"mask": True} if formula.masks and is_blank(np.array(value)) else result
+        if formula.masks and is_blank(np.array(value)):
+            return result | {"mask": True}
+        if field.flags & formats.MAY_ROUND:
+            check_unrounded(np.array(value))
+        is_whole = formats.is_whole(spec.fields.get(args["field"], formula.field)) and not math.isnan(value)
+        return result | {"value": int(value)} if is_whole else result
 
 
 class Line(PartsView):

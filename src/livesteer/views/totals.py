@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from livesteer.model import features
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest, Overloaded
+from livesteer.model.expressions import WHOLE_END
 from livesteer.model.params import check
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import Plan, load_view
@@ -78,6 +79,8 @@ class Totals(Several):
         return self.together(shared | {"names": list(names)}, path, plans)
 
     def combine(self, spec: ObjectSpec, results: list[dict[str, Any]], args: dict[str, Any]) -> dict[str, Any]:
+        if any(type(it["value"]) is int and abs(it["value"]) > WHOLE_END for it in results):
+            raise BadRequest("totals are float64, which would round whole numbers beyond 2^53; ask about each region")
         columns = {"name": args["names"]}
         for key in [it for it in _COLUMNS if all(it in result for result in results)]:
             columns[key] = np.array([it[key] for it in results], float if key in ("value", "area") else np.int64)

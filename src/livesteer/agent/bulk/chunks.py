@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.model.expressions import Source, resolve, stored_inputs
+from livesteer.model.expressions import Source, check_unrounded, may_round, resolve, stored_inputs
 from livesteer.model.kinds import code_at
 from livesteer.model.parts import Layout, MeshPart
 from livesteer.model.pieces import MeshPieces, PointsPieces
@@ -83,6 +83,8 @@ class NodeChunks:
         count = max(1, SLAB_BYTES // (math.prod(self.shapes[number][1:]) * dtype.itemsize or 1))
         for start in range(first, end, count):
             for slab in self._copies(field, slice(start, min(start + count, end))):
+                if may_round(self.spec, field):
+                    check_unrounded(slab)
                 yield [bulk.raw(np.require(slab, dtype.base, ["C", "W"]))]  # Only what is read-only may be lent.
 
     def size_of(self, head: bulk.Head) -> int:
@@ -167,7 +169,7 @@ def _cuts(shape: tuple[int, ...], cells_max: int) -> Iterator[tuple[Any, ...]]:
 
 
 def _gathered(pieces: MeshPieces, region: Any, stagger: int = 0) -> np.ndarray:
-    """As `selected`, with the patches that cover a coarser cell's centre in the region, lest that seem to count."""
+    """As `selected`, with the patches that hide any part of a coarser cell in the region, lest that seem to show."""
     spec, found = pieces.spec, [selected(pieces, region, stagger)]
     if not spec.nested or not pieces.layouts or region == list(spec.domain):
         return found[0]
@@ -176,10 +178,10 @@ def _gathered(pieces: MeshPieces, region: Any, stagger: int = 0) -> np.ndarray:
         for number, (rank, layout) in enumerate(zip(pieces.owners, pieces.layouts, strict=True)):
             finer = np.flatnonzero(layout.level > level)
             ratio = pieces.grid.scales[level] // pieces.grid.scales[layout.level[finer]]
-            lo, hi = (-((ratio // 2 - corner[finer]) // ratio) for corner in (layout.lo, layout.hi))
-            if count := int((kept := (lo < hi).all(1)).sum()):
-                shadows.append(MeshPart(rank, Layout(np.full(count, level), lo[kept], hi[kept], np.arange(count)), {}))
-                origins.append((number, finer[kept]))
+            lo, hi = layout.lo[finer] // ratio, -(-layout.hi[finer] // ratio)
+            if count := len(finer):
+                shadows.append(MeshPart(rank, Layout(np.full(count, level), lo, hi, np.arange(count)), {}))
+                origins.append((number, finer))
         if shadows:
             part, patch = selected(MeshPieces(spec, shadows, pieces.step, pieces.time, None), region, stagger).T
             for at, (number, patches) in enumerate(origins):
