@@ -10,6 +10,7 @@ from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 PROGRAMS = ("chromium-headless-shell", "chromium", "chromium-browser", "google-chrome")  # the first is the lightest
 WAIT_MS = 60_000
+HERE = ("http://127.0.0.1:", "https://127.0.0.1:")
 
 expect.set_options(timeout=WAIT_MS)
 
@@ -32,6 +33,6 @@ def page(browser: Browser) -> Iterator[Page]:
         tabs.set_default_timeout(WAIT_MS)
         tabs.on("weberror", lambda it: faults.append(it.error.stack or it.error.message))
         tabs.on("console", lambda line: faults.append(line.text) if "Content Security Policy" in line.text else None)
-        tabs.on("request", lambda it: None if it.url.startswith("http://127.0.0.1:") else faults.append(it.url))
+        tabs.on("request", lambda it: None if it.url.startswith(HERE) else faults.append(it.url))
         yield tabs.new_page()
     assert not faults

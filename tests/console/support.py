@@ -60,6 +60,12 @@ class Console:
         self.page.mouse.move(*self.pixel(end), steps=3)
         self.page.mouse.up()
 
+    def draw(self, button: str, *corners: Flat) -> None:
+        self.press(button)
+        for corner in corners:
+            self.click(corner)
+        self.page.keyboard.press("Enter")
+
     def colours(self, at: Flat, side: int = 1) -> set[tuple[int, int, int]]:
         """The colours in a square of pixels."""
         script = """(canvas, [x, y, side]) => {

@@ -117,17 +117,17 @@ def test_a_link_that_is_opened_at_the_ports_next_holder_is_of_no_use(start_clust
     assert learnt and not opens(resumed, learnt)
 
 
-def test_a_used_link_opens_again_only_in_the_browser_that_used_it(cluster, page, browser):
+def test_a_used_link_opens_again_in_no_browser(cluster, page, browser):
     link = console_link(cluster.connection)
-    for tab in (page, page.context.new_page()):
-        tab.goto(link)
-        Console(tab).drawn().shows("#user", "owner")
-    with browser.new_page() as other:
+    page.goto(link)
+    Console(page).drawn().shows("#user", "owner")
+    for other in (page.context.new_page(), browser.new_page()):
         other.goto(link)
         Console(other).shows("#login-problem", "has been used")
         other.fill("#token", console_link(cluster.connection))
         other.press("#token", "Enter")
         Console(other).drawn()
+        other.close()
 
 
 def test_a_console_outlasts_restarts_and_reloads_in_turn(cluster, page):

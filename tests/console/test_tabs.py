@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 import sys
 
 import pytest
@@ -135,7 +136,7 @@ def test_a_new_tab_steers_though_an_old_one_was_signed_out_with_a_command_unsent
     tokens.revoke(cluster.folder, "ann")
     cluster.release("gateway0")
     old.shows("#state", "signed out")
-    expect(page.get_by_role("button", name="Withdraw")).to_be_hidden()
+    expect(page.get_by_role("button", name="Withdraw")).to_be_visible()
 
     new = Console(page.context.new_page()).open(cluster, tokens.issue(cluster.folder, "ann", True))
     if is_closed:
@@ -148,3 +149,53 @@ def test_a_new_tab_steers_though_an_old_one_was_signed_out_with_a_command_unsent
         page.fill("#token", tokens.issue(cluster.folder, "ann", True))
         page.press("#token", "Enter")
         old.shows("#fate", "Withdrawn")
+
+
+@pytest.mark.parametrize(("inflow", "fate"), [(7, "#1 applied"), (99999, "Not logged")])
+def test_a_duplicated_tab_never_speaks_of_a_withdrawal_that_nobody_made(cluster, page, inflow, fate):
+    line = Line(page)
+    first = Console(page).open(cluster)
+    line.is_cut = True
+    send(first, inflow, "Still trying")
+    first.duplicate().shows("#fate", re.compile("applied|99999"))
+    wait_until(lambda: page.title() and sum(bool(it.get("void")) for it in line.turned_away) > 1)
+    assert "Still trying to send" in page.inner_text("#fate")
+    line.is_cut = False
+    first.shows("#fate", fate)
+    assert "ithdraw" not in page.inner_text("#fate")
+
+
+def test_withdraw_is_offered_while_the_gateway_is_silent_and_says_if_it_came_too_late(cluster, page):
+    losing = True
+
+    def lose_acks(socket):
+        socket.connect_to_server().on_message(lambda it: None if losing and '"Ack"' in str(it) else socket.send(it))
+
+    page.route_web_socket("**/api/ws", lose_acks)
+    console = Console(page).open(cluster)
+    send(console, 7, "Sending")
+    expect(page.locator("#withdraw")).to_be_in_viewport()
+    assert page.inner_text("#fate") == "Sending…"  # The link has yet to give up.
+    console.shows("#history", "inflow=7")
+    losing = False
+    console.press("Withdraw")
+    console.shows("#fate", "Too late to withdraw: #1 applied")
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_an_unsent_command_stays_in_sight_at_the_sign_in_form(cluster, page, is_reloaded):
+    console = Console(page).open(cluster, tokens.issue(cluster.folder, "ann", True))
+    cluster.hold("gateway0")
+    send(console, 901, "Still trying")
+    tokens.revoke(cluster.folder, "ann")
+    cluster.release("gateway0")
+    console.shows("#state", "signed out")
+    if is_reloaded:
+        page.reload()
+    console.shows("#unsent", "breach.set inflow=901")
+    console.press("Withdraw")
+    expect(page.locator("#unsent")).to_be_hidden()
+    page.fill("#token", tokens.issue(cluster.folder, "ann", True))
+    console.press("Connect")
+    console.drawn().shows("#fate", "It will never apply")
+    assert inflows(cluster) == []

@@ -15,11 +15,19 @@ export class FieldChoice {
     });
   }
 
-  /** `items` are options or groups of them. The example is made from the `fields`. */
+  /** `items` are options or groups of them. The example is made from the `fields`. The text stays as it is. */
   offer(items, fields) {
+    const { text, isTyped } = this;
+    const isField = [...this.select.selectedOptions].some((option) => !option.track);
     this.select.replaceChildren(...items, this.#other);
+    if (isTyped) this.pick(this.#other);
+    else if (isField) this.text = text;
     const [a, b = a] = fields.filter((name) => /^[a-z_]\w*$/i.test(name)).toReversed();
     this.typed.placeholder = a ? `such as ${a} * ${b}` : "";
+  }
+
+  get isTyped() {
+    return !this.typed.hidden;
   }
 
   get text() {

@@ -10,11 +10,19 @@ import { encode } from "./wire.js";
 const STOCK_WINDOW = "livesteer.views.window:Window";
 const PATH = ["start", "via", "end"];
 
-/** Inputs that say where a request goes have a place. What they hold outlives the choice of command. */
-function placeOf(name, params) {
+export const viewKey = (object, view, name) => JSON.stringify([object, view, name]);
+
+/**
+ * Inputs with the same key hold the same text, in whichever form they are. Those that say where a request goes are
+ * shared by all forms, and a view's others by the forms that ask it, record it and set an alarm on it.
+ */
+function keyOf(name, params, object, view) {
   const { type } = params[name];
+  if (PATH.includes(name) && PATH.every((part) => part in params)) return `line/${name}`; // It goes whole or not at all.
   if (type === "region") return Object.keys(params).find((key) => params[key].type === type) === name ? type : name;
-  return type === "point" || name === "ids" || (name === "field" && type === "field") ? name : null;
+  if (type === "point") return name;
+  if (name === "ids" || (name === "field" && type === "field")) return `${name}/${object}`;
+  return view ? viewKey(object, view, name) : null;
 }
 
 /** A packed reply is for the Python client, and only a 3-D window has a plane to choose. */
@@ -28,23 +36,26 @@ const write = ({ control, typed }, text) => (typed ? (typed.text = text) : (cont
 
 export class Form {
   #inputs;
+  #sharers = new Map(); // for each input that has a key, the function that passes its text on
 
   /**
    * `kind` is "commands" or "views", or "run" for inputs that are `declared` by the console. `places` holds what the
-   * user has put in inputs that have a place. Forms that are shown together each have their own `group`.
+   * user has put in inputs that have a key. Forms that are shown together each have their own `group`.
    */
   constructor(spec, kind, name, map, places, { declared = spec[kind][name], group = "argument" } = {}) {
     const isView = kind === "views";
     const isCommand = kind === "commands";
     const keeps = isCommand && declared.stock && !spec.traits.spatial;
-    Object.assign(this, { spec, name, declared, isCommand, keeps });
+    Object.assign(this, { spec: { ...spec }, name, declared, isCommand, keeps });
+    this.signature = encode([spec.name, kind, name, declared, spec.regions]); // Forms with the same have the same inputs.
     const isOwn = isCommand ? keeps || !declared.stock : isView && !isStockView(spec, name);
-    const context = { spec, map, keeps, writes: declared.stock, isOwn };
+    const context = { spec: this.spec, map, keeps, writes: declared.stock, isOwn };
     const params = Object.entries(declared.params).filter(([key]) => !isView || !unasked(spec, name).includes(key));
     this.#inputs = new Map(params.map(([key, param]) => [key, inputFor(key, param, context)]));
     this.isLine = spec.traits.windows && isView && ["line", "flux"].includes(name) && "start" in declared.params;
     if (this.isLine) this.#inputs.get("start").extras.push(this.#lineButton(context));
-    if (!keeps) for (const [key] of params) this.#share(key, places);
+    if (!keeps)
+      for (const [key] of params) this.#share(key, keyOf(key, declared.params, spec.name, isView && name), places);
     this.rows = params.flatMap(([key, param], i) => this.#row(key, param, `${group}-${i}`));
   }
 
@@ -72,7 +83,22 @@ export class Form {
   }
 
   set texts(texts) {
+    if (texts.has("start")) texts = new Map([["via", ""], ...texts]); // A line never takes another's corners.
     for (const [name, input] of this.#inputs) if (texts.has(name)) write(input, texts.get(name));
+  }
+
+  /** Takes up what has changed in its object, such as a new field, and leaves the user's typing and drawing alone. */
+  follow(objects) {
+    const spec = objects.find(({ name }) => name === this.spec.name);
+    if (!spec || encode(spec) === encode(this.spec)) return;
+    Object.assign(this.spec, spec);
+    for (const input of this.#inputs.values()) input.follow?.();
+  }
+
+  /** Other forms get these inputs' texts, as if the user had typed them. A region that the user drew is left. */
+  remember(names) {
+    for (const name of names.includes("start") ? [...names, "via"] : names)
+      if (name !== "region") this.#sharers.get(name)?.();
   }
 
   /** Empties the inputs that still hold these texts. */
@@ -117,15 +143,13 @@ export class Form {
     return drawButton("line", controls, toTexts, context);
   }
 
-  #share(name, places) {
-    const place = placeOf(name, this.declared.params);
-    if (!place) return;
-    // Every object shares a region. Its fields and ids are its own.
-    const key = ["field", "ids"].includes(place) ? `${place}/${this.spec.name}` : place;
+  #share(name, key, places) {
+    if (!key) return;
     const input = this.#inputs.get(name);
     if (places.has(key)) write(input, places.get(key)); // A field that isn't offered leaves the choice blank.
-    for (const control of [input.control, input.typed?.typed])
-      control?.addEventListener("input", () => places.set(key, textOf(input)));
+    const share = () => places.set(key, textOf(input));
+    this.#sharers.set(name, share);
+    for (const control of [input.control, input.typed?.typed]) control?.addEventListener("input", share);
   }
 
   #row(name, param, id) {

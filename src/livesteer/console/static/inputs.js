@@ -1,7 +1,8 @@
 // One input for each type of declared parameter.
 //
-// An input is {control, read, shapes?, extras?, typed?}. `read()` gives its value in wire form, or undefined if it is blank,
-// and throws if it is unclear. All of an input's state is the `value` of its control, or the `text` of `typed`.
+// An input is {control, read, shapes?, extras?, typed?, follow?}. `read()` gives its value in wire form, or undefined if
+// it is blank, and throws if it is unclear. All of an input's state is the `value` of its control, or the `text` of
+// `typed`. `follow()` offers the fields that the object has now.
 
 import { make } from "./dom.js";
 import { FieldChoice } from "./expression.js";
@@ -29,17 +30,16 @@ const BUTTONS = { point: "Pick", box: "Box", polygon: "Polygon", line: "Draw" };
 export function inputFor(name, param, context) {
   const { spec, keeps, writes, isOwn } = context;
   if (param.type === "field") {
-    const names = Object.keys(spec.fields).filter(
-      (key) => !writes || (spec.fields[key].writable && !spec.fields[key].derive),
-    );
+    const isOffered = (key) => !writes || (spec.fields[key].writable && !spec.fields[key].derive);
+    const names = () => Object.keys(spec.fields).filter(isOffered);
     return param.expression ? fieldOrExpression(param, names) : choice(name, param, names, keeps);
   }
   if (param.type === "file") {
     const control = make("input", { type: "file" });
     return { control, read: () => control.files[0], typed: { text: "" } };
   }
-  if (param.type === "bool") return choice(name, param, [false, true], keeps);
-  if (param.choices.length) return choice(name, param, param.choices, keeps);
+  if (param.type === "bool") return choice(name, param, () => [false, true], keeps);
+  if (param.choices.length) return choice(name, param, () => param.choices, keeps);
   const preset = param.default !== null && !keeps;
   const hasLines = preset && param.type === "str" && /[\r\n]/.test(param.default); // an <input> would drop the breaks
   const control = make(hasLines ? "textarea" : "input", { autocomplete: "off", spellcheck: false });
@@ -68,9 +68,12 @@ export function inputFor(name, param, context) {
 
 function fieldOrExpression({ required }, names) {
   const typed = new FieldChoice(make("select"));
-  const options = [...(required ? [] : [""]), ...names].map((name) => new Option(name, name));
-  typed.offer(options, names);
-  return { control: typed.select, typed, read: () => typed.text || undefined, extras: [typed.typed] };
+  const follow = () => {
+    const options = [...(required ? [] : [""]), ...names()].map((name) => new Option(name, name));
+    typed.offer(options, names());
+  };
+  follow();
+  return { control: typed.select, typed, follow, read: () => typed.text || undefined, extras: [typed.typed] };
 }
 
 /** A button that fills in a control with a file's text. */
@@ -107,14 +110,21 @@ function hint(name, { type, low, high, required }, spec) {
 }
 
 function choice(name, param, values, keeps) {
-  const offered = keeps || (!param.required && param.default === null) ? [undefined, ...values] : values;
-  const control = make("select", {}, ...offered.map((value) => new Option(value ?? "", value ?? "")));
+  const control = make("select");
+  let offered;
+  const follow = () => {
+    const { value, selectedIndex } = control;
+    offered = keeps || (!param.required && param.default === null) ? [undefined, ...values()] : values();
+    control.replaceChildren(...offered.map((each) => new Option(each ?? "", each ?? "")));
+    control.selectedIndex = selectedIndex < 0 ? -1 : [...control.options].findIndex((it) => it.value === value);
+  };
+  follow();
   control.selectedIndex = keeps ? 0 : Math.max(0, offered.indexOf(param.default));
   const read = () => {
     if (control.selectedIndex < 0) throw new Error(`Choose the ${name}`);
     return offered[control.selectedIndex];
   };
-  return { control, read };
+  return { control, read, follow };
 }
 
 function readText(name, { type }, text, { regions }) {

@@ -34,9 +34,12 @@ export class Layers {
     this.#spec = spec;
     this.#offered = offered;
     const kept = tracks.length ? [make("optgroup", { label: "Over time" }, ...tracks.flatMap(optionsOf))] : [];
+    const isBeingTyped = this.#control.isTyped && old?.name === spec?.name;
     this.#control.offer([...names.map((name) => new Option(name, name)), ...kept], fields);
     const isLost = old?.name !== spec?.name || Object.hasOwn(old?.fields ?? {}, before.field);
     const field = isLost && !fields.includes(before.field) ? "" : before.field;
+    const stays = before.track ? tracks.some(({ index }) => index === before.track.index) : field === before.field;
+    if (isBeingTyped && stays) return false;
     this.choose({ field, track: before.track?.name, isWhen: before.isWhen });
     return this.choice.field !== before.field || this.choice.track?.index !== before.track?.index;
   }

@@ -9,6 +9,7 @@ const QUERY_S_MAX = 300;
 const GRACE_S = 10; // past a request's own deadline, after which the socket counts as dead
 const POST_S = 60;
 const RETRY_MS_MAX = 3000;
+const SIGNED_OUT = "You have signed out.";
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -26,8 +27,8 @@ export class Link extends EventTarget {
   session = null;
   isSignedOut = false; // until the user gives a link or token that is accepted
   status = null; // The newest.
-  #login = new Login();
-  #refusal = ""; // of the first secret that was tried
+  onOffer = () => {}; // It is given the user and secret of another tab, after `askOtherTabs`.
+  #login = new Login({ ended: () => this.#refuse(SIGNED_OUT), offered: (...offer) => this.onOffer(...offer) });
   #socket = null;
   #up = false;
   #waiting = new Map();
@@ -37,19 +38,30 @@ export class Link extends EventTarget {
   #retryMs = 0;
   #seen = [0, -1, 0];
 
-  /** With no ticket or token, the browser's stored key is used. */
-  open(secret = "") {
-    this.#login.begin(secret);
-    this.#refusal = "";
+  /** With null for a ticket or token, the tab goes on with its own session. */
+  open(secret) {
+    if (secret === "") return this.#refuse("that link is cut short");
+    if (secret !== null) this.#login.give(secret);
     this.#connect();
+  }
+
+  /** It signs out all of this user's tabs. */
+  signOut() {
+    this.#login.endVisit(this.session.user);
+    this.#refuse(SIGNED_OUT);
+  }
+
+  askOtherTabs() {
+    this.#login.askOtherTabs();
   }
 
   #connect() {
     clearTimeout(this.#retry);
     if (this.#socket?.onclose) this.#close();
+    if (this.#login.hasEnded) this.#login.refused(SIGNED_OUT);
     if (!this.#login.secret) {
       this.isSignedOut = true;
-      return this.dispatchEvent(new CustomEvent("refused", { detail: this.#refusal }));
+      return this.dispatchEvent(new CustomEvent("refused", { detail: this.#login.refusal }));
     }
     const address = new URL("api/ws", location.href);
     address.protocol = address.protocol.replace("http", "ws");
@@ -162,8 +174,7 @@ export class Link extends EventTarget {
     const socket = this.#socket;
     try {
       const session = await this.#send("Login", { token: this.#login.secret });
-      this.#login.accepted(session.key);
-      this.#refusal = "";
+      this.#login.accepted(session);
       // Nothing shown or unsent may carry over to another run or user.
       const differs = (name) => this.session && session[name] !== this.session[name];
       if (["run_id", "user", "can_steer"].some(differs)) return location.reload();
@@ -212,8 +223,7 @@ export class Link extends EventTarget {
   }
 
   #refuse(reason) {
-    this.#refusal ||= reason;
-    this.#login.refused();
+    this.#login.refused(reason);
     this.#connect();
   }
 

@@ -1,41 +1,76 @@
 // What the page logs in with. It trades a link's ticket, or a token, for a session key, and keeps only that.
 //
+// 1. A tab has one secret, and nothing to fall back on. If that is refused, the tab is signed out.
+// 2. Only the tab's own storage holds it. A new tab gets it from an open one, and only if the user chooses so.
+// 3. Signing out ends that user's visit, and with it the sessions of all their tabs, even closed ones that are restored.
+//
 // The key is of no use once the gateway's port has been let go, so a stranger who takes the port gains nothing from it.
 // Over HTTPS the browser checks who listens, so there a token is kept, and the page outlasts the job.
 
-const STORED = "secret";
+import { randomName } from "./wire.js";
+
 const IS_TLS = location.protocol === "https:";
 const isTicket = (secret) => secret.startsWith("lst_");
+const visitOf = (user) => `visit/${user}`;
 
-/** The ticket or token in a link, or else the text itself. */
-export function secretIn(text) {
-  if (!text.includes("#")) return text.trim();
-  const fields = new URLSearchParams(text.trim().split("#")[1]);
-  return fields.get("ticket") ?? fields.get("token") ?? "";
+/** The ticket or token in an address, or null if it has none. */
+export function secretIn(address) {
+  const fields = new URLSearchParams(address.trim().split("#")[1]);
+  return fields.get("ticket") ?? fields.get("token");
 }
 
 export class Login {
-  #untried = []; // The first is the one in use.
+  #given = null; // It has been neither accepted nor refused yet.
+  #tabs = new BroadcastChannel("logins");
 
-  /** A link works once, so the key that it gave is shared with the browser's other tabs, where it may be opened again. */
-  begin(given = "") {
-    const kept = [sessionStorage.getItem(STORED), localStorage.getItem(STORED)];
-    this.#untried = [given, ...(given && !isTicket(given) ? [] : kept)].filter(Boolean);
+  /** `on` has ended(), for a signing out in another tab, and offered(user, secret), which answers `askOtherTabs`. */
+  constructor(on) {
+    addEventListener("storage", () => this.hasEnded && on.ended());
+    this.#tabs.onmessage = ({ data }) => {
+      const { user } = sessionStorage;
+      if (data) on.offered(data.user, data.secret);
+      else if (user && this.secret) this.#tabs.postMessage({ user, secret: this.secret });
+    };
   }
 
   get secret() {
-    return this.#untried[0];
+    return this.#given ?? (this.hasEnded ? null : sessionStorage.secret);
   }
 
-  accepted(key) {
-    if (isTicket(this.secret)) localStorage.setItem(STORED, key);
-    this.#untried = [IS_TLS && !isTicket(this.secret) ? this.secret : key];
-    sessionStorage.setItem(STORED, this.secret);
+  /** Why the tab is signed out, which a reload doesn't change. It is empty in a new tab. */
+  get refusal() {
+    return sessionStorage.refusal ?? "";
   }
 
-  refused() {
-    const secret = this.#untried.shift();
-    for (const storage of [sessionStorage, localStorage])
-      if (storage.getItem(STORED) === secret) storage.removeItem(STORED);
+  give(secret) {
+    this.refused("");
+    this.#given = secret;
+  }
+
+  accepted({ user, key }) {
+    if (this.#given === null) return;
+    const secret = IS_TLS && !isTicket(this.#given) ? this.#given : key;
+    Object.assign(sessionStorage, { user, secret, visit: (localStorage[visitOf(user)] ??= randomName()) });
+    this.#given = null;
+  }
+
+  refused(reason) {
+    this.#given = null;
+    for (const name of ["user", "secret", "visit"]) sessionStorage.removeItem(name);
+    sessionStorage.refusal = reason;
+  }
+
+  endVisit(user) {
+    localStorage.removeItem(visitOf(user));
+  }
+
+  askOtherTabs() {
+    this.#tabs.postMessage(null);
+  }
+
+  /** Whether its user has signed out, in any tab. */
+  get hasEnded() {
+    const { user, visit } = sessionStorage;
+    return user !== undefined && localStorage[visitOf(user)] !== visit;
   }
 }

@@ -1,18 +1,17 @@
-// Logging in, and joining the panels to one connection.
+// Joining the panels to one connection.
 
-import { keepAddress, viewInAddress, writeAddress } from "./address.js";
-import { byId } from "./dom.js";
+import { keepAddress, viewInAddress } from "./address.js";
 import { offerGis } from "./gis.js";
 import { showConnected, showState, showStatus } from "./health.js";
 import { History } from "./history.js";
 import { Kept } from "./kept.js";
 import { Link } from "./link.js";
-import { secretIn } from "./login.js";
 import { MapView } from "./map.js";
 import { orderOf } from "./orders.js";
 import { offerPausing } from "./pausing.js";
 import { Plots } from "./plots.js";
 import { poll } from "./poll.js";
+import { offerSignIn } from "./signin.js";
 import { Steer } from "./steer.js";
 import { encode } from "./wire.js";
 
@@ -85,38 +84,9 @@ async function listOrders() {
   return { version, applied, orders: orders.map(orderOf) };
 }
 
-function signOut(reason) {
-  showState("signed out");
-  document.querySelector("main").hidden = true;
-  document.body.classList.add("watching");
-  byId("login").hidden = false;
-  byId("login-problem").textContent = reason;
-}
-
-/** The secret leaves the address, where it would be bookmarked or shown on a shared screen. */
-function openAddress() {
-  const secret = secretIn(location.hash);
-  writeAddress(viewInAddress());
-  link.open(secret);
-}
-
-link.addEventListener("up", () => {
-  const { user, can_steer } = link.session;
-  byId("user").textContent = can_steer ? user : `${user} (watching)`;
-  document.body.classList.toggle("watching", !can_steer);
-  document.querySelector("main").hidden = false;
-  byId("login").hidden = true;
-  for (const poller of [status, catalogue, map.poller]) poller.wake();
-  steer.sender.resume();
-});
+link.addEventListener("up", () => [status, catalogue, map.poller].forEach((poller) => poller.wake()));
 link.addEventListener("down", () => showState("reconnecting"));
-link.addEventListener("refused", (event) => signOut(event.detail));
-addEventListener("hashchange", () => (secretIn(location.hash) ? openAddress() : location.reload()));
-byId("login").onsubmit = (event) => {
-  event.preventDefault();
-  link.open(secretIn(byId("token").value));
-  byId("token").value = byId("login-problem").textContent = "";
-};
 
-openAddress();
+offerSignIn(link);
+steer.sender.resume();
 keepAddress(() => declared.length && map.spec && { ...map.view, plots: plots.sources });

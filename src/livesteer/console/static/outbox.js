@@ -4,8 +4,8 @@
 // whose transactions exclude each other across tabs. A record is {place, run_id, user, request, touched}.
 
 const STORE = "commands";
-const OVERTAKEN = "overtaken";
-const OVERTAKEN_MAX = 100;
+const WITHDRAWN = "withdrawn";
+const WITHDRAWN_MAX = 100;
 let opened;
 
 const resultOf = (request) =>
@@ -51,14 +51,16 @@ export function update(client, change) {
 
 export const remove = (client) => update(client, () => false);
 
-const overtaken = () => JSON.parse(localStorage.getItem(OVERTAKEN)) ?? [];
+const withdrawals = () => JSON.parse(localStorage.getItem(WITHDRAWN)) ?? [];
 
-/** This outlasts the record, so that the command's own tab can say why it was withdrawn. */
-export function noteOvertaken(client) {
-  localStorage.setItem(OVERTAKEN, JSON.stringify([...new Set(overtaken()).add(client)].slice(-OVERTAKEN_MAX)));
+/** Resolves as `update` does. The first reason outlasts the record, so that each tab with the command can give it. */
+export function withdraw(client, why) {
+  if (!whyWithdrawn(client))
+    localStorage.setItem(WITHDRAWN, JSON.stringify([...withdrawals(), [client, why]].slice(-WITHDRAWN_MAX)));
+  return update(client, (record) => void (record.request.void = true));
 }
 
-export const wasOvertaken = (client) => overtaken().includes(client);
+export const whyWithdrawn = (client) => new Map(withdrawals()).get(client);
 
 export function forgetOtherRuns(run_id) {
   return transact((records, store) => records.forEach((each) => each.run_id === run_id || store.delete(each.place)));

@@ -26,6 +26,9 @@ export const isLine = ({ value, start, end }) =>
 /** Whether a view is one of Livesteer's, whose results have known meanings. */
 export const isStockView = (spec, view) => spec.views[view].path.startsWith("livesteer.views.");
 
+/** The arguments that make a flux a flood's discharge. */
+export const DISCHARGE = { x: "depth * u", y: "depth * v" };
+
 /** The corners of a line, from its arguments or its result. */
 export const pathOf = ({ start, via, end }) => [start, ...pointsOf(via, start.length), end];
 

@@ -107,12 +107,24 @@ export class RunForm {
     const [label, input, ...others] = this.#own.rows;
     this.rows = [label, input, ...(this.#view?.rows ?? []), ...others];
     if (kind === "alarm") this.rows.push(...this.#actionRows(objects, map));
+    this.signature = [this.#own.signature, this.#view?.signature, this.#actions?.textContent].join();
+  }
+
+  follow(objects) {
+    for (const form of [this.#own, this.#view, this.#action]) form?.follow(objects);
+    this.spec = this.#own.spec;
+  }
+
+  remember(names) {
+    for (const form of [this.#own, this.#view]) form?.remember(names);
   }
 
   /** What to submit. Throws if an input is unclear. */
   async call(link) {
     const { spec, name: command } = this;
     const own = this.#own.read();
+    for (const name of ["every", "every_time"])
+      if (own[name] <= 0) throw new Error(`${name} must be above 0, or blank`);
     if (["forget", "cancel", "pause"].includes(command)) return { object: "", command, args: own };
     const call = { object: "", incarnation: spec.incarnation, command, args: { object: spec.name, ...own } };
     if (command === "follow") return { ...call, ...(await readSeries(link, call.args)) };

@@ -3,9 +3,10 @@
 import { Answer } from "./answer.js";
 import { byId, make, say } from "./dom.js";
 import { Fates } from "./fates.js";
-import { Form } from "./form.js";
+import { Form, viewKey } from "./form.js";
 import { moment, shortfall } from "./format.js";
 import { poll } from "./poll.js";
+import { DISCHARGE } from "./results.js";
 import { RunForm, runCommands } from "./runforms.js";
 import { Sender } from "./sender.js";
 import { encode } from "./wire.js";
@@ -32,6 +33,7 @@ export class Steer {
       settled: () => (this.poller.wake(), onApplied()),
     });
     link.addEventListener("resumed", () => byId("fate").className === "bad" && this.#fates.forgetOwn());
+    for (const type of ["up", "refused"]) link.addEventListener(type, () => this.#enable());
     byId("target").onchange = () => (this.#offerActions(), this.#build());
     byId("action").onchange = () => this.#build();
     byId("arguments").oninput = () => this.#edited();
@@ -45,7 +47,7 @@ export class Steer {
     this.poller = poll(link, 1000, () => this.#showValues());
   }
 
-  /** The chosen object, action and texts stay as they are, even if the object has gone. */
+  /** The chosen object, action and inputs stay as they are, even if the object has gone. */
   setObjects(objects) {
     this.#objects = objects;
     const target = byId("target").value || this.map.spec?.name;
@@ -57,8 +59,9 @@ export class Steer {
       const [action, texts] = [byId("action").value, this.#form?.texts];
       this.#offerActions();
       if (action) byId("action").value = action;
-      this.#build(texts);
+      if (!this.#form || this.#newForm()?.signature !== this.#form.signature) this.#build(texts);
     }
+    this.#form?.follow(objects);
     this.#enable();
   }
 
@@ -68,6 +71,7 @@ export class Steer {
     this.#offerActions();
     byId("action").value = action;
     this.#build(new Map(Object.entries(texts).map(([name, text]) => [name, String(text)])));
+    this.#form?.remember(Object.keys(texts));
     this.#edited();
     byId("steer").scrollIntoView({ block: "nearest" });
     byId("steer").parentElement.animate({ background: ["#dcebfb", "white"] }, 900);
@@ -106,8 +110,8 @@ export class Steer {
   async #measureDischarge() {
     const { name, fields } = this.map.spec;
     const isUsual = ["depth", "u", "v"].every((field) => Object.hasOwn(fields, field));
-    if (this.#spec?.name !== name || byId("action").value !== "views/flux")
-      this.open(name, "views/flux", isUsual ? { x: "depth * u", y: "depth * v" } : { x: "", y: "" });
+    const typed = (axis) => this.#places.get(viewKey(name, "flux", axis)) ?? "";
+    this.open(name, "views/flux", isUsual ? DISCHARGE : { x: typed("x"), y: typed("y") });
     const form = this.#form;
     if ((await this.draw("line")) && form === this.#form) this.#submit();
   }
@@ -137,14 +141,18 @@ export class Steer {
     this.#built = encode(this.#spec);
   }
 
-  #build(texts = null) {
+  #newForm() {
     const [, kind, name] = byId("action").value.match(/^(\w+)\/(.*)$/s) ?? [];
     const given = [this.#spec, kind, name, this.map, this.#places];
-    const isDeclared = ["commands", "views"].includes(kind);
-    const form = (this.#form = isDeclared ? new Form(...given) : kind ? new RunForm(...given, this.#objects) : null);
+    if (["commands", "views"].includes(kind)) return new Form(...given);
+    return kind ? new RunForm(...given, this.#objects) : null;
+  }
+
+  #build(texts = null) {
+    const form = (this.#form = this.#newForm());
     if (form && texts) form.texts = texts;
     byId("arguments").replaceChildren(...(form?.rows ?? []));
-    byId("doc").textContent = (form?.declared.doc ?? "").split("\n\n")[0];
+    byId("doc").textContent = (form?.declared.doc ?? "").split("\n\n")[0].replaceAll("`", "");
     byId("send").textContent = form?.isCommand ? "Send" : "Ask";
     this.map.gestures.cancel();
     this.#edited(Boolean(texts) || !this.#turn);
@@ -173,7 +181,10 @@ export class Steer {
     byId("arguments").disabled = this.#forbidden;
     byId("action").disabled = !this.#spec;
     byId("send").disabled = !this.#form || !this.#spec || this.#forbidden || held;
-    byId("withdraw").hidden = !this.sender.delayed;
+    const { delayed } = this.sender;
+    const when = this.link.isSignedOut ? " It is sent if the same user signs in here again." : "";
+    byId("unsent").hidden = !delayed;
+    byId("unsent-words").textContent = delayed && `Not yet confirmed: ${delayed}.${when}`;
   }
 
   async #showValues() {

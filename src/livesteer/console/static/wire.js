@@ -37,6 +37,8 @@ function exactly(value) {
   return value >= -(2n ** 63n) && value < 2n ** 64n ? MARK + value : float(value);
 }
 
+export const randomName = () => [...crypto.getRandomValues(new Uint32Array(4))].map((it) => it.toString(16)).join("-");
+
 /** Text that `parse` reads back. */
 export const encode = (value) => stringify(value, (_, part) => exactly(part));
 

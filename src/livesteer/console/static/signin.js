@@ -1,0 +1,58 @@
+// The sign-in form, and who is signed in.
+
+import { viewInAddress, writeAddress } from "./address.js";
+import { byId, make } from "./dom.js";
+import { showState } from "./health.js";
+import { secretIn } from "./login.js";
+
+export function offerSignIn(link) {
+  /** The secret leaves the address, where it would be bookmarked or shown on a shared screen. */
+  function openAddress() {
+    const secret = secretIn(location.hash);
+    writeAddress(viewInAddress());
+    link.open(secret);
+  }
+
+  // An offer holds no secret. Taking it asks again, so that it fails once that user's tabs are closed or signed out.
+  let chosen = null;
+  function askOtherTabs(user = null) {
+    chosen = user;
+    byId("offers").replaceChildren();
+    link.askOtherTabs();
+  }
+  link.onOffer = (user, secret) => {
+    const text = `Continue as ${user}`;
+    if (!link.isSignedOut || byId("login-problem").textContent) return;
+    if (user === chosen) return ((chosen = null), link.open(secret));
+    if ([...byId("offers").children].some((offer) => offer.textContent === text)) return;
+    byId("offers").append(make("button", { type: "button", onclick: () => askOtherTabs(user) }, text));
+  };
+
+  link.addEventListener("up", () => show(link.session));
+  link.addEventListener("refused", ({ detail: reason }) => {
+    show(null);
+    showState("signed out");
+    byId("gis").close();
+    byId("login-problem").textContent = reason;
+    askOtherTabs();
+  });
+  addEventListener("hashchange", () => (secretIn(location.hash) === null ? location.reload() : openAddress()));
+  addEventListener("blur", () => (chosen = null));
+  byId("sign-out").onclick = () => link.signOut();
+  byId("login").onsubmit = (event) => {
+    event.preventDefault();
+    const text = byId("token").value.trim();
+    byId("token").value = byId("login-problem").textContent = "";
+    chosen = null;
+    link.open(secretIn(text) ?? text);
+  };
+  openAddress();
+}
+
+function show(session) {
+  byId("user").textContent = !session ? "" : session.can_steer ? session.user : `${session.user} (watching)`;
+  document.body.classList.toggle("watching", !session?.can_steer);
+  document.body.classList.toggle("signed-out", !session);
+  document.querySelector("main").hidden = byId("sign-out").hidden = !session;
+  byId("login").hidden = Boolean(session);
+}
