@@ -81,7 +81,7 @@ def test_an_agent_sends_a_large_patch_without_copying_it_whole(shape):
 
 
 @pytest.mark.parametrize("seed", [it for it in range(2, 150) if it // 2 % 3])
-def test_a_region_takes_the_patches_that_hold_or_cover_one_of_its_centres(seed):
+def test_a_region_takes_the_patches_that_hold_or_hide_part_of_one_of_its_cells(seed):
     whole, random = random_mesh(seed)[0], np.random.default_rng(seed)
     spec, patches = (
         ObjectSpec(**{it: getattr(whole.spec, it) for it in whole.spec.__struct_fields__} | {"fields": {"f": Field()}}),
@@ -96,9 +96,7 @@ def test_a_region_takes_the_patches_that_hold_or_cover_one_of_its_centres(seed):
         for coarse in range(level + 1):
             ratio = grid.scales[coarse, 0] // grid.scales[level, 0]
             under = [np.arange(b // ratio + 1) for b in hi]
-            under = [
-                at[(a <= (at + 0.5) * ratio) & ((at + 0.5) * ratio < b)] for at, a, b in zip(under, lo, hi, strict=True)
-            ]
+            under = [at[(a < (at + 1) * ratio) & (at * ratio < b)] for at, a, b in zip(under, lo, hi, strict=True)]
             x = grid.centres(coarse, 0, under[0])
             if all(map(len, under)) and ((start[0] <= x) & (x < end[0])).any():
                 wanted.append((level, *lo))
