@@ -1,18 +1,103 @@
+"""A variable is served as the model means it, or is left out with the reason."""
+
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 import livesteer
-from livesteer.bmi.grids import Grid
+from livesteer.bmi.variables import declare
+from tests.bmi.test_command import steered
+
+DEPTHS = np.arange(1.0, 13)
 
 
-def test_a_raster_whose_rows_run_from_the_north_is_shown_where_it_is():
-    model = SimpleNamespace(
-        get_grid_type=lambda _: "uniform_rectilinear",
-        get_grid_rank=lambda _: 2,
-        get_grid_shape=lambda *_: np.array([2, 2]),
-        get_grid_spacing=lambda *_: np.array([-2, 5]),
-        get_grid_origin=lambda *_: np.array([10, 30]),
+def raster(values=DEPTHS, **habits):
+    """Three rows of four nodes, 10 apart, from (500, 200)."""
+    functions = {
+        "output_var_names": lambda: ["depth"],
+        "var_type": lambda _: values.dtype.name,
+        "var_itemsize": lambda _: values.itemsize,
+        "var_nbytes": lambda _: values.nbytes,
+        "var_grid": lambda _: 0,
+        "value": lambda _, buffer: np.copyto(buffer.view(np.uint8), values.view(np.uint8)),  # as C would
+        "grid_type": lambda _: "uniform_rectilinear",
+        "grid_rank": lambda _: 2,
+        "grid_shape": lambda *_: np.array([3, 4]),
+        "grid_spacing": lambda *_: np.array([10, 10]),
+        "grid_origin": lambda *_: np.array([200, 500]),
+    }
+    return SimpleNamespace(**{f"get_{name}": it for name, it in (functions | habits).items()})
+
+
+def declared(model):
+    """The mesh's domain and the depths, or else why they are left out."""
+    said = []
+    with livesteer.attach() as steering:
+        declare(steering, model, said.append, crs=None, time_unit="s")
+        if "not shown" in said[0]:
+            return said[0]
+        (mesh,) = steering._commands.targets.values()
+        return mesh.spec.domain, np.reshape(mesh["depth"], (3, 4)).tolist()
+
+
+def lines(x, y):
+    return {"grid_type": lambda _: "rectilinear", "grid_x": lambda *_: np.array(x), "grid_y": lambda *_: np.array(y)}
+
+
+@pytest.mark.parametrize(
+    ("habits", "falling"),
+    [
+        ({"grid_spacing": lambda *_: np.array([-10, 10]), "grid_origin": lambda *_: np.array([220, 500])}, 0),
+        (lines([500, 510, 520, 530], [220, 210, 200]), 0),
+        (lines([530, 520, 510, 500], [220, 210, 200]), (0, 1)),
+        ({"grid_origin": lambda *_: (200.0, 500.0)}, ()),
+        ({"value": lambda *_: DEPTHS.tolist()}, ()),
+        ({"values": DEPTHS.astype("f4"), "var_type": lambda _: "float"}, ()),
+        ({"values": DEPTHS.astype("i4"), "var_type": lambda _: "int"}, ()),
+        ({"var_type": lambda _: "double precision"}, ()),
+    ],
+)
+def test_each_node_of_a_raster_is_a_whole_cell_in_its_place(habits, falling):
+    assert declared(raster(**habits)) == ((495, 195, 535, 225), np.flip(DEPTHS.reshape(3, 4), falling).tolist())
+
+
+@pytest.mark.parametrize(
+    ("habits", "reason"),
+    [
+        ({"grid_origin": lambda *_: None}, "get_grid_origin neither fills"),
+        ({"value": lambda _, buffer: buffer}, "get_value neither fills"),
+        ({"var_type": lambda _: "float32"}, "an item has 8 bytes"),
+        ({"var_type": lambda _: "int64", "value": lambda *_: DEPTHS / 2}, "not int64"),
+        ({"var_type": lambda _: "int64", "value": lambda *_: np.ma.masked_less(np.arange(12), 3)}, "masked"),
+        (lines([500, 520, 510, 530], [200, 210, 220]), "rising or falling"),
+    ],
+)
+def test_what_would_be_misread_is_left_out(habits, reason):
+    assert reason in declared(raster(**habits))
+
+
+def masked_from_the_north():
+    """Its northern row is land. It also has a scalar, and saves its depths at the end."""
+    values, now = np.where(DEPTHS < 5, -9999, DEPTHS), [0.0]
+    model = raster(
+        value=lambda name, _: np.ma.masked_equal(values, -9999) if name == "depth" else np.ones(1),
+        input_var_names=lambda: ["depth", "rain"],
+        var_location=lambda name: "node" if name == "depth" else "none",
+        current_time=lambda: now[-1],
+        time_units=lambda: "h",
+        end_time=lambda: None,
+        **lines([500, 510, 520, 530], [220, 210, 200]),
     )
-    mesh, shape = Grid(model, 0).declare(livesteer.attach(), "grid0", "node", fields={"z": livesteer.Field()})
-    assert (shape, mesh.topology.coordset.tolist()) == ((4,), [[30, 10], [35, 10], [30, 8], [35, 8]])
+    model.initialize, model.update = print, lambda: now.append(now[-1] + 1)
+    model.set_value, model.finalize = lambda _, new: np.copyto(values, new), lambda: np.save("depths", values)
+    return model
+
+
+def test_masked_cells_neither_count_nor_are_written(tmp_path):
+    with steered(tmp_path, "tests.bmi.test_grids:masked_from_the_north", "zoo") as run:
+        total = run["grid0"].sum("depth")
+        assert (total.value, total.nonfinite, run["grid0"].mean("depth").value) == (6800, 0, 8.5)
+        assert run["grid0"].add("depth", 100, region=(495, 205, 505, 225)).wait().status == "applied"
+        assert run["inputs"].spec.time_unit == "h"
+    assert np.load(tmp_path / "depths.npy").tolist() == [-9999] * 4 + [105, *range(6, 13)]

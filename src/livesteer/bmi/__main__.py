@@ -14,39 +14,43 @@ from typing import Any
 
 import click
 
-from livesteer.bmi.variables import ModelRefused, declare, optional
+from livesteer.bmi.calls import optional
+from livesteer.bmi.clock import Clock
+from livesteer.bmi.variables import ModelRefused, declare, unit_from
 from livesteer.model.errors import UsageError
 from livesteer.rank.steering import attach
 
 
 def steer(model: Any, until: float | None, updates: int, pace: float | None, crs: str | None) -> None:
     """Run a model that has been initialised to its end."""
-    end = optional(model, "get_end_time", math.inf) if until is None else until
-    if model.get_current_time() >= end:
-        raise UsageError(f"the model starts at {model.get_current_time()} and ends at {end}; give a later --until")
+    clock = Clock(model, float(optional(model, "get_end_time", math.inf)) if until is None else until)
+    if clock.is_over:
+        raise UsageError(f"the model starts at {clock.now} and ends at {clock.end}; give a later --until")
+    say = partial(click.echo, err=True)
     with attach() as steering:
         steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
         effects: frozenset[str] = frozenset()
         for step in itertools.count(1):
             began = time.monotonic()
             for _ in range(updates):
-                model.update()
-                if (now := float(model.get_current_time())) >= end:
+                clock.advance()
+                if clock.is_over:
                     break
             if pace:
                 time.sleep(max(began + pace - time.monotonic(), 0.0))
             if step == 1:  # Some models give their variables their sizes only now.
-                unit = optional(model, "get_time_units", "") or ""
-                scalars = declare(steering, model, partial(click.echo, err=True), crs=crs, time_unit=unit)
-            is_last, effects = now >= end or "stop" in effects, frozenset()
+                scalars = declare(steering, model, say, crs=crs, time_unit=unit_from(model, "get_time_units"))
+            is_last, effects = clock.is_over or "stop" in effects, frozenset()
             steering.agree(0.0)
             for it in scalars if is_last or steering.looking else ():
                 it.fetch()
             with suppress(ModelRefused):  # That command has failed, and the run goes on.
-                effects = steering.apply(step, now, last=is_last)
+                effects = steering.apply(step, clock.now, last=is_last)
             for it in scalars if effects else ():
                 it.fetch()
-            steering.publish(step, now)
+            steering.publish(step, clock.now)
+            if clock.is_over and not math.isclose(clock.now, clock.end):
+                say(f"the model has stopped at {clock.now:.15g}, since it can't be updated to {clock.end:.15g}")
             if is_last:
                 return
 

@@ -4,11 +4,13 @@ from __future__ import annotations
 
 from contextlib import suppress
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer.bmi.calls import filled
+from livesteer.model.errors import UsageError
 from livesteer.rank.objects.objects import Fielded
 from livesteer.rank.steering import Steering
 
@@ -16,11 +18,12 @@ _STRUCTURED = ("uniform_rectilinear", "rectilinear", "structured_quadrilateral")
 TYPES = (*_STRUCTURED, "unstructured", "points")
 
 
-def filled(call: Any, subject: Any, size: int, dtype: Any) -> np.ndarray:
-    """A BMI function should fill its buffer and return it. Many do only one of the two."""
-    buffer = np.zeros(size, dtype)
-    returned = call(subject, buffer)
-    return np.array(returned, dtype) if isinstance(returned, np.ndarray) and returned is not buffer else buffer
+class Placed(NamedTuple):
+    """An object, and how a variable's flat values become its array."""
+
+    owner: Fielded
+    shape: tuple[int, ...]
+    falling: tuple[int, ...] = ()  # the axes of that shape which the model has the other way round
 
 
 class Grid:
@@ -32,24 +35,24 @@ class Grid:
         self.type = model.get_grid_type(number)
         self.rank = model.get_grid_rank(number)
 
-    def declare(self, steering: Steering, name: str, location: str, **options: Any) -> tuple[Fielded, tuple[int, ...]]:
-        """The object, and the shape of its arrays."""
+    def declare(self, steering: Steering, name: str, location: str, **options: Any) -> Placed:
         on_nodes = location == "node"
-        if (on_nodes or (self.rank, location) == (2, "face")) and (shape := self._as_boxes(on_nodes)):
+        if self.is_of_boxes(location):
             options |= {"crs": None} if self.rank == 1 else {}
-            cells, mesh = self._shape - (not on_nodes), steering.mesh(name, **shape, **options)
+            cells, mesh = self._shape - (not on_nodes), steering.mesh(name, **self._as_boxes(on_nodes), **options)
             mesh.set_layout(0, 0 * cells, cells)
-            return mesh, tuple(cells[::-1].tolist())
+            falling = [-1 - axis for axis, it in enumerate(self._lines) if it[0] > it[-1]]
+            return Placed(mesh, tuple(cells[::-1].tolist()), tuple(falling))
         positions = self.positions(location)
         if location != "edge" and self._has_cells():
             fields = options.pop("fields")
             fields = {key: replace(it, association="vertex") for key, it in fields.items()} if on_nodes else fields
             cloth = steering.unstructured(name, domain=self._domain(), fields=fields, **options)
             cloth.set_topology(self._nodes, self._faces[0], sizes=self._faces[1])
-            return cloth, (len(positions),)
+            return Placed(cloth, (len(positions),))
         points = steering.points(name, domain=self._domain(), **options)
         points.set_rows(np.arange(len(positions)), positions)
-        return points, (len(positions),)
+        return Placed(points, (len(positions),))
 
     def count(self, location: str) -> int:
         if self.type in _STRUCTURED and (location == "node" or (location, self.rank) == ("face", 2)):
@@ -66,23 +69,38 @@ class Grid:
         nodes, sizes = self._faces
         return np.add.reduceat(self._nodes[nodes], sizes.cumsum() - sizes) / sizes[:, None]
 
+    def is_of_boxes(self, location: str) -> bool:
+        """A grid with one node along an axis may not say how wide its cells are."""
+        if self.type == "uniform_rectilinear":
+            has_widths = bool(self._ask_axes("spacing").all())
+        else:
+            has_widths = self.type == "rectilinear" and self._shape.min() > 1
+        return has_widths and (location == "node" or (self.rank, location) == (2, "face"))
+
     def _as_boxes(self, on_nodes: bool) -> dict[str, Any]:
-        """Nothing, unless the grid is rectilinear and its axes rise. A node is the centre of a cell, as in a raster."""
-        if self.type == "uniform_rectilinear" and (self._ask_axes("spacing") > 0).all():
-            cells = self._shape - (not on_nodes)
-            low = self._ask_axes("origin") - on_nodes * self._ask_axes("spacing") / 2
-            return {"domain": (*low, *low + cells * self._ask_axes("spacing")), "cells": cells.tolist()}
-        if self.type != "rectilinear" or not all(len(it) > 1 and (np.diff(it) > 0).all() for it in self._lines):
-            return {}
+        """With rising axes. A node is the centre of a cell, as in a raster."""
+        lines = [np.sort(it) for it in self._lines]
+        if self.type == "uniform_rectilinear":
+            cells, spacing = self._shape - (not on_nodes), np.abs(self._ask_axes("spacing"))
+            low = np.array([it[0] for it in lines]) - on_nodes * spacing / 2
+            return {"domain": (*low, *low + cells * spacing), "cells": cells.tolist()}
         if not on_nodes:
-            return {"coordset": self._lines}
-        mirrored = [np.pad(it, 1, "reflect", reflect_type="odd") for it in self._lines]
-        return {"coordset": [(it[:-1] + it[1:]) / 2 for it in mirrored], "centres": self._lines}
+            return {"coordset": lines}
+        mirrored = [np.pad(it, 1, "reflect", reflect_type="odd") for it in lines]
+        return {"coordset": [(it[:-1] + it[1:]) / 2 for it in mirrored], "centres": lines}
 
     @cached_property
     def _lines(self) -> list[np.ndarray]:
-        """Of a rectilinear grid: its nodes along each axis."""
-        return [self._ask(axis, count, float) for axis, count in zip("xyz", self._shape, strict=False)]
+        """Of a rectilinear grid, even or not: its nodes along each axis, in the model's order."""
+        if self.type == "uniform_rectilinear":
+            parts = zip(self._ask_axes("origin"), self._ask_axes("spacing"), self._shape, strict=True)
+            lines = [first + step * np.arange(count) for first, step, count in parts]
+        else:
+            lines = [self._ask(axis, count, float) for axis, count in zip("xyz", self._shape, strict=False)]
+        for axis, line, count in zip("xyz", lines, self._shape, strict=False):
+            if line.shape != (count,) or not ((np.diff(line) > 0).all() or (np.diff(line) < 0).all()):
+                raise UsageError(f"the {axis} of grid {self._number} is not {count} rising or falling numbers")
+        return lines
 
     def _has_cells(self) -> bool:
         with suppress(NotImplementedError, AttributeError):
@@ -102,16 +120,11 @@ class Grid:
     @cached_property
     def _nodes(self) -> np.ndarray:
         """A row for each. Those of a 1-D grid lie along y = 0."""
-        if self.type == "uniform_rectilinear":
-            parts = zip(self._ask_axes("origin"), self._ask_axes("spacing"), self._shape, strict=True)
-            axes = [first + step * np.arange(count) for first, step, count in parts]
-        elif self.type == "rectilinear":
-            axes = list(self._lines)
+        if self.type.endswith("rectilinear"):
+            axes = list(np.meshgrid(*self._lines[::-1], indexing="ij"))[::-1]
         else:
             counter = self._model.get_grid_node_count if self.type == "unstructured" else self._model.get_grid_size
             axes = [self._ask(axis, counter(self._number), float) for axis in "xyz"[: self.rank]]
-        if self.type.endswith("rectilinear"):
-            axes = list(np.meshgrid(*axes[::-1], indexing="ij"))[::-1]
         axes += [np.zeros_like(axes[0])] * (self.rank == 1)
         return np.column_stack([it.ravel() for it in axes])
 
@@ -125,11 +138,12 @@ class Grid:
             sizes = self._ask("nodes_per_face", self._model.get_grid_face_count(self._number), np.intc)
             nodes = self._ask("face_nodes", sizes.sum(), np.intc)
         if nodes.ndim == 2:  # Landlab also gives a row for each face, which it pads with -1.
+            nodes = np.ma.filled(nodes, -1)
             return nodes[nodes >= 0], (nodes >= 0).sum(1)
-        return nodes, sizes
+        return np.ma.compressed(nodes), sizes
 
     def _ask_axes(self, what: str) -> np.ndarray:
         return self._ask(what, self.rank, float)[::-1]
 
     def _ask(self, what: str, size: int, dtype: Any) -> np.ndarray:
-        return filled(getattr(self._model, f"get_grid_{what}"), self._number, size, dtype)
+        return filled(self._model, f"get_grid_{what}", self._number, size, dtype)

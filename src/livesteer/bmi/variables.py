@@ -10,13 +10,17 @@ from functools import cache, partial
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
-from livesteer.bmi.grids import TYPES, Grid, filled
+from livesteer.bmi.calls import filled, optional
+from livesteer.bmi.grids import TYPES, Grid
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, Param
 from livesteer.rank.steering import Steering
 
 _GRIDLESS = ("scalar", "vector", "none")
+_UNSIZED = {"float": "f8", "real": "f4", "double precision": "f8", "int": "i8", "long": "i8", "integer": "i4"}
+_VALID = "{}__valid"  # the field that is 0 where a variable is masked
 _SUFFIXES = {"node": "", "edge": "_edges", "face": "_faces"}
 
 
@@ -24,11 +28,22 @@ class ModelRefused(Exception):
     """The model did not take a parameter's new value."""
 
 
-def optional(model: Any, function: str, default: Any, *arguments: Any) -> Any:
-    try:
-        return getattr(model, function)(*arguments) if hasattr(model, function) else default
-    except NotImplementedError:
-        return default
+def unit_from(model: Any, function: str, *arguments: Any) -> str:
+    unit = optional(model, function, "", *arguments)
+    return "" if unit == "none" else unit
+
+
+def _dtype_of(model: Any, name: str) -> np.dtype:
+    """Names such as `float` and `int` have other sizes in C and Fortran than in NumPy."""
+    said = model.get_var_type(name)
+    word = str(said).lower()
+    dtype = np.dtype(_UNSIZED.get(word, said))
+    size = optional(model, "get_var_itemsize", dtype.itemsize, name)
+    if size != dtype.itemsize and word in _UNSIZED:
+        return np.dtype(f"{dtype.kind}{size}")
+    if size != dtype.itemsize and dtype.kind in "fiu":
+        raise UsageError(f"its type is {said}, and yet an item has {size} bytes")
+    return dtype
 
 
 class Variable:
@@ -38,11 +53,10 @@ class Variable:
         self._model = model
         self.name = name
         self.is_input = is_input
-        self.dtype = np.dtype(model.get_var_type(name))
+        self.dtype = _dtype_of(model, name)
         if self.dtype.kind not in "fiub" or self.dtype.name in ("float16", "float128"):
             raise UsageError(f"it holds {self.dtype.name}, and only ordinary real numbers can be shown")
-        unit = optional(model, "get_var_units", "", name)
-        self.unit = "" if unit in (None, "none") else unit
+        self.unit = unit_from(model, "get_var_units", name)
         self.location = optional(model, "get_var_location", "node", name)
         self.grid = None if self.location == "none" else model.get_var_grid(name)
         if self.grid is None or (kind := model.get_grid_type(self.grid)) in _GRIDLESS:
@@ -50,15 +64,31 @@ class Variable:
         elif kind not in TYPES or self.location not in _SUFFIXES:
             raise UsageError(f"BMI defines no location {self.location!r} on a grid of type {kind!r}")
         self.size = len(self.get())
+        self.has_mask = np.ma.isMaskedArray(self._ask())
 
-    def get(self, shape: Any = -1) -> np.ndarray:
+    def _ask(self) -> np.ndarray:
         size = self._model.get_var_nbytes(self.name) // self.dtype.itemsize
-        return filled(self._model.get_value, self.name, size, self.dtype).reshape(shape)
+        return filled(self._model, "get_value", self.name, size, self.dtype).ravel()
 
-    def set(self, values: Any) -> None:
+    def get(self, shape: Any = -1, falling: tuple[int, ...] = ()) -> np.ndarray:
+        """With NaN for what the model has masked."""
+        values = self._ask()
+        if np.ma.is_masked(values):
+            if self.dtype.kind != "f":
+                raise UsageError(f"some of its values are masked, and {self.dtype.name} has no NaN")
+            values, self.has_mask = np.ma.filled(values, np.nan), True
+        return np.ascontiguousarray(np.flip(values.reshape(shape), falling))
+
+    def valid(self, shape: Any, falling: tuple[int, ...]) -> np.ndarray:
+        return np.flip(~np.ma.getmaskarray(self._ask()).reshape(shape), falling).astype(np.uint8, order="C")
+
+    def set(self, values: Any, falling: tuple[int, ...] = ()) -> None:
         if np.size(values) != self.size:
             raise ValueError(f"it has {self.size} values, not {np.size(values)}")
-        self._model.set_value(self.name, np.array(values, self.dtype).ravel())
+        values = np.flip(np.array(values, self.dtype), falling).ravel()
+        if self.has_mask:  # The model keeps what it has under the mask.
+            values = np.where(np.ma.getmaskarray(own := self._ask()) & np.isnan(values), np.ma.getdata(own), values)
+        self._model.set_value(self.name, values)
 
     def as_value(self) -> Any:
         return self.get(1).item() if self.size == 1 else self.get()
@@ -73,9 +103,10 @@ class Variable:
 class Scalars:
     """Keeps a parameters object and the model's variables alike."""
 
-    def __init__(self, steering: Steering, name: str, variables: list[Variable]) -> None:
+    def __init__(self, steering: Steering, name: str, variables: list[Variable], time_unit: str) -> None:
         self._variables = variables
-        self._parameters = steering.parameters(name, (name,), **{it.name: it.as_param() for it in variables})
+        declared = {"time_unit": time_unit} | {it.name: it.as_param() for it in variables}
+        self._parameters = steering.parameters(name, (name,), **declared)
         self._fetched: dict[str, Any] = {}
         if variables[0].is_input:
             steering.react(name, self.send, per_step=sys.maxsize)
@@ -128,7 +159,7 @@ def declare(steering: Steering, model: Any, say: Callable[[str], object], **opti
         with leaving_out([it.name for it in variables]):
             try:
                 if variables[0].grid is None:
-                    scalars.append(Scalars(steering, name, variables))
+                    scalars.append(Scalars(steering, name, variables, options["time_unit"]))
                 else:
                     _declare_fields(steering, name, grid_of(variables[0].grid), variables, options)
             except Exception:
@@ -142,9 +173,16 @@ def _declare_fields(
     steering: Steering, name: str, grid: Grid, variables: list[Variable], options: dict[str, Any]
 ) -> None:
     fields = {it.name: Field(it.unit, it.dtype.name, writable=it.is_input) for it in variables}
-    owner, shape = grid.declare(steering, name, variables[0].location, fields=fields, **options)
+    location = variables[0].location
+    masked = {_VALID.format(it.name): it for it in variables if it.has_mask and grid.is_of_boxes(location)}
+    for key, it in masked.items():
+        fields |= {it.name: replace(fields[it.name], valid=key), key: Field(dtype="uint8", writable=False)}
+    owner, shape, falling = grid.declare(steering, name, location, fields=fields, **options)
     for it in variables:
-        owner[it.name] = (partial(it.get, shape), it.set) if it.is_input else partial(it.get, shape)
+        getter = partial(it.get, shape, falling)
+        owner[it.name] = (getter, partial(it.set, falling=falling)) if it.is_input else getter
+    for key, it in masked.items():
+        owner[key] = partial(it.valid, shape, falling)
 
 
 def _explained(error: Exception) -> str:
