@@ -53,6 +53,8 @@ def test_a_subscription_keeps_the_region_that_it_was_given(run, reused):
 class Quantity:
     """As much of Pint's as the client reads."""
 
+    __module__ = "pint"
+
     def __init__(self, magnitude: float, units: str) -> None:
         self.magnitude, self.units = magnitude, units
 

@@ -1,9 +1,15 @@
 from __future__ import annotations
 
+import contextlib
+
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from livesteer import BadRequest
-from livesteer.client.series_file import read_series
+from livesteer.client import forcing
+from livesteer.client.series_file import Cures, parse_series, read_series
+from livesteer.model.spec import CommandSpec, ObjectSpec, Param
 
 
 def read(tmp_path, text, columns=(), decimal=None):
@@ -15,16 +21,27 @@ def read(tmp_path, text, columns=(), decimal=None):
     ("text", "options"),
     [
         ("0,-0.5\n1200,1500.25", {}),
-        ('\ufeffRiver Parrett,\r\n,\r\n"t (s)","Q [m3/s]"\r\n0,-0.5\r\n\r\n"1,200","1,500.25"\r\n,\r\n', {}),
-        ("sep=;\nZeit;Abfluss\n0;\u22120,5\n1.200;1.500,25\n", {}),
+        (
+            '\ufeffRiver Parrett,\r\n,\r\n"t (s)","Q [m3/s]"\r\n0,-0.5\r\n\r\n"1,200","1,500.25"\r\n,\r\n',
+            {"columns": ("t", "Q")},
+        ),
+        ("sep=;\nZeit;Abfluss\n0;\u22120,5\n1.200;1.500,25\n", {"columns": ("Zeit", "Abfluss")}),
         ("# gauge 7\n   0   -5e-1\n1200  1500.25\n", {}),
-        ("\tt\tq\r\t0\t-,5\r\t1 200\t1500,25\r", {}),
-        ("q,Time (s),note\n-0.5,0,dry\n1500.25,1200,\n", {}),
+        ("\tt\tq\r\t0\t-,5\r\t1 200\t1500,25\r", {"columns": ("t", "q")}),
+        ("q,Time (s),note\n-0.5,0,dry\n1500.25,1200,\n", {"columns": ("time", "q")}),
         ("inflow,site,time\n-0.5,7,0\n1500.25,7,1200\n", {}),
         ("inflow,time\nm3/s,s\n-0.5,0\n1500.25,1200\n", {}),
-        ("q,time_s\n-0.5,0\n1500.25,1200\n", {}),
-        ("Flow,Seconds\n-0.5,0\n1500.25,1200\n", {}),
-        ("Parrett,upper gauge\nh,t\n-0.5,0\n1500.25,1200\n", {}),
+        ("q,time_s\n-0.5,0\n1500.25,1200\n", {"columns": ("time_s", "q")}),
+        ("Flow,Seconds\n-0.5,0\n1500.25,1200\n", {"columns": ("2", "1")}),
+        ("Parrett,upper gauge\nh,t\n-0.5,0\n1500.25,1200\n", {"columns": ("t", "h")}),
+        ("Station,1234\nLat,51.2,Lon,-3\ntime,inflow\n0,-0.5\n1200,1500.25\n", {}),
+        ("time,inflow,note\n0,-0.5\n1200,1500.25,gate open; checked, twice\n", {}),
+        ("TIME|Inflow (observed)\n0|-0.5\n# gate opened\n1200|1500.25\n", {}),
+        ("Time series of inflow\ntime (s)  level (m)  inflow (m3/s)\n0  1  -0.5\n1200  2  1500.25\n", {}),
+        ("# inflow,time\n-5.0e-01 0.0e+00\n1.50025e+03 1.2e+03\n", {}),
+        ("Mill Bridge\n0,-0.5\n1200,1500.25\n", {}),
+        ('"","time","inflow"\n"1",0,-0.5\n"2",1200,1500.25\n', {}),
+        ("time,52001,52002\n0,7,-0.5\n1200,7,1500.25\n", {"columns": ("time", "52002")}),
         ("site,q,t\n,(m3/s),(s)\n7,-0.5,0\n7,1500.25,1200\n", {"columns": ("t", "q")}),
         ("site,q,t\nA,-0.5,0\nA,1500.25,1200\n", {"columns": ("t", "2")}),
     ],
@@ -34,7 +51,7 @@ def test_a_series_is_read_however_it_was_saved(tmp_path, text, options):
 
 
 def test_headings_give_units_and_an_option_settles_a_doubt(tmp_path):
-    assert read(tmp_path, "t (h);Q [m3/s]\n0;1,234\n", decimal=",") == [([0], "h"), ([1.234], "m3/s")]
+    assert read(tmp_path, "t (h);inflow [m3/s]\n0;1,234\n", decimal=",") == [([0], "h"), ([1.234], "m3/s")]
 
 
 @pytest.mark.parametrize(
@@ -44,13 +61,21 @@ def test_headings_give_units_and_an_option_settles_a_doubt(tmp_path):
         ("Elapsed,Q\n[min],[l/s]", ["min", "l/s"]),
         ("time,inflow\n,cfs", ["", "cfs"]),
         ("time_h,Q_m3/s", ["h", "m3/s"]),
-        ("Hours,Flow cfs", ["hours", "cfs"]),
+        ("Hours,Flow cfs", ["Hours", "cfs"]),
+        ("hours since start,flow_ft3/sec", ["hours", "ft3/sec"]),
+        ("time in hours,Q_cfs_checked", ["hours", "cfs"]),
+        ('days since 2024-01-01,"inflow (MGD, observed)"', ["days since 2024-01-01", "MGD"]),
+        ("# time (s),inflow (cfs)", ["s", "cfs"]),
+        ("# time [h] Q [l/s]", ["h", "l/s"]),
+        ("# time,inflow\n# h,cfs", ["h", "cfs"]),
+        ("# Units: cfs\ntime,inflow", ["", "cfs"]),
+        ("time,inflow\n-,ML/d", ["", "ML/d"]),
         ("t/d,Q_min", ["d", ""]),
         ("Parrett,upper gauge\nt,h", ["", ""]),
     ],
 )
 def test_a_unit_is_found_wherever_the_headings_state_it(tmp_path, headings, units):
-    assert [it.unit for it in read(tmp_path, f"{headings}\n0,1\n")] == units
+    assert [it.unit for it in read(tmp_path, f"{headings}\n0,1\n", ("1", "2"))] == units
 
 
 @pytest.mark.parametrize(
@@ -59,16 +84,91 @@ def test_a_unit_is_found_wherever_the_headings_state_it(tmp_path, headings, unit
         ("", "no row of numbers"),
         ("0;1,234\n", "two ways"),
         ("0;1.234\n", "two ways"),
-        ("t,q\n0,1\n5,\n", "line 3"),
-        ("t,q\n0,1\n#REF!,2\n", "line 3"),
-        ("t,q\n0,n/a\n5,1\n", "line 2"),
-        ("t,q\n2024-01-01 00:00,1\n", "line 2"),
+        ("t,inflow\n0,1\n5,\n", "line 3"),
+        ("t,inflow\n0,1\n#REF!,2\n", "line 3"),
+        ("t,inflow\n0,n/a\n5,1\n", "line 2"),
+        ("t,inflow\n2024-01-01 00:00,1\n", "line 2"),
         ("0,1,5\n", "--columns"),
-        ("t,q\n0,1,5\n", "line 2 has more numbers"),
+        ("t,inflow\n0,1,5\n", "line 2 has more numbers"),
         ("time,inflow\n0,33\n600,34,5\n", "line 3 has more numbers"),
+        ("0\t1.200\n", "two ways"),
+        ("stage,inflow\n0,1\n", "--columns"),
+        ("time,level\n0,1\n", "--columns"),
+        ("time,flow_ft3/sec\n0,1\n", "--columns"),
+        ("# stage,flow\n0,1\n", "--columns"),
+        ("# the flow in cfs\n0,1\n", "line 1 seems to describe"),
+        ("site,time,inflow\nA,1,1\nA,2,1\nTotal,3,2\n", "no reading"),
+        ("0,n/a\n5,1\n", "line 1"),
+        ("time,inflow\n0,1\nNA,NA\n5,1\n", "line 3"),
+        ('"time" "inflow"\n"1" 0 10\n', "line 2 has more numbers"),
+        ('"time","inflow"\n"1",0,10.5\n', "line 2 has more numbers"),
+        ("time inflow cfs\n0 10\n", "3 headings for 2 columns"),
+        ("time inflow level\n0 10 1.5\n6 2.5\n", "line 3 has 2 cells"),
+        ('time,inflow,note\n0,1,"\n5,2,\n9,3,"\n', "takes in line 3"),
+        ("date,inflow\n202401010600,1\n", "holds dates"),
+        ("time,inflow\n202401010600,1\n", "looks like a date"),
+        ("20240101,1\n20240102,1\n", "looks like a date"),
+        ("time,inflow\n1704067200,1\n", "looks like a date"),
+        ("time,inflow\n0600,1\n1200,1\n", "time of day"),
+        ("0,1.1\n9,-9999\n18,1.3\n", "line 2 has '-9999', which looks like a mark"),
+        ("0,1.1\n9,-9.999000000000000e+02\n", "a mark"),
+        ("0,1.1\n9,9.96921e36\n", "a mark"),
+        ("0,1.1\n9,999.9\n", "a mark"),
         ("0,1\n".encode("utf-16"), "not UTF-8"),
     ],
 )
 def test_what_is_in_doubt_is_refused_with_its_cause(tmp_path, text, complaint):
     with pytest.raises(BadRequest, match=complaint):
         read(tmp_path, text)
+
+
+@pytest.mark.parametrize("values", [(600, 999, 50), (0, 9999, 0), (-80, -99, 3), (1e20, 3e20, 0), (0, 99, 1)])
+def test_a_reading_is_not_taken_for_a_mark(tmp_path, values):
+    assert read(tmp_path, "".join(f"{at},{it}\n" for at, it in enumerate(values)))[1].numbers == list(values)
+
+
+def test_times_that_state_their_unit_are_not_taken_for_dates(tmp_path):
+    assert read(tmp_path, "time (s),inflow\n1704067200,1\n")[0] == ([1704067200], "s")
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(
+    st.lists(st.integers(-5000, 5000), min_size=2, max_size=20),
+    st.permutations(["Time (s)", "INFLOW [m3/s]", "level"]),
+    st.sampled_from([",", ", ", ";", "\t", "|", " ", "   "]),
+    st.lists(st.sampled_from(["Gauge 7", "# by Mill; 2024, 2025", "", "Station,1234", "Lat 51.2 Lon -3"]), max_size=3),
+    st.none() | st.integers(0, 62),
+)
+def test_every_row_is_read_rightly_and_a_lacking_cell_is_refused(eighths, order, delimiter, titles, lacking):
+    times, values = [60.0 * at for at in range(len(eighths))], [it / 8 for it in eighths]
+    columns = {"Time (s)": times, "INFLOW [m3/s]": values, "level": values[::-1]}
+    rows = [list(order), *([f"{columns[it][at]:.4f}" for it in order] for at in range(len(times)))]
+    if lacking is not None:
+        del rows[lacking // 3 % len(rows)][lacking % 3]
+    data = "\n".join([*titles, *map(delimiter.join, rows)]).encode()
+    if lacking is None:
+        assert parse_series("a", data, "inflow", (), None, Cures()) == [(times, "s"), (values, "m3/s")]
+    else:
+        with pytest.raises(BadRequest):
+            parse_series("a", data, "inflow", (), None, Cures())
+
+
+@pytest.mark.parametrize(
+    ("declared", "stated", "complaint"),
+    [
+        (("s", "m3/s"), ("Seconds", "M3/S"), ""),
+        (("hours since 2024-01-01", "m3 s-1"), ("hrs", "m\u00b3/sec"), ""),
+        (("", ""), ("", ""), ""),
+        (("", "m3/s"), ("h", ""), "declares no time_unit"),
+        (("s", ""), ("", "cfs"), "declares no unit"),
+        (("s", "m3/s"), ("h", ""), "takes 's'"),
+        (("s", "m3/s"), ("", "ft3/sec"), "takes 'm3/s'"),
+        (("s", "mW"), ("", "MW"), "takes 'mW'"),
+        (("days since 2024-01-01", ""), ("days since 2020-01-01", ""), "takes"),
+    ],
+)
+def test_a_stated_unit_must_be_known_to_be_the_runs(declared, stated, complaint):
+    params, commands = {"inflow": Param(0.0, declared[1], type="float")}, {"set": CommandSpec({}, stock=True)}
+    spec = ObjectSpec("breach", "parameters", params=params, commands=commands, time_unit=declared[0])
+    with pytest.raises(BadRequest, match=complaint) if complaint else contextlib.nullcontext():
+        forcing.check_units([], spec, "inflow", *stated)

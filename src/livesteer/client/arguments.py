@@ -24,8 +24,9 @@ from livesteer.wire import codec
 
 ARGS_BYTES_MAX = 4 << 20
 REGION_SUFFIXES = (".json", ".geojson")
-_LINES = ("livesteer.views.sampling:Line", "livesteer.views.cell_samples:Line")  # These take other positions too.
-_WINDOW = "livesteer.views.window:Window"
+# What these arguments of stock views and commands are, which their types don't say.
+_STOCK_KINDS = {"via": "points", "at": "points", "extent": "box", "offset": "offset", "ids": "ids"}
+_STOCK_KINDS |= dict.fromkeys(("value", "values", "tolerance"), "of the field")
 _SCALARS = frozenset((float, int, bool, type(None)))
 _PLAIN = _SCALARS | {tuple, str}
 _COMMA_WITHIN = re.compile(r"(?<![\w.])(0|[1-9]\d*),0\d+")  # 1,000 or 0,05, but not a padded list such as 007,012
@@ -44,15 +45,8 @@ def named(
     `timeout` is the client's own option, which a caller may have meant for the simulation.
     """
     args = _by_name(spec.name, name, params, positional, given, timeout)
-    path = spec.views[name].path if name in spec.views else ""
-    if path in _LINES:
-        axes.check_position(spec, "via", via := args.get("via"))
-        if via is not None:
-            meanings.check("via", via, "")
-            args["via"] = axes.in_axis_order(spec, "via", via)
-    elif path == _WINDOW:
-        axes.check_position(spec, "offset", args.get("offset"), upright=str(args.get("axis") or "z") == "z")
-    return _sendable(spec, params, args)
+    is_stock = name not in spec.views or spec.views[name].path.startswith("livesteer.")
+    return _sendable(spec, params, args, is_stock)
 
 
 def for_command(
@@ -71,16 +65,18 @@ def for_command(
         from livesteer.client import put_back  # which loads the exports
 
         args = put_back.unwrapped(spec, args)
-    key, field = "values" if name == "scatter" else "value", spec.fields.get(str(args.get("field")))
-    meanings.check(key, args.get(key), field.unit if field else "")
+    key = "values" if name == "scatter" else "value"
+    meanings.check(key, args.get(key), unit_of_field(spec, args))
     if "values" in args:
         args["values"] = scatters.as_labelled(args["values"])
+    if meanings.has_coords(args.get(key)) and (spec.traits.roams or key == "value"):
+        axes.check_heights(spec, args[key], unit_of_field(spec, args))
     if spec.traits.roams:
-        return scatters.in_order(_sendable(spec, params, scatters.by_id(args)))
+        return scatters.in_order(_sendable(spec, params, scatters.by_id(args), is_stock=True))
     scatters.check_unplaced(args.get("values"))
     if meanings.has_coords(args.get("values")):
         args = scatters.on_mesh(spec, args | {"region": region(spec, args.get("region"))})
-    args = _sendable(spec, params, args)
+    args = _sendable(spec, params, args, is_stock=True)
     if spec.is_row and getattr(args.get("values"), "ndim", 0) == 1:  # A gateway can't reshape an upload.
         args["values"] = args["values"][None]
     return args
@@ -116,44 +112,61 @@ def check_unshared(owner: str, name: str, params: Mapping[str, Param], args: dic
         )
 
 
-def _sendable(spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any]) -> dict[str, Any]:
+def _sendable(
+    spec: ObjectSpec, params: Mapping[str, Param], args: dict[str, Any], is_stock: bool = False
+) -> dict[str, Any]:
+    """Whatever an argument says about itself is used or refused here, before it becomes bare numbers."""
     for name, value in args.items():
-        kind = params[name].type if name in params else None
         if type(value) in _SCALARS:
             continue
-        if kind in ("region", "point") and not spec.traits.spatial:
-            axes.check_placeless(name, value, params[name].unit)
-        if kind == "region":
-            args[name] = region(spec, value)
+        param = params.get(name)
+        kind: str | None = param.type if param else None
+        if param and kind == "region":
+            args[name] = region(spec, value, param.unit)
         elif kind == "features":
             args[name] = _features(value, args.get("by"))
         elif type(value) is not str:
-            if kind == "point" and not params[name].unit:
-                axes.check_position(spec, name, value)
-            meanings.check(name, value, params[name].unit if name in params else "")
-            value = axes.in_axis_order(spec, name, value) if kind == "point" else value
+            if param:
+                value = _heeded(spec, name, _STOCK_KINDS.get(name, kind) if is_stock else kind, param.unit, args)
             args[name] = _plain(name, value, kind == "array")
     return args
 
 
-def region(spec: ObjectSpec, value: Any) -> Any:
+def _heeded(spec: ObjectSpec, name: str, kind: str | None, unit: str, args: dict[str, Any]) -> Any:
+    """One argument, put in order by its labels."""
+    value = args[name]
+    if kind in ("point", "points"):
+        axes.check_position(spec, name, value, unit=unit)
+        return axes.in_axis_order(spec, name, value)
+    if kind == "box":
+        return region(spec, value, name=name)
+    if kind == "offset":
+        axes.check_position(spec, name, value, upright=str(args.get("axis") or "z") == "z")
+    else:
+        meanings.check(name, value, unit_of_field(spec, args) if kind == "of the field" else unit)
+    if kind == "array":
+        axes.check_bare(name, value)
+    return value
+
+
+def region(spec: ObjectSpec, value: Any, unit: str = "", name: str = "the region") -> Any:
     """The wire form of a box, a name, a Region, GeoJSON, a Shapely geometry or the path of a GeoJSON file."""
-    axes.check_position(spec, "the region", value)
+    if hasattr(value, "__geo_interface__") and not hasattr(value, "to_wire"):
+        return Region.parse(value).to_wire()
+    if type(value) not in (str, dict):
+        axes.check_position(spec, name, value, unit=unit)
     if isinstance(value, os.PathLike) or (isinstance(value, str) and value.lower().endswith(REGION_SUFFIXES)):
         return Region.load(Path(value).expanduser()).to_wire()
     if type(value) in _PLAIN:
         return value
     if hasattr(value, "to_wire"):
         return value.to_wire()
-    if hasattr(value, "__geo_interface__"):
-        return Region.parse(value).to_wire()
     if isinstance(value, tuple) and len(getattr(value, "_fields", ())) in (4, 6):
         return axes.in_corner_order(spec, value)
     if not hasattr(value, "__array__"):
         return value
     axes.check_unlabelled(value)
-    meanings.check("the region", value, "")
-    return _plain("the region", value, False)
+    return _plain(name, value, False)
 
 
 def _features(value: Any, by: Any) -> str:

@@ -35,6 +35,7 @@ class Axis(NamedTuple):
 
 def find(spec: ObjectSpec, array: Any, unit: str) -> list[Axis] | None:
     """For x, y and perhaps z. None if the array has no labels at all. `unit` is that of the field."""
+    check_heights(spec, array, unit)
     along = {dim: _coordinates(spec, array, dim) for dim in array.dims}
     axes = {dim: _axis(found[0] if found else array[dim]) for dim, found in along.items()}
     unplaced = not any(along.values())
@@ -48,7 +49,7 @@ def find(spec: ObjectSpec, array: Any, unit: str) -> list[Axis] | None:
             f"values has the dimensions {tuple(dims)}; rename them to {', '.join('xyz'[: spec.dim])}, {PLAIN}"
         )
     found = [_chosen(array, dim, along[dim]) for dim in sorted(dims, key=lambda dim: axes[dim] or 0)]
-    _check_system(spec, array, found, unit)
+    _check_system(spec, array, found)
     _check_units(spec, found)
     if spec.dim == 3 and found[2].centres is not None:
         _check_direction(spec, found[2].centres)
@@ -120,7 +121,7 @@ def _is_lon_lat(system: str) -> bool:
     return crs.turn(system) == 360 and not found.is_derived and not found.prime_meridian.longitude
 
 
-def _check_system(spec: ObjectSpec, array: Any, found: list[Axis], unit: str) -> None:
+def _check_system(spec: ObjectSpec, array: Any, found: list[Axis]) -> None:
     outline, in_degrees = crs.outline_of(spec), any(_in_degrees(it.centres) for it in found)
     if not spec.crs:
         if in_degrees and not crs.may_be_degrees(outline):
@@ -130,19 +131,30 @@ def _check_system(spec: ObjectSpec, array: Any, found: list[Axis], unit: str) ->
     for system in named:
         if not crs.coincide(system, spec.crs, outline, crs.grain_of(spec) / 100):
             raise BadRequest(f"values is in {crs.system(system).name}, and {spec.name} in {ours.name}; reproject it")
-        crs.check_same_heights(system, spec)
-        if unit and (heights := crs.heights(system)) and not meanings.units_of(array):
-            meanings.check_height_unit("values", heights[1], unit)
     if in_degrees and not _is_lon_lat(spec.crs) and not (named and ours.is_geographic):
         raise BadRequest(f"values is in longitude and latitude, and {spec.name} in {ours.name}; reproject it")
     if _is_lon_lat(spec.crs) and any(it.centres is not None and _ROTATED.keys() & _names(it.centres) for it in found):
         raise BadRequest(f"values is on a rotated grid, and {spec.name} in {ours.name}; reproject it")
 
 
+def check_heights(spec: ObjectSpec, array: Any, unit: str) -> None:
+    """The values themselves may say what they count from, which way, and in which unit."""
+    for system in _systems(array, must_carry=False):
+        crs.check_same_heights(system, spec)
+        if unit and (heights := crs.heights(system)) and not meanings.units_of(array):
+            meanings.check_height_unit("values", heights.metres, unit)
+    is_depth = "depth_below" in str(array.attrs.get("standard_name"))
+    theirs = str(array.attrs.get("positive", "down" * is_depth)).strip().lower()
+    if theirs in ("up", "down") and theirs != crs.direction_of(spec):
+        raise BadRequest(
+            f"values counts {theirs}wards, and {spec.name} doesn't declare that it does; change its sign if need be, "
+            "and remove its attributes positive and standard_name"
+        )
+
+
 def _check_direction(spec: ObjectSpec, z: Any) -> None:
-    """A mesh's z counts upwards, unless its coordinate system has an axis of depth."""
     theirs = str(z.attrs.get("positive", "down" if "depth" in _names(z) else "")).strip().lower()
-    ours = "down" if spec.crs and any(it.direction == "down" for it in crs.system(spec.crs).axis_info) else "up"
+    ours = crs.direction_of(spec)
     if theirs in ("up", "down") and theirs != ours:
         raise BadRequest(
             f"the {z.name} of values counts {theirs}wards, and {spec.name} doesn't declare that its z does; convert it "
@@ -150,13 +162,13 @@ def _check_direction(spec: ObjectSpec, z: Any) -> None:
         )
 
 
-def _systems(array: Any) -> list[str]:
+def _systems(array: Any, must_carry: bool = True) -> list[str]:
     """Every coordinate reference system that the array says it is in."""
     mappings = [it.attrs for it in array.coords.values() if not it.ndim] + [array.attrs]
     words = str(array.attrs.get("grid_mapping") or array.encoding.get("grid_mapping") or "").split()
     if words and (name := words[0].rstrip(":")) not in array.coords:
         left = _left_in_file(array, name)
-        if left is None and not any(map(_system, mappings)):
+        if must_carry and left is None and not any(map(_system, mappings)):
             raise BadRequest(
                 f"values has its coordinate system in the variable {name}, which it doesn't carry; "
                 'open its file with decode_coords="all"'
@@ -187,11 +199,11 @@ def _system(attrs: dict[str, Any]) -> str:
     return next((str(attrs[key]) for key in _SYSTEM_KEYS if key in attrs and str(attrs[key] or "")), "")
 
 
-def check_position(spec: ObjectSpec, name: str, value: Any, upright: bool = False) -> None:
-    """A box or point that says its unit must be in that of the object's x and y, or if `upright`, of its z."""
+def check_position(spec: ObjectSpec, name: str, value: Any, upright: bool = False, unit: str = "") -> None:
+    """A box or point must be in its parameter's `unit`, or else in that of the object's x and y, or `upright` its z."""
     for member in meanings.members(value):
-        if meanings.units_of(member):
-            meanings.check_unit(name, member, *_unit_spellings(spec)[2 if upright else 0])
+        is_of_object = meanings.units_of(member) and not unit
+        meanings.check(name, member, *(_unit_spellings(spec)[2 if upright else 0] if is_of_object else [unit]))
 
 
 def in_axis_order(spec: ObjectSpec, name: str, value: Any) -> Any:
@@ -266,14 +278,22 @@ def _labels(value: Any) -> list[Any]:
     return list(getattr(value, "_fields", None) or getattr(getattr(value, "dtype", None), "names", None) or ())
 
 
-def check_placeless(name: str, value: Any, unit: str) -> None:
-    """A box or point of a parameters object, which has no coordinates. Only the parameter itself can give a unit."""
-    for member in meanings.members(value):
-        if (given := meanings.units_of(member)) and not unit:
+def check_bare(name: str, value: Any) -> None:
+    """For an array that reaches the simulation's own code as bare numbers, in the order in which they lie."""
+    for it in meanings.members(value):
+        labelled: list[Any] = []
+        if meanings.has_coords(it):
+            labelled = [name for name, coordinate in it.coords.items() if coordinate.ndim]
+            order = [axis for dim in it.dims if (axis := _axis(it[dim])) is not None]
+            labelled = labelled or list(it.dims) * (order != sorted(order, reverse=True))
+        elif hasattr(it, "iloc"):  # Rising whole numbers with no name only count the rows.
+            counting = [axis.dtype.kind in "iu" and axis.is_monotonic_increasing and not axis.name for axis in it.axes]
+            labelled = [side for side, counts in zip(("index", "columns"), counting, strict=False) if not counts]
+        if labelled:
             raise BadRequest(
-                f"{name} is in {given[0]!r}, and the simulation doesn't say which unit it takes; give plain numbers"
+                f"{name} is labelled by its {', '.join(map(str, labelled))}, and the simulation would get only its "
+                "numbers; put them in the order that it expects, and pass its .values"
             )
-        meanings.check_unit(name, member, unit)
 
 
 def _check_units(spec: ObjectSpec, found: list[Axis]) -> None:
@@ -292,5 +312,9 @@ def _unit_spellings(spec: ObjectSpec) -> tuple[list[str], ...]:
         flat = [axis.unit_name, f"{axis.unit_conversion_factor!r} {base}"]
         flat += ["m"] * (base == "m" and axis.unit_conversion_factor == 1)
         flat += ["degrees", "degrees_east", "degrees_north"] * (crs.turn(spec.crs) == 360)
-        upright = [""] if system.is_geographic else upright
+        upright = [""] if system.is_geographic else upright if spec.unit else flat
+        if (heights := crs.heights(spec.crs)) and (system.is_geographic or not spec.unit):
+            upright = ["m" if heights.metres == 1 else f"{heights.metres!r} m"]
+    elif spec.domain and crs.globe_of(spec):
+        upright = [""]
     return flat, flat, upright

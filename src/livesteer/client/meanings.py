@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from livesteer.client.array_types import check_known, is_netcdf
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 from livesteer.model.extras import library
@@ -27,13 +28,14 @@ _SPACED = re.compile(r"\s*(\*\*|[*^])\s*")  # Pint prints spaces around these, w
 _DECODE = "open it with mask_and_scale=True, or use xarray.decode_cf"
 
 
-def check(name: str, value: Any, unit: str) -> None:
-    """`unit` is the one that the simulation declared, if any."""
+def check(name: str, value: Any, *spellings: str) -> None:
+    """Every argument that is more than a plain value passes here. `spellings` are as for `check_unit`."""
     if isinstance(value, list | tuple):
         for member in members(value):
-            check(name, member, unit)
+            check(name, member, *spellings)
         return
-    check_unit(name, value, unit)
+    check_known(name, value)
+    check_unit(name, value, *spellings)
     # A float's gaps are NaN, unless they have been filled since.
     gaps = value.coords.get("missing") if has_coords(value) else None
     if gaps is not None and gaps.dtype == bool and value.dtype.kind != "f" and gaps.any():
@@ -55,11 +57,6 @@ def bounds_name(coordinate: Any) -> str:
     return str(coordinate.attrs.get("bounds") or coordinate.encoding.get("bounds") or "")
 
 
-def is_netcdf(value: Any) -> bool:
-    """A Variable of the netCDF4 library."""
-    return hasattr(type(value), "get_dims") and hasattr(type(value), "ncattrs")
-
-
 def netcdf_attrs(variable: Any) -> dict[str, Any]:
     """Without those that its library has already applied to its numbers."""
     applied = ("scale_factor", "add_offset", "_Unsigned") if variable.scale else ()
@@ -77,21 +74,35 @@ def members(value: Any) -> Iterator[Any]:
 
 def units_of(value: Any) -> list[str]:
     """From a DataArray, or a quantity of Pint, unyt or Astropy. A raster's bands may each have one."""
-    holders = (getattr(value, "data", None), value) if not hasattr(value, "attrs") else (getattr(value, "data", None),)
-    found = [getattr(it, key, None) for it in holders for key in ("units", "unit")]
+    holder = getattr(value, "data", None) if hasattr(value, "attrs") else value
+    found = [getattr(holder, key, None) for key in ("units", "unit")]
     found += [getattr(value, "attrs", {}).get(key) for key in ("units", "unit")]
-    texts = (str(it).strip() for one in found for it in (one if isinstance(one, list | tuple) else [one]))
+    found = [it for one in found for it in (one if isinstance(one, list | tuple) else [one])]
+    texts = ((it.decode(errors="replace") if isinstance(it, bytes) else str(it)).strip() for it in found)
     return [text for text in texts if text not in _UNSAID]
 
 
 def check_unit(name: str, value: Any, *spellings: str) -> None:
-    """`spellings` are all of one unit."""
-    for unit in units_of(value) if spellings[0] else ():
-        if unit not in spellings and not any(_same_unit(unit, it) for it in spellings):
+    """`spellings` are all of the unit that the simulation declared. The first is empty if it declared none."""
+    for unit in units_of(value):
+        if is_in(unit, *spellings):
+            continue
+        if not spellings[0]:
             raise BadRequest(
-                f"{name} is in {brief(unit)}, and must be in {spellings[0]!r}; convert it if need be, "
-                f"and set its units to {spellings[0]!r}"
+                f"{name} is in {brief(unit)}, and the simulation doesn't say which unit it takes; have it declare "
+                "one, or check the numbers and give them with no unit"
             )
+        raise BadRequest(
+            f"{name} is in {brief(unit)}, and must be in {spellings[0]!r}; convert it if need be, "
+            f"and set its units to {spellings[0]!r}"
+        )
+
+
+def is_in(unit: str, *spellings: str) -> bool:
+    """Whether a stated unit is the declared one. If none is declared, only a pure number is known to fit."""
+    if not spellings[0]:
+        return unit.lower() in ("1", *_PURE)
+    return unit in spellings or any(_same_unit(unit, it) for it in spellings)
 
 
 def check_height_unit(name: str, metres: float, unit: str) -> None:

@@ -1,4 +1,8 @@
-"""Reads a series of times and values from a CSV file, as spreadsheets and gauges' loggers save it."""
+"""Reads a series of times and values from a table, as spreadsheets, scripts and gauges' loggers save it.
+
+The headings name the time and the parameter, or the caller names the columns, or there are just two columns of bare
+numbers. Any other table is refused. Titles above the headings, comments and empty rows are passed over.
+"""
 
 from __future__ import annotations
 
@@ -7,30 +11,43 @@ import re
 from pathlib import Path
 from typing import NamedTuple
 
+from livesteer.client import headings
+from livesteer.client.series_numbers import check_no_dates, check_no_marks, is_number, numbers_of
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 
 FILE_BYTES_MAX = 128 << 20
-_DELIMITERS = ("\t", ";", "|", ",")  # A comma comes last, since it may be part of a number.
-_NUMERIC = re.compile(r"[-+\u2212]?[.,]?\d[-+\u2212\d.,' \xa0\u202feE]*")
-_UNIT = re.compile(r"[(\[]([^()\[\]]{1,40})[)\]]$")
-_TIME_UNITS = r"m?s|secs?|seconds?|mins?|minutes?|h|hrs?|hours?|d|days?|yrs?|years?"
-_VALUE_UNITS = r"cfs|cms|cumecs|[cmk]?m|ft|feet|knots|mph|[^ _]{1,5}/(?:s|h|hr|d|day)"
-_TIME_NAME = re.compile(rf"(t|times?)([ _/]+({_TIME_UNITS}))?|(second|minute|hour|day|year)s?")
-_COMMENT = re.compile(r'[ "]*#(?!N/A|[A-Z/0]+[!?])')  # but not a spreadsheet's error
-_GROUPINGS = {".": ",' \xa0\u202f", ",": ".' \xa0\u202f"}  # by decimal mark
-_NUMBERS = {
-    mark: re.compile(
-        rf"[-+\u2212]?(?=[{mark}]?\d)(\d*|[1-9]\d{{0,2}}([{grouping}]\d{{3}})+)([{mark}]\d*)?([eE][-+]?\d+)?"
-    )
-    for mark, grouping in _GROUPINGS.items()
-}
-Row = tuple[int, list[str]]  # with its line
+_HEAD_LINES_MAX = 1000
+_DELIMITERS = ("\t", ";", "|", ",", " ")  # A comma comes late, since it may be part of a number.
+_FIGURE = re.compile(r"[-+\u2212]?[.,]?\d")  # A number or a date begins so.
+_COMMENT = re.compile(r'[\s"]*#(?!N/A|[A-Z/0]+[!?])[#\s]*')  # but not a spreadsheet's error
+_SUMMARY = re.compile(r"(?i)((sub|grand )?totals?|sum|mean|average|count)\W*")
+_UNITS_NOTE = re.compile(r"(?i)\bunits?\"?\s*[:=,;\t][\s,;]*(\S.*)")
+
+
+class Row(NamedTuple):
+    line: int
+    cells: list[str]
+
+
+class Line(NamedTuple):
+    number: int
+    text: str  # without the mark of a comment
+    is_comment: bool
+
+    def cells(self, delimiter: str) -> list[str]:
+        """Without empty ones at the end. Between spaces, what is in brackets belongs to the word before it."""
+        text = self.text
+        if delimiter == " ":
+            text = re.sub(r"(?<=[^\s)\]]) *[(\[][^()\[\]]*[)\]]", lambda it: it[0].replace(" ", "\xa0"), text)
+        cells = next(csv.reader([text], delimiter=delimiter, skipinitialspace=True))
+        cells = [it.replace("\xa0", " ").strip() for it in cells]
+        return cells[: max([at for at, it in enumerate(cells, 1) if it], default=0)]
 
 
 class Column(NamedTuple):
     numbers: list[float]
-    unit: str  # that its heading gives
+    unit: str  # that the file states
 
 
 class Cures(NamedTuple):
@@ -38,6 +55,19 @@ class Cures(NamedTuple):
 
     columns: str = "name two with --columns TIME VALUE"
     decimal: str = "give --decimal . or ,"
+
+
+class _Wanted(NamedTuple):
+    parameter: str
+    columns: tuple[str, ...]
+    cure: str
+
+    def matches(self, names: list[str]) -> list[list[int]]:
+        """The places of the headings that name the time, and of those that name the value."""
+        if self.columns:
+            return [_called(it, names) for it in self.columns]
+        values = [at for at, it in enumerate(names) if headings.names_value(it, self.parameter)]
+        return [[at for at, it in enumerate(names) if headings.names_time(it) and [at] != values], values]
 
 
 def read_series(path: Path, parameter: str, columns: tuple[str, ...], decimal: str | None) -> list[Column]:
@@ -50,97 +80,175 @@ def read_series(path: Path, parameter: str, columns: tuple[str, ...], decimal: s
 def parse_series(
     path: str, data: bytes, parameter: str, columns: tuple[str, ...], decimal: str | None, cures: Cures
 ) -> list[Column]:
-    """The times, then the values. `columns` are their headings or places from 1, unless the table has only those."""
+    """The times, then the values. `columns` are their headings or places from 1, if the user has given them."""
     try:
-        headings, rows = _table(data.decode("utf-8-sig").splitlines())
-        places = _places(headings, rows, parameter, columns, cures.columns)
-        cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
-        numbers = _numbers(cells, decimal, cures.decimal, is_continental=b";" in data[-200:])
+        return _series(data.decode("utf-8-sig"), _Wanted(parameter, columns, cures.columns), decimal, cures)
     except UnicodeDecodeError:
         raise BadRequest(f"{path} is not UTF-8 text; save it as CSV UTF-8") from None
     except (BadRequest, csv.Error) as error:
         raise BadRequest(f"{path}: {error}") from None
-    units = map(_unit, ["".join(headings[at : at + 1]) for at in places], (_TIME_UNITS, _VALUE_UNITS))
-    return [Column(numbers[at::2], unit) for at, unit in enumerate(units)]
 
 
-def _unit(heading: str, known: str) -> str:
-    """Anything in brackets, or a last word that is known as a unit, as in `time_h`."""
-    found = _UNIT.search(heading) or re.search(rf"(?:^|[ _/])({known})$", heading[-80:].casefold())
-    return found[1] if found else ""
+def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> list[Column]:
+    lines = [
+        Line(number, it[mark.end() :], True) if (mark := _COMMENT.match(it)) else Line(number, it, False)
+        for number, it in enumerate(text.splitlines(), 1)
+        if it.strip(' \t,;|"#')
+    ]
+    delimiter = _delimiter([it for it in lines if not it.is_comment])
+    start, first = _head(lines[:_HEAD_LINES_MAX], delimiter, wanted)
+    rows = _rows([it for it in lines[first:] if not it.is_comment], delimiter)
+    names, units = _headings(lines[start:first], delimiter, wanted, len(lines[first].cells(delimiter)))
+    places = _places(names, rows, wanted)
+    _check_lengths(Row(lines[start].number, names), rows, max(places))
 
-
-def _name(heading: str) -> str:
-    return _UNIT.sub("", heading).strip()
-
-
-def _table(lines: list[str]) -> tuple[list[str], list[Row]]:
-    """The headings and the rows. Those begin at the first line with a number, and any titles above are left out."""
-    kept = [(at, it.rstrip()) for at, it in enumerate(lines, 1) if it.strip(' \t,;"') and not _COMMENT.match(it)]
-    middle = kept[len(kept) // 2 :][:8]
-    delimiter = next((it for it in _DELIMITERS if any(it in line for _, line in middle)), " ")
-    reader = csv.reader([line for _, line in kept], delimiter=delimiter, skipinitialspace=True)
-    rows = [(kept[reader.line_num - 1][0], list(map(str.strip, row))) for row in reader]
-    first = next((at for at, (_, row) in enumerate(rows) if any(map(_NUMERIC.fullmatch, row))), None)
-    if first is None:
-        raise BadRequest("it has no row of numbers; give a model time and a value on each line")
-    headings = _headings([row for _, row in rows[:first]])
-    if delimiter == "," and len(headings) > 1:
-        for line, row in rows[first:]:
-            if any(map(str.isdecimal, row[len(headings) :])):
-                raise BadRequest(
-                    f"line {line} has more numbers than there are headings. If commas are part of its numbers, save it "
-                    "with semicolons between the columns; otherwise give each column a heading"
-                )
-    return headings, rows[first:]
-
-
-def _headings(above: list[list[str]]) -> list[str]:
-    """The last row. If that gives the units of the one before, as loggers write them, the two together."""
-    names, last = [[], [], *above][-2:]
-    units = [it.strip("()[]") for it in last]
-    has_time_unit = any(re.fullmatch(_TIME_UNITS, it.casefold()) for it in units)
-    names_time, last_names_time = (any(re.match(r"(?i)(t|times?)(\b|_)", it) for it in row) for row in (names, last))
-    is_title = sum(map(bool, names)) < 2 or len(units) != len(names)
-    if is_title or last_names_time or not (has_time_unit or names_time):
-        return last
-    return [f"{name} ({unit})" if unit else name for name, unit in zip(names, units, strict=True)]
-
-
-def _places(headings: list[str], rows: list[Row], parameter: str, columns: tuple[str, ...], cure: str) -> list[int]:
-    """Unless they are named, they are those headed by the time and the parameter, or else the only two."""
-    used = sorted({at for _, row in rows for at, cell in enumerate(row) if cell})
-    listed = ", ".join(brief("".join(headings[at : at + 1]) or at + 1) for at in used[:12])
-    if not columns:
-        names = [_name(it).casefold() for it in headings]
-        times = [at for at, it in enumerate(names) if _TIME_NAME.fullmatch(it)]
-        values = [at for at, it in enumerate(names) if it in (parameter.casefold(), "value", "values")]
-        if len(times) == len(values) == 1 and times != values:
-            return times + values
-        used[2:] = [at for at in used[2:] if any(_NUMERIC.fullmatch("".join(row[at : at + 1])) for _, row in rows)]
-        if len(used) != 2:
-            raise BadRequest(f"its columns are {listed}; {cure}")
-        return used[::-1] if times != values and (times == used[1:] or values == used[:1]) else used
-    headings = [it if it in columns else _name(it) for it in headings]
-    for name in columns:
-        if headings.count(name) != 1 and not (name.isdecimal() and int(name) - 1 in used):
-            raise BadRequest(f"{headings.count(name)} of its columns are called {name!r}; it has {listed}")
-    return [headings.index(name) if name in headings else int(name) - 1 for name in columns]
-
-
-def _numbers(cells: list[tuple[int, str]], decimal: str | None, cure: str, is_continental: bool) -> list[float]:
-    """Read with the one decimal mark that fits all. Beside semicolons, a point may as well group thousands."""
-    misfits = {
-        mark: next((it for it in cells if not _NUMBERS[mark].fullmatch(it[1])), None) for mark in decimal or _NUMBERS
-    }
-    if not (marks := [mark for mark, misfit in misfits.items() if not misfit]):
-        line, cell = max(filter(None, misfits.values()))
-        raise BadRequest(
-            f"line {line} has {brief(cell)} in place of a number. Give plain numbers with one decimal mark, the times "
-            "in the simulation's unit, and leave out rows that have no value"
+    cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
+    numbers = numbers_of(cells, decimal, cures.decimal, is_continental=delimiter not in ", ")
+    time, value = [f"{''.join(names[at : at + 1])} [{''.join(units[at : at + 1])}]" for at in places]
+    times = Column(numbers[::2], headings.of_time(time).unit)
+    values = Column(numbers[1::2], headings.of_value(value).unit)
+    if not values.unit:
+        values = values._replace(
+            unit=_noted_unit([*lines[:start], *(it for it in lines[start:first] if it.is_comment)])
         )
-    doubts = (it for it in cells if "," in it[1] or (is_continental and "." in it[1]))
-    if len(marks) > 1 and (doubt := next(doubts, None)):
-        raise BadRequest(f"{brief(doubt[1])} on line {doubt[0]} can be read in two ways; {cure}")
-    plain = str.maketrans(f"{marks[0]}\u2212", ".-", _GROUPINGS[marks[0]])
-    return [float(cell.translate(plain)) for _, cell in cells]
+    if not times.unit:
+        check_no_dates(cells[::2], times.numbers)
+    check_no_marks(cells[1::2], values.numbers)
+    return [times, values]
+
+
+def _delimiter(lines: list[Line]) -> str:
+    """The one that parts the most rows into two numbers or more, or failing that into a number and something else."""
+    sample = lines[:: -(len(lines) // 50 + 1)]
+
+    def fit(delimiter: str) -> tuple[int, int]:
+        counts = [sum(map(is_number, cells)) for it in sample if len(cells := it.cells(delimiter)) > 1]
+        return sum(it > 1 for it in counts), sum(it > 0 for it in counts)
+
+    return max(_DELIMITERS, key=fit)
+
+
+def _head(lines: list[Line], delimiter: str, wanted: _Wanted) -> tuple[int, int]:
+    """Where the headings begin, and where the rows do. They are the same if there are no headings."""
+    plain = {at: it.cells(delimiter) for at, it in enumerate(lines) if not it.is_comment}
+    named = [at for at, cells in plain.items() if not all(map(is_number, cells)) and all(wanted.matches(cells))]
+    full = [at for at, cells in plain.items() if sum(bool(_FIGURE.match(it)) for it in cells) > 1 and at not in named]
+    if (first := next((at for at in full if at > min(named, default=-1)), None)) is None:
+        raise BadRequest("it has no row of numbers; give a model time and a value on each line")
+    start = max([at for at in named if at < first], default=-1)
+    above = [at for at in plain if start < at < first]
+    while above and any(map(is_number, plain[above[-1]])):  # It is a row that lacks a number, and will be refused.
+        first = above.pop()
+    if start >= 0:
+        return start, first
+    nearest = (above or list(range(first)))[-2:]
+    is_pair = len(nearest) == 2 and _are_names_and_units(*(lines[at].cells(delimiter) for at in nearest))
+    return (nearest[0 if is_pair else -1] if nearest else first), first
+
+
+def _are_names_and_units(upper: list[str], lower: list[str]) -> bool:
+    """Otherwise they are a title and the names."""
+    if len(upper) > 1 and len(upper) >= len(lower) and any(map(headings.names_time, upper)):
+        return True
+    return _are_units(lower, len(upper)) and not any(map(headings.names_time, lower))
+
+
+def _rows(lines: list[Line], delimiter: str) -> list[Row]:
+    reader = csv.reader([it.text.strip(" ") for it in lines], delimiter=delimiter, skipinitialspace=True)
+    rows, done = [], 0
+    for cells in reader:
+        rows.append(Row(lines[done].number, [it.strip() for it in cells]))
+        for within in lines[done + 1 : reader.line_num]:
+            if sum(map(is_number, within.text.split(delimiter))) > 1:
+                raise BadRequest(f"a quote on line {lines[done].number} takes in line {within.number}; remove it")
+        done = reader.line_num
+        label = next(filter(None, rows[-1].cells), "")
+        if _SUMMARY.fullmatch(label) and label not in rows[0].cells:
+            raise BadRequest(f"line {rows[-1].line} begins with {brief(label)}, so it is no reading; remove it")
+    return rows
+
+
+def _headings(head: list[Line], delimiter: str, wanted: _Wanted, width: int) -> tuple[list[str], list[str]]:
+    """The row of names and the row of units, of which either may be empty. `width` is that of the first row."""
+    if not head:
+        return [], []
+    top, *below = head
+    if top.is_comment or len(top.cells(delimiter)) < 2:  # NumPy writes its header as a comment, with any delimiter.
+        fitting = [it for it in (delimiter, *_DELIMITERS) if len(top.cells(it)) == width]
+        if not _describes_columns(top.text) and (delimiter == " " or delimiter not in fitting):
+            return _headings(below, delimiter, wanted, width)
+        if not fitting:
+            raise BadRequest(
+                f"line {top.number} seems to describe the columns, but not one by one; put a row of headings below "
+                f"it, such as `time{delimiter}{wanted.parameter}`, with any units in brackets"
+            )
+        delimiter = fitting[0]
+    names = top.cells(delimiter)
+    below = [it for it in below if not it.is_comment or _are_units(it.cells(delimiter), len(names))]
+    if len(below) > 1 or (below and delimiter == " " and len(below[0].cells(delimiter)) != len(names)):
+        raise BadRequest(f"line {below[-1].number} has neither numbers nor a unit for each column; remove it")
+    return names, [re.sub(r"^[(\[](.*)[)\]]$", r"\1", cell) for it in below for cell in it.cells(delimiter)]
+
+
+def _describes_columns(text: str) -> bool:
+    words = re.split(r"[\s,;|]+", text)
+    return any(headings.names_time(it) or headings.names_date(it) or headings.of_value(it).unit for it in words)
+
+
+def _are_units(cells: list[str], width: int) -> bool:
+    times = [headings.of_time(it) for it in cells]
+    return len(cells) == width and any(it.unit and not it.name for it in times)
+
+
+def _noted_unit(notes: list[Line]) -> str:
+    """From a title or a comment such as `Units: cfs`."""
+    return next((found[1].strip(' \t,;"') for it in notes if (found := _UNITS_NOTE.search(it.text))), "")
+
+
+def _called(name: str, names: list[str]) -> list[int]:
+    exact = [at for at, it in enumerate(names) if it == name]
+    return exact or [at for at, it in enumerate(names) if headings.spelled(it) == headings.spelled(name) != ""]
+
+
+def _places(names: list[str], rows: list[Row], wanted: _Wanted) -> list[int]:
+    """Of the times and of the values."""
+    used = sorted({at for _, row in rows for at, cell in enumerate(row) if cell})
+    listed = ", ".join(brief("".join(names[at : at + 1]) or at + 1) for at in used[:12])
+    found = wanted.matches(names)
+    if not wanted.columns and not names:
+        numeric = [at for at in used if any(_FIGURE.match("".join(row[at : at + 1])) for _, row in rows)]
+        found = [numeric[:1], numeric[1:]]
+    for places, name in zip(found, wanted.columns, strict=False):
+        if not places and name.isdecimal() and int(name) - 1 in used:
+            places.append(int(name) - 1)
+        if len(places) != 1:
+            raise BadRequest(f"{len(places)} of its columns are called {name!r}; it has {listed}")
+    times, values = found
+    dates = [it for at, it in enumerate(names) if headings.names_date(it) and (at in times or not times)]
+    if dates and not headings.of_time(dates[0]).unit:
+        raise BadRequest(
+            f"its column {brief(dates[0])} holds dates; give model times in the simulation's unit, headed `time`"
+        )
+    if len(times) != 1 or len(values) != 1 or times == values:
+        raise BadRequest(
+            f"its columns are {listed}; head one `time` and one `{wanted.parameter}`, with any units in brackets, "
+            f"or {wanted.cure}"
+        )
+    return times + values
+
+
+def _check_lengths(head: Row, rows: list[Row], last: int) -> None:
+    """A cell too many or too few may shift the others. Only notes after the `last` column that is read are let be."""
+    cure = "give each column one heading and each row one cell for each, and use semicolons if numbers hold commas"
+    longest = max(rows, key=lambda it: len(it.cells))
+    if len(head.cells) > len(longest.cells):
+        raise BadRequest(f"line {head.line} has {len(head.cells)} headings for {len(longest.cells)} columns; {cure}")
+    if not any(_FIGURE.match(cell) and is_number(cell) for _, cells in rows for cell in cells[last + 1 :]):
+        return
+    for line, cells in rows:
+        if head.cells and any(cells[len(head.cells) :]):
+            raise BadRequest(f"line {line} has more numbers than there are headings; {cure}")
+        if len(cells) != len(rows[0].cells):
+            raise BadRequest(
+                f"line {line} has {len(cells)} cells, and line {rows[0].line} has {len(rows[0].cells)}; {cure}"
+            )

@@ -30,6 +30,14 @@ class Globe(NamedTuple):
     eccentricity: float
 
 
+class Heights(NamedTuple):
+    """The upright axis of a coordinate system."""
+
+    datum: Any
+    metres: float  # in its unit
+    direction: str  # "up" or "down"
+
+
 _WGS_84 = Globe(math.pi / 180, 6378137.0, 0.0818191908426215)
 
 
@@ -51,22 +59,29 @@ def same(one: str, other: str) -> bool:
     return one == other or system(one).to_2d().equals(system(other).to_2d(), ignore_axis_order=True)
 
 
-def heights(text: str) -> tuple[Any, float] | None:
-    """The datum of a system's heights and their unit in metres, if it has heights."""
+def heights(text: str) -> Heights | None:
+    """None if the system has no upright axis."""
     found = system(text)
     upright = next((it for it in found.sub_crs_list if it.is_vertical), found)
     upright = upright.source_crs if upright.is_bound else upright
     axes = [it for it in upright.axis_info if it.direction in ("up", "down")]
-    return (upright.datum, axes[0].unit_conversion_factor) if axes else None
+    return Heights(upright.datum, axes[0].unit_conversion_factor, axes[0].direction) if axes else None
+
+
+def direction_of(spec: ObjectSpec) -> str:
+    """An object's heights count upwards, unless its coordinate system has an axis of depth."""
+    return found.direction if spec.crs and (found := heights(spec.crs)) else "up"
 
 
 def check_same_heights(text: str, spec: ObjectSpec) -> None:
-    """Raises BadRequest if some values' system and an object's both say what heights count from, and differ."""
-    theirs, ours = heights(text), heights(spec.crs)
-    if theirs and ours and theirs[0] != ours[0] and theirs[0].name != ours[0].name:
+    """Raises BadRequest if some values' system and an object's differ in what heights count from, or which way."""
+    theirs, ours = heights(text), heights(spec.crs) if spec.crs else None
+    cure = "convert them, or if they are no heights, give values only its horizontal system"
+    if theirs and theirs.direction != (direction := direction_of(spec)):
+        raise BadRequest(f"values counts {theirs.direction}wards, and {spec.name} {direction}wards; {cure}")
+    if theirs and ours and theirs.datum != ours.datum and theirs.datum.name != ours.datum.name:
         raise BadRequest(
-            f"values has heights above {theirs[0].name}, and {spec.name} above {ours[0].name}; convert them, "
-            "or if they are no heights, give values only its horizontal system"
+            f"values has heights above {theirs.datum.name}, and {spec.name} above {ours.datum.name}; {cure}"
         )
 
 

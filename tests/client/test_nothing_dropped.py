@@ -1,0 +1,130 @@
+"""What an argument says about itself is used or refused, whichever argument it is."""
+
+from __future__ import annotations
+
+from collections import namedtuple
+
+import h5netcdf
+import h5py
+import netCDF4
+import numpy as np
+import pandas
+import PIL.Image
+import pyproj
+import pytest
+import scipy.io
+import unyt
+import xarray
+import zarr
+from msgspec.structs import replace
+
+from livesteer import BadRequest
+from livesteer.client import arguments, compound
+from livesteer.client.declared import Declared
+from livesteer.client.reply import Reply
+from livesteer.model.spec import CommandSpec, Field, ObjectSpec, Param, ViewSpec
+from livesteer.views.window import Window
+from livesteer.wire import api
+from tests.views.test_commands import declared
+
+WATER = ObjectSpec(
+    "water", "mesh", domain=(0, 0, 2, 2), cells=(2, 2), unit="m", fields={"bed": Field("m"), "n": Field()}
+)
+WATER = replace(WATER, views={"window": ViewSpec("livesteer.views.window:Window", Window.params)})
+NORTH_UP = xarray.DataArray([[3.0, 4], [1, 2]], {"y": [1.5, 0.5], "x": [0.5, 1.5]}, name="bed")
+HEIGHTS, DEPTHS = "EPSG:26918+5703", "EPSG:26918+6357"
+
+
+def sent(name, *args, spec=WATER, **named):
+    target = Declared()
+    own = {"dig": CommandSpec({"depths": Param(type="array")})}
+    target.spec = replace(spec, commands=declared(spec).commands | own)
+    return arguments.for_command(target, name, args, named)
+
+
+class Raster(np.ndarray):
+    """As some GIS libraries make them."""
+
+    def __array_finalize__(self, _):
+        self.affine = (1, 0, 0, 0, -1, 2)
+
+
+@pytest.mark.parametrize("library", ["zarr", "h5py", "h5netcdf", "scipy", "MFDataset", "PIL", "subclass"])
+def test_an_array_whose_labels_are_not_read_is_refused(tmp_path, library):
+    form = "NETCDF3_CLASSIC" if library in ("scipy", "MFDataset") else "NETCDF4"
+    NORTH_UP.to_netcdf(path := tmp_path / "bed.nc", format=form, unlimited_dims=["y"])
+    NORTH_UP.to_zarr(store := tmp_path / "bed.zarr", consolidated=False)
+    opened = {
+        "zarr": lambda: zarr.open_group(store),
+        "h5py": lambda: h5py.File(path),
+        "h5netcdf": lambda: h5netcdf.File(path),
+        "scipy": lambda: scipy.io.netcdf_file(path, mmap=False).variables,
+        "MFDataset": lambda: netCDF4.MFDataset([path]).variables,
+        "PIL": lambda: {"bed": PIL.Image.new("F", (2, 2))},
+        "subclass": lambda: {"bed": NORTH_UP.values.view(Raster)},
+    }[library]()
+    for call in (("scatter", "bed", opened["bed"]), ("dig", opened["bed"]), ("dig", [opened["bed"]])):
+        with pytest.raises(BadRequest, match="with xarray"):
+            sent(*call)
+
+
+def test_arrays_with_no_labels_are_taken(tmp_path):
+    np.save(tmp_path / "a.npy", plain := np.ones((2, 2)))
+    mapped = np.load(tmp_path / "a.npy", "r")
+    for values in (mapped, np.ma.array(plain), memoryview(plain), pandas.DataFrame(plain), xarray.DataArray(plain)):
+        assert sent("scatter", "bed", values)["values"].tolist() == sent("dig", values)["depths"].tolist()
+
+
+@pytest.mark.parametrize("values", [NORTH_UP, NORTH_UP.to_pandas(), xarray.DataArray(np.eye(2), dims=("x", "y"))])
+def test_a_solvers_own_command_refuses_the_labels_that_it_would_not_get(values):
+    with pytest.raises(BadRequest, match="only its numbers"):
+        sent("dig", values)
+
+
+def contours(levels):
+    picture = {"value": np.eye(2), "extent": (0, 0, 2, 2), "unit": "m"}
+    return Reply(api.Reply(0, 1, 1, 1.0, 0, picture), WATER, "window", {}).contours(levels)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda unit: sent("scatter", "bed", np.eye(2), extent=[0, 0, 2, 2] * unit),
+        lambda unit: sent("scatter", "bed", [1], at=[[1, 1]] * unit, spec=replace(WATER, kind="unstructured")),
+        lambda unit: arguments.named(WATER, "window", Window.params, ("bed",), {"tolerance": 1 * unit}, None),
+        lambda unit: compound.tiles("water", {"field": "bed", "limits": (0 * unit, 1 * unit)}, WATER),
+        lambda unit: contours([0.5] * unit),
+    ],
+)
+def test_a_quantity_must_be_in_the_runs_unit(call):
+    assert call(unyt.m)
+    with pytest.raises(BadRequest, match="must be in 'm'"):
+        call(unyt.ft)
+
+
+def test_a_unit_that_cannot_be_compared_is_refused():
+    assert sent("set", "n", 2 * unyt.dimensionless)["value"] == 2
+    unitless, in_km = replace(WATER, unit=""), NORTH_UP.assign_coords(x=NORTH_UP.x.assign_attrs(units="km"))
+    for call in (("set", "n", 2 * unyt.m), ("set", "n", 2, [0, 0, 1, 1] * unyt.km), ("scatter", "bed", in_km)):
+        with pytest.raises(BadRequest, match="doesn't say which unit"):
+            sent(*call, spec=unitless)
+
+
+def test_the_names_of_an_extents_or_a_places_numbers_are_heeded():
+    extent = namedtuple("Extent", "xmin xmax ymin ymax")(0, 4, 1, 3)
+    assert sent("scatter", "bed", np.eye(2), extent=extent)["extent"].tolist() == [0, 1, 4, 3]
+    at = pandas.DataFrame({"y": [2.0], "x": [1.0]})
+    assert sent("scatter", "bed", [1], at=at, spec=replace(WATER, kind="unstructured"))["at"].tolist() == [[1, 2]]
+
+
+@pytest.mark.parametrize("system", [HEIGHTS, "EPSG:26918", ""])
+@pytest.mark.parametrize(
+    "attrs",
+    [{"crs_wkt": pyproj.CRS(DEPTHS).to_wkt()}, {"positive": "down"}, {"standard_name": "sea_floor_depth_below_geoid"}],
+    ids=["system", "positive", "name"],
+)
+def test_depths_are_not_written_as_heights(system, attrs):
+    soundings = NORTH_UP.assign_attrs(attrs, units="m")
+    assert sent("scatter", "bed", soundings, spec=replace(WATER, crs=DEPTHS))["values"].tolist() == [[1, 2], [3, 4]]
+    with pytest.raises(BadRequest, match="counts downwards"):
+        sent("scatter", "bed", soundings, spec=replace(WATER, crs=system))
