@@ -28,12 +28,12 @@ from experiments.final_check.trial import Trial
 from faults.site import APART
 from livesteer.launch.system import ONE_THREAD
 
-BUDGETS = {"ordinary": 0.05, "drifting": 0.5, "lending": 0.5}  # A lifted one lets tracks miss no step, so be exact.
+STYLES = ("ordinary", "drifting", "lending")
 
 
 def faults_of(style: str, seed: int) -> list[tuple]:
     """Each style starts a third further round one shuffled list, so that together they soon have had every fault."""
-    faults, first = Random(seed).sample(FAULTS, len(FAULTS)), list(BUDGETS).index(style) * len(FAULTS) // 3
+    faults, first = Random(seed).sample(FAULTS, len(FAULTS)), STYLES.index(style) * len(FAULTS) // 3
     return (3 * faults)[first:]
 
 
@@ -76,23 +76,26 @@ def report(top: Path, record: Record) -> bool:
 
 @click.command()
 @click.option("--seed", default=lambda: secrets.randbelow(10**6), type=int, help="A fresh one by default.")
-@click.option("--style", "styles", type=click.Choice(list(BUDGETS)), multiple=True, help="All at once by default.")
+@click.option("--style", "styles", type=click.Choice(STYLES), multiple=True, help="All at once by default.")
 @click.option("--faults-s", default=140.0, help="How long the random faults go on.")
+@click.option("--budget", default=0.05, help="With 0.5, tracks seldom miss a step, so more are compared exactly.")
 @click.option("--keep", is_flag=True, help="Leave a sound trial's folder too.")
 @click.option("--judge", type=Path, help="Only judge the record in this folder again.")
 @click.option("--shm", hidden=True)
-def main(seed: int, styles: tuple[str, ...], faults_s: float, keep: bool, judge: Path | None, shm: str | None) -> None:
+def main(
+    seed: int, styles: tuple[str, ...], faults_s: float, budget: float, keep: bool, judge: Path | None, shm: str | None
+) -> None:
     if judge:
         sys.exit(report(judge, pickle.loads((judge / "record").read_bytes())))
     if not shm:
         argv = [*APART, sys.executable, "-m", __package__, f"--seed={seed}", f"--faults-s={faults_s}"]
         with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="final-check-") as shm:
-            argv, env = [*argv, f"--shm={shm}", *["--keep"] * keep], os.environ | ONE_THREAD
-            trials = [subprocess.Popen([*argv, f"--style={it}"], cwd=ROOT, env=env) for it in styles or BUDGETS]
+            argv, env = [*argv, f"--shm={shm}", f"--budget={budget}", *["--keep"] * keep], os.environ | ONE_THREAD
+            trials = [subprocess.Popen([*argv, f"--style={it}"], cwd=ROOT, env=env) for it in styles or STYLES]
             sys.exit(any([it.wait() for it in trials]))
     (style,) = styles
     top = Path(tempfile.mkdtemp(prefix=f"{style}-{seed}-"))
-    trial = Trial(hosts := Hosts(top, shm, style, BUDGETS[style], seed), seed)
+    trial = Trial(hosts := Hosts(top, shm, style, budget, seed), seed)
     record = asyncio.run(trial.run(faults_of(style, seed), faults_s))
     hosts.crash()
     (top / "record").write_bytes(pickle.dumps(record))

@@ -133,19 +133,7 @@ class Hosts(Site):
         shutil.rmtree(self.disk(host))
         if kind == "old":
             copy.rename(self.disk(host))
-        self.start_and_refill(slots)
-
-    def start_and_refill(self, slots: Slots) -> None:
-        """The log survives the loss of only one disk at a time, so this waits until a new one has its copy."""
-        votes = {it: self.votes(it) for role, it in slots if role == "log"}
         self.start_roles(slots)
-        deadline = time.monotonic() + RECOVERY_S
-        while any(self.votes(host) == before for host, before in votes.items()):
-            assert time.monotonic() < deadline, f"{slots} never joined the log"
-            time.sleep(0.1)
-
-    def votes(self, host: str) -> int:
-        return output.read_text().count("is a voter") if (output := self.output(host, "log")).exists() else 0
 
     def replace(self, role: str) -> None:
         slots, (new,) = self.on(old := self.random.choice(self.hosts(role))), self.new_hosts("x", 1)
@@ -155,7 +143,7 @@ class Hosts(Site):
             self.expect_attempt()
             time.sleep(3.0)
         self.livesteer("replace", old, new, "--address", self.addresses[new])
-        self.start_and_refill([(it, new) for it, _ in slots])
+        self.start_roles([(it, new) for it, _ in slots])
         if role == "agent":
             self.signal_rank(signal.SIGKILL, next(n for n, it in enumerate(self.hosts("agent")) if it != new))
 

@@ -135,8 +135,9 @@ class Trial:
             except livesteer.SteeringError as error:
                 return f"{url}: {error}"
             is_whole = it.step and it.ranks_reachable == it.ranks and it.state in ("running", "paused")
-            stands_on_a_slip = it.state == "paused" and "as a ghost" in str(it.problems)
-            if (it.needs_person and not stands_on_a_slip) or not is_whole or it.attempt != self.hosts.attempt:
+            stands_on_a_slip = is_whole and it.state == "paused" and world.forgets_ghosts(it.step)
+            needs = [need for need in it.needs_person if not (stands_on_a_slip and "mark one as a ghost" in need)]
+            if needs or not is_whole or it.attempt != self.hosts.attempt:
                 return str(it)
         return ""
 

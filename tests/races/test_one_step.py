@@ -156,7 +156,15 @@ class Copied(Toy):
 
 @pytest.mark.parametrize(
     "copies_at",
-    [0, pytest.param(60, marks=pytest.mark.xfail(strict=True, reason="bug 74: a copy made on a node that is silent"))],
+    [
+        0,
+        pytest.param(
+            60,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="bug 74: a copy made on a node that is silent"
+            ),
+        ),
+    ],
 )
 @pytest.mark.parametrize("lane", ["", "boundary"])
 def test_areas_prove_no_reply_whole_if_a_silent_node_holds_a_copy(boot, lane, copies_at):
@@ -215,7 +223,12 @@ class Holed(Toy):
 
 @pytest.mark.parametrize(
     "second_at",
-    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="bug 74: a copy beside a larger hole"))],
+    [
+        2,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 74: a copy beside a larger hole")
+        ),
+    ],
 )
 def test_a_mesh_with_holes_is_whole_without_a_node_unless_that_holds_a_copy(boot, second_at):
     world = boot(toy=type("Holed", (Holed,), {"second_at": second_at}))
