@@ -41,7 +41,9 @@ def watch(losses: Losses, seconds: float, state: str, troubles: dict[str, Answer
         ("g2", Answer.REFUSED, 30.0, "running", False, False),
         ("g2", Answer.REFUSED, EMPTY_FACTOR * LOST_S, "running", False, True),
         ("c2", Answer.NONE, LOST_S, "stalled", False, True),
-        ("c2", Answer.NONE, LOST_S, "", False, True),
+        ("c2", Answer.NONE, 600.0, "", False, False),  # With no status, the ranks may be stepping.
+        ("c2", Answer.NONE, LOST_S, "", True, True),
+        ("c2", Answer.NONE, LOST_S, "ended", False, True),  # an earlier attempt's end
         ("c2", Answer.NONE, 600.0, "running", False, False),
         ("c2", Answer.REFUSED, 600.0, "stalled", False, False),  # a dead agent, in a long step
         ("c2", Answer.REFUSED, LOST_S, "dead", True, True),
@@ -65,7 +67,19 @@ def test_if_no_host_answers_then_tend_may_be_the_one_that_is_cut_off():
     silence = dict.fromkeys(to_probe(laid_out(), None), Answer.NONE)
     assert losses.lost(*watch(losses, 50.0, "", silence), is_idle=False) == []
     assert losses.lost(*watch(losses, ROUND_S, "", {"c2": Answer.NONE}), is_idle=False) == []
-    assert "c2" in losses.lost(*watch(losses, (EMPTY_FACTOR + 1) * LOST_S, "", silence), is_idle=False)
+    seen = watch(losses, (EMPTY_FACTOR + 1) * LOST_S, "", silence)
+    assert losses.lost(*seen, is_idle=False) == ["g1", "g2", "g3"] and "c2" in losses.lost(*seen, is_idle=True)
+
+
+def test_ranks_that_have_closed_get_time_to_save_though_a_node_is_silent():
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    for seconds, lost in ((EMPTY_FACTOR * LOST_S - ROUND_S, []), (ROUND_S, ["c2"])):
+        assert losses.lost(*watch(losses, seconds, "ended", {"c2": Answer.NONE}), False, has_closed=True) == lost
+
+
+def test_a_node_that_the_gateway_hears_is_not_silent_even_in_a_long_step():
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    assert losses.lost(*watch(losses, 600.0, "stalled", {"c1": Answer.NONE}, "ok"), is_idle=False) == []
 
 
 @pytest.mark.parametrize(("host", "is_idle"), [("g1", False), ("c1", True), ("c2", True)])

@@ -11,6 +11,7 @@ from random import Random
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from livesteer.cli import main
 from livesteer.launch import moving
@@ -55,9 +56,9 @@ class Log:
         (home := (data or folder / "runs") / cluster.run_id / "gateway0").mkdir(parents=True, exist_ok=True)
         self._log = self._runner.run(open_for_gateway(cluster, folder, home, 0))
 
-    def ack(self):
+    def ack(self, **more):
         async def submit():
-            return await self._log.submit(command(secrets.token_hex(), 1))
+            return await self._log.submit(replace(command(secrets.token_hex(), 1), **more))
 
         return self._runner.run(submit())
 
@@ -151,6 +152,17 @@ def test_the_log_that_a_moved_gateway_left_behind_is_not_backed_up_as_the_runs(s
     site.end(moved)
     assert "may lack the newest commands" in tool(site, "backup", site.home / "backup", code=2)
     assert "can't all be named" in tool(site, "init", "--resume", "--from", site.home / "backup")
+
+
+def test_a_restore_into_a_new_folder_keeps_the_budget_that_overruled_a_clients(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    tool(site, "init", "--resume", "--budget", 0.07)
+    old = load_cluster(site.folder)
+    tool(site, "backup", site.home / "backup")
+    site.folder = site.home / "elsewhere"
+    tool(site, "init", "--resume", "--from", site.home / "backup")
+    assert (load_cluster(site.folder).budget, load_cluster(site.folder).budget_id) == (0.07, old.budget_id)
 
 
 @pytest.mark.parametrize("seed", range(8))

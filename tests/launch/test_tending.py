@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import os
+import shutil
 import signal
+import socket
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -11,13 +14,19 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from livesteer.launch import family, tending
+from livesteer.launch import family, restarts, tending
 from livesteer.launch.folder import write_cluster
 from livesteer.launch.losses import ROUND_S, Answer
 from livesteer.launch.mpi import find_mpiexec
+from livesteer.launch.plan import count_up_from, plan_cluster
+from livesteer.model.cluster import Layout, LogPlace
 from tests.launch.support import PROGRAMS
 from tests.launch.test_losses import laid_out
-from tests.support.deployment import deployment
+from tests.ports import free_ports
+from tests.support import SOLVERS
+from tests.support.deployment import deployment, until
+
+BRIEF = sys.executable, SOLVERS / "brief.py"
 
 
 async def test_a_host_that_returns_while_another_waits_for_a_quorum_keeps_its_place(tmp_path, monkeypatch):
@@ -56,10 +65,84 @@ def test_a_death_before_attach_is_noticed_while_the_launcher_waits(tmp_path):
             raise
 
 
-@pytest.mark.parametrize(("job", "first", "status"), [("7", "", 0), ("7", "kill $PPID;", 143), ("", "", 143)])
+@pytest.mark.parametrize(
+    ("job", "first", "status"), [("7", "", 0), ("7", "kill $PPID;", 143), ("", "kill $PPID;", 143)]
+)
 def test_sruns_sigterm_to_the_survivors_of_a_death_is_no_users_signal(tmp_path, job, first, status):
     with deployment(tmp_path) as site:
         site.init()
-        srun = f'trap "" TERM; [ "$LIVESTEER_RESTART" = 1 ] || {{ {first} exit 143; }}'
-        argv = ["livesteer", "tend", "--restarts", 1, "--", "sh", "-c", srun]
+        site.roles()
+        srun = f'trap "" TERM; [ "$LIVESTEER_RESTART" = 1 ] || {{ {first} exit 143; }}; exec "$@"'
+        argv = ["livesteer", "tend", "--restarts", 1, "--", "sh", "-c", srun, "sh", *BRIEF]
         assert site.call(*argv, env={"SLURM_JOB_ID": job})[0] == status
+
+
+@pytest.mark.parametrize("folder", ["run", "copy"])
+@pytest.mark.parametrize("status", [0, 15])
+def test_an_attempt_that_has_not_closed_is_a_death_whatever_its_launcher_says(tmp_path, status, folder):
+    with deployment(tmp_path) as site:
+        site.init()
+        shutil.copytree(site.folder, tmp_path / "copy")
+        site.roles()
+        stop = f"import livesteer, os; it = livesteer.attach(); it.apply(1); it.publish(1, 1.0); os._exit({status})"
+        (mpiexec := tmp_path / "mpiexec").write_text(
+            f"#!/bin/sh\nexport LIVESTEER_DIR={folder}\n"
+            f'[ "$LIVESTEER_RESTART" = 1 ] && exec "$@"\nexec "$1" -c "{stop}"'
+        )
+        mpiexec.chmod(0o700)
+        code, said = site.call("livesteer", "tend", "--restarts", 1, "--", mpiexec, *BRIEF)
+        assert code == 0 and "Restart 1 of 1" in said, said
+
+
+def test_a_command_that_never_attaches_is_no_success(tmp_path):
+    with deployment(tmp_path) as site:
+        site.init()
+        site.roles()
+        site.must("livesteer", "tend", "--", *BRIEF)
+        code, said = site.call("livesteer", "tend", "--", "true")
+        assert code == 1 and "without closing its run" in said
+
+
+@pytest.mark.parametrize("send", [os.kill, os.killpg])
+def test_sigint_ends_tend_and_reaches_its_command_once(tmp_path, send):
+    with deployment(tmp_path) as site:
+        site.init()
+        program = (
+            "import signal, time; got = []\n"
+            "for it in (2, 15): signal.signal(it, lambda *_: got.append(1))\n"
+            "print('ready', flush=True)\n"
+            "while not got: time.sleep(0.05)\n"
+            "time.sleep(1); print(len(got), 'signals')"
+        )
+        tender = site.start("tend", "livesteer", "tend", "--restarts", 1, "--", sys.executable, "-c", program)
+        until(lambda: "ready" in site.output("tend"), "the command")
+        send(tender.pid, signal.SIGINT)
+        assert tender.wait(60) == 130 and "1 signals" in site.output("tend")
+
+
+@pytest.mark.parametrize(
+    ("known", "heard", "state"),
+    [
+        (0, [(1, "running"), (1, "dead")], "dead"),
+        (0, [(3, "waiting"), (3, "running"), (3, "dead")], "dead"),
+        (0, [(1, "dead")], "waiting"),  # It may be an earlier job's.
+        (1, [(1, "waiting"), (1, "stalled"), (1, "dead")], "waiting"),
+    ],
+)
+def test_an_attempt_is_known_for_the_present_starts_though_no_gateway_answered_before(monkeypatch, known, heard, state):
+    monkeypatch.setattr(restarts, "ASK_EVERY_S", 0.0)
+    watch = restarts.StatusWatch(print)
+    watch.expect_attempt(known)
+    for attempt, said in heard:
+        watch._take(SimpleNamespace(attempt=attempt, state=said))
+    assert watch.state == state
+
+
+async def test_a_host_whose_listener_has_a_full_queue_is_not_silent(tmp_path):
+    port = free_ports(4)
+    layout = Layout("id", port=port, hosts={"gateway": ["127.0.0.1"], "station": ["127.0.0.1"]})
+    write_cluster(tmp_path, plan_cluster(*[["127.0.0.1"]] * 3, count_up_from(port), LogPlace(), layout=layout))
+    tender = tending.Tender(tmp_path, SimpleNamespace(status=None), ROUND_S, print)
+    with socket.create_server(("127.0.0.1", port), backlog=1):
+        assert [await tender._ask("127.0.0.1", port) for _ in range(4)] == [Answer.ACCEPTED] * 4
+        assert await tending.Prober().ask("127.0.0.1", port) is Answer.NONE

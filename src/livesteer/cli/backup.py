@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import shlex
-from contextlib import suppress
 from pathlib import Path
 
 import click
@@ -70,12 +69,11 @@ def branch(
 def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> Cluster:
     """The run of this backup, laid out like `new`. Its secret is new, which shuts out the processes of `old`."""
     from livesteer.log import restoring
+    from livesteer.log.settings import settings_in
     from livesteer.past.backups import unpack_shares
-    from livesteer.rank.log.takeover import note_attempt, started_file
+    from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
 
-    attempt = 0
-    with suppress(OSError, ValueError):
-        attempt = int(started_file(folder, old.run_id).read_bytes()) if old else 0
+    attempt = attempt_in(started_file(folder, old.run_id)) if old else 0
     seed = asyncio.run(restoring.make_seed(source, folder, old, attempt))
     unpack_shares(source, folder, seed.run_id)
     note_attempt(folder, seed.run_id, seed.attempt)
@@ -87,6 +85,8 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
     if old:
         kept |= {"heartbeat_s": old.heartbeat_s, "silence_s": old.silence_s}
         keep_cluster_file(folder, old)
+    else:
+        new = replace(new, **{name: it for name, it in settings_in(source).items() if not options.is_given(name)})
     if seed.origin != seed.run_id:
         kept["branch"] = old.branch if old else Branch(seed.origin, seed.revisable)
     return replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)

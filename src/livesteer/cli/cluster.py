@@ -33,7 +33,7 @@ from livesteer.launch.folder import (
 from livesteer.launch.hosts import addresses_in, expand_hosts, hosts_in_machine_file
 from livesteer.launch.plan import CELL_SIZE_DEFAULT, PORT_DEFAULT, cell_leaders, count_up_from, plan_cluster
 from livesteer.launch.supervisor import Job, Supervisor
-from livesteer.launch.topology import KINDS, address_of, hosts_by_kind, write_hosts
+from livesteer.launch.topology import KINDS, address_of, hosts_by_kind, slots_on, write_hosts
 from livesteer.model.cluster import FILE_NAME, Cluster, Layout, load_cluster, same_host, split_address
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -254,15 +254,27 @@ def _which(kind: str, folder: Path, index: int | None) -> int:
     return here[0] if index is None else index
 
 
-def run_roles(slots: list[tuple[str, int]], folder: Path, supervise: bool, linger: float, **given: Any) -> None:
-    """Only a supervisor can run more than one."""
+def run_roles(
+    slots: list[tuple[str, int]], folder: Path, supervise: bool, linger: float, host: str = "", **given: Any
+) -> None:
+    """Only a supervisor can run more than one. It also runs those that `host` is given later."""
     if given.get("tls_key") and not given["tls_cert"]:
         raise UsageError("--tls-key needs --tls-cert")
-    cluster, wanted = load_cluster(folder), []
-    for kind, index in slots:
+
+    def role_of(cluster: Cluster, kind: str, index: int) -> roles.Role:
         place = {"node": cluster.nodes[index]} if kind == "agent" else {"address": address_of(cluster, kind, index)}
         texts: dict[str, Any] = {name: str(value) for name, value in (given | place).items() if value}
-        wanted.append(role := roles.Role(kind, index, str(folder), linger_s=linger * supervise, **texts))
+        return roles.Role(kind, index, str(folder), linger_s=linger * supervise, **texts)
+
+    def jobs_of_host() -> list[Job]:
+        with suppress(UsageError):  # The file system may be away for a moment.
+            if (now := load_cluster(folder)).layout.id == cluster.layout.id:
+                return [Job(it.name, it, restart=True) for it in [role_of(now, *it) for it in slots_on(now, host)]]
+        return []
+
+    cluster, wanted = load_cluster(folder), []
+    for kind, index in slots:
+        wanted.append(role := role_of(cluster, kind, index))
         # A lock decides, but names no process. After a replacement, the one that is listed may be the old host's.
         if (
             kind in ("agent", "log")
@@ -280,7 +292,7 @@ def run_roles(slots: list[tuple[str, int]], folder: Path, supervise: bool, linge
     supervisor = Supervisor()
     for role in wanted:
         supervisor.start(Job(role.name, role, restart=True))
-    supervisor.serve()
+    supervisor.serve(jobs_of_host if host else None)
     if supervisor.gave_up:
         raise click.exceptions.Exit(2)
 

@@ -6,6 +6,7 @@ import asyncio
 import shutil
 import signal
 import sys
+import time
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
@@ -17,13 +18,16 @@ from livesteer.cli import cluster as role_commands
 from livesteer.cli import launch_options as options
 from livesteer.launch import roles, system, topology
 from livesteer.launch.claims import Claims
-from livesteer.launch.losses import LOST_S_DEFAULT
+from livesteer.launch.losses import LOST_S_DEFAULT, can_tell, heard_nodes
 from livesteer.launch.restarts import Restarts, StatusWatch
 from livesteer.launch.tending import Tender
 from livesteer.model.cluster import Cluster, load_cluster, same_host
 from livesteer.model.errors import SteeringError, UsageError
 
 _LOOK_S = 0.1
+_HEARING_S, _STATUS_S = 2.0, 8.0  # for a gateway that has just come back to hear an agent, and to give any status
+
+_gone = click.option("--gone", is_flag=True, help="OLD_HOST is a node, and is lost, though no gateway can tell.")
 
 
 @click.command()
@@ -31,13 +35,15 @@ _LOOK_S = 0.1
 @click.argument("old", metavar="OLD_HOST", callback=options.one_host)
 @click.argument("new", metavar="NEW_HOST", callback=options.one_host)
 @click.option("--address", callback=options.one_host, help="NEW_HOST's, if it can't be reached by its name.")
-def replace(folder: Path, old: str, new: str, address: str | None) -> None:
+@_gone
+def replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -> None:
     """Move a host's gateway, log member and station to another host, while the run goes on.
 
-    If OLD_HOST is a node whose agent can't be heard, NEW_HOST takes its place in the next attempt.
+    If OLD_HOST is a node, and a gateway says that its agent can't be heard, NEW_HOST takes its place in the next
+    attempt. If this is interrupted, run it again.
     """
     cluster = load_cluster(folder)
-    slots = _replace(folder, cluster, old, new, address)
+    slots = _replace(folder, old, new, address, gone)
     if any(same_host(it, new) for it in cluster.layout.spares):
         lines = [f"{new} has taken the place of {old}. Unless `livesteer spare` is running there, start:"]
     else:
@@ -50,36 +56,71 @@ def replace(folder: Path, old: str, new: str, address: str | None) -> None:
     click.echo("\n".join(lines))
 
 
-def _replace(folder: Path, cluster: Cluster, old: str, new: str, address: str | None) -> list[tuple[str, int]]:
-    node = cluster.find_node(old)
-    is_heard = bool(node) and node in _nodes_heard(folder)
-    if is_heard and len(topology.slots_on(cluster, old)) == 1:
-        raise UsageError(f"{old} has only an agent, which still answers; end that first")
+def _replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -> list[tuple[str, int]]:
     with Claims() as claims:
         claims.folder(folder)
-        return asyncio.run(topology.replace_host(folder, old, new, not is_heard, address, by_hand=True))
+        topology.require_layout(cluster := load_cluster(folder))
+        had = topology.slots_on(cluster, old)
+        asyncio.run(topology.catch_up(folder, cluster))
+    if not same_host(old, new) and (done := [it for it in topology.slots_on(cluster, new) if it in had]):
+        return done
+    with_node = _loses_node(folder, cluster, old, new, gone)
+    with Claims() as claims:
+        claims.folder(folder)
+        return asyncio.run(topology.replace_host(folder, old, new, with_node, address, by_hand=True))
 
 
-def _nodes_heard(folder: Path) -> list[str]:
+def _loses_node(folder: Path, cluster: Cluster, old: str, new: str, gone: bool) -> bool:
+    if not (node := cluster.find_node(old)):
+        return False
+    is_heard = _is_heard(folder, node, 0.0 if gone else _STATUS_S)
+    if is_heard and (gone or len(topology.slots_on(cluster, old)) == 1):
+        raise UsageError(f"{old} has {'an' if gone else 'only an'} agent, which still answers; end that first")
+    if is_heard is None and not gone:
+        raise UsageError(
+            f"no gateway can say whether the ranks on {old} are running. If that host is lost, add --gone. If only "
+            "its gateway or station is, start that again first"
+        )
+    if not is_heard and cluster.find_node(new) not in (None, node):
+        raise UsageError(f"{new} is a node already, so it can't take the place of {old}; name another host")
+    return not is_heard
+
+
+def _is_heard(folder: Path, node: str, patience_s: float) -> bool | None:
+    """None if no gateway that reaches a station has answered for long enough to tell."""
     from livesteer.client import connect
 
-    with suppress(SteeringError), connect(folder, timeout=1.0) as run:
-        return [node.name for node in run.status().nodes if node.state == "ok"]
-    return []
+    deadline, unheard_at = time.monotonic() + patience_s, None
+    while True:
+        status = None
+        with suppress(SteeringError), connect(folder, timeout=2.0) as run:
+            status = run.status()
+        if status and node in heard_nodes(status):
+            return True
+        now = time.monotonic()
+        unheard_at = (unheard_at or now) if can_tell(status) else None
+        if unheard_at and now >= unheard_at + min(_HEARING_S, patience_s):
+            return False
+        if not unheard_at and now > deadline:
+            return None
+        time.sleep(_LOOK_S)
 
 
 @role_commands.role_command
 @role_commands.gateway_options
 @click.option("--replace", "old", metavar="OLD_HOST", callback=options.one_host, help="Take its place now.")
 @click.option("--address", callback=options.one_host, help="With --replace: this host's, if its name won't reach it.")
-def spare(folder: Path, supervise: bool, linger: float, old: str | None, address: str | None, **given: Any) -> None:
+@_gone
+def spare(
+    folder: Path, supervise: bool, linger: float, old: str | None, address: str | None, gone: bool, **given: Any
+) -> None:
     """Wait until this host replaces another, and then run its roles, supervised.
 
     With --replace, any host will do. It loads its roles before the old ones end, so service pauses only briefly.
     """
     host, cluster = role_commands.this_node(), load_cluster(folder)
-    if address and not old:
-        raise UsageError("--address needs --replace")
+    if (address or gone) and not old:
+        raise UsageError(f"{'--address' if address else '--gone'} needs --replace")
     if not (old or any(same_host(it, host) for it in cluster.layout.spares) or topology.slots_on(cluster, host)):
         raise UsageError(f"{host} is not a spare of this run; give `livesteer init` --spares, or set LIVESTEER_NODE")
     system.prepare()
@@ -87,11 +128,13 @@ def spare(folder: Path, supervise: bool, linger: float, old: str | None, address
         signal.signal(number, lambda *_: sys.exit())
     for kind in topology.KINDS:
         roles.preload(kind)
-    slots = _replace(folder, cluster, old, host, address) if old else topology.slots_on(cluster, host)
-    if not (old or slots):
-        slots = topology.slots_on(asyncio.run(_stand_by(folder, cluster, host, given["listen"])), host)
-    if slots:  # A node that replaces another node gains no role.
-        role_commands.run_roles(slots, folder, True, linger, **given)
+    if old and (topology.slots_on(cluster, old) or not topology.slots_on(cluster, host)):
+        slots = _replace(folder, old, host, address, gone)
+    else:  # An earlier start may have made the replacement.
+        slots = topology.slots_on(cluster, host)
+    slots = slots or topology.slots_on(asyncio.run(_stand_by(folder, cluster, host, given["listen"])), host)
+    has_all = set(slots) == set(topology.slots_on(load_cluster(folder), host))  # Others run by themselves.
+    role_commands.run_roles(slots, folder, True, linger, host * has_all, **given)
 
 
 async def _stand_by(folder: Path, cluster: Cluster, host: str, listen: str | None) -> Cluster:

@@ -6,7 +6,7 @@ import asyncio
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import Cluster, Topology
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.tree import topology
 from livesteer.tree.children import Children
@@ -28,10 +28,23 @@ class Mover:
             if isinstance(request, tree.Move):
                 if request.topology.layout.id != self._cluster.layout.id:
                     raise Unavailable("it was started before the last `livesteer init`; start it again")
+                await self._check_quorum(request.topology)
                 request = tree.Moved(await self._log.set_topology(request.topology))
         except SteeringError as error:
             caller.send(tree.Denied(str(error), final=False))
         topology.answer(self._cluster, caller, request)
+
+    async def _check_quorum(self, wanted: Topology) -> None:
+        cluster = self._cluster
+        leaving = [index for index, it in enumerate(cluster.log.peers) if it != wanted.peers[index]]
+        if leaving and wanted.layout.version > cluster.layout.version:
+            from livesteer.log.others import lacking_for_a_quorum
+
+            if absent := await lacking_for_a_quorum(cluster, leaving):
+                raise Unavailable(
+                    f"the log would lose its quorum, since the member at {', '.join(absent)} doesn't vote; first start "
+                    "`livesteer log` there, or replace that host"
+                )
 
     async def keep_up(self) -> None:
         """A station that it lacks may not know where it is, or may know that it has been replaced."""

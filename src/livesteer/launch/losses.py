@@ -1,9 +1,12 @@
 """Which of a run's hosts are lost.
 
-1. A host is *silent* if its kernel, which had answered, no longer does. A refused connection is an answer.
+1. A host is *silent* if its kernel, which had answered, no longer does. A refused connection is an answer, so
+   a free port is tried too: a frozen listener's queue fills, and the kernel then ignores callers there.
 2. It is *empty* if its roles no longer answer, or a spare's never do. A gateway may only be reading a long log, so
    that takes much longer to lose a host.
-3. Steering never ends a simulation that works. While one runs, a node is lost only if it is silent and no step is seen.
+3. Steering never ends a simulation that works. While one runs, a node is lost only if it is silent, and a gateway
+   says that it hears neither that node nor any step. With no status, a silent node only gives up its other roles, so
+   that one can be had. Ranks that have closed may be saving, so they get as long as an empty host.
 4. No restart comes until a gateway hears every node's agent, or that node has been replaced.
 5. While no spare answers, silence takes as long as emptiness. Haste gains nothing, and this host may be cut off.
 
@@ -15,7 +18,7 @@ from __future__ import annotations
 import asyncio
 import socket
 from enum import Enum, auto
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeGuard
 
 from livesteer.launch import topology
 from livesteer.model.cluster import Cluster, split_address
@@ -26,6 +29,8 @@ if TYPE_CHECKING:
 LOST_S_DEFAULT = 5.0
 ROUND_S = 0.5  # also the wait for each answer
 EMPTY_FACTOR = 12
+STEPPING = ("running", "paused")  # the states of a simulation that works
+_STILL_S = 2.0  # for which the status must show no step, since a gateway that has just started has yet to hear one
 
 
 class Answer(Enum):
@@ -61,6 +66,21 @@ def _listeners(cluster: Cluster) -> dict[str, tuple[str, int]]:
     return {host: split_address(topology.address_of(cluster, kind, index)) for host, kind, index in slots}
 
 
+def can_tell(status: Status | None) -> TypeGuard[Status]:
+    """A gateway that reaches no station knows nothing of any node."""
+    return status is not None and "ok" in status.stations.values()
+
+
+def heard_nodes(status: Status | None) -> set[str]:
+    """Those whose agents a gateway hears, whether they have ranks or not."""
+    return {it.name for it in status.nodes if it.state == "ok" or it.link_s is not None} if status else set()
+
+
+def free_port(cluster: Cluster, address: str) -> int | None:
+    """The one after those that the run uses at this address, if it uses any."""
+    return max([port + 1 for port in topology.ports_on(cluster, address)], default=None)
+
+
 def to_probe(cluster: Cluster, status: Status | None) -> dict[str, tuple[str, int]]:
     """Nodes that the gateway hears are left out, since probing a thousand would take much of a core."""
     layout = cluster.layout
@@ -78,6 +98,7 @@ class Losses:
         self._starting_s: dict[str, float] = {}  # of spares with a role that has yet to answer
         self._silent_s: dict[str, float] = {}
         self._empty_s: dict[str, float] = {}
+        self._still_s = 0.0
 
     def expect_roles(self, spare: str) -> None:
         self._starting_s[spare] = 0.0
@@ -86,10 +107,11 @@ class Losses:
         self._answered.update(host for host, it in answers.items() if it is not Answer.NONE)
         listeners = _listeners(cluster)
         self._served.update(host for host in listeners if answers[host] is Answer.ACCEPTED)
-        silent = [host for host, it in answers.items() if it is Answer.NONE and host in self._answered]
+        heard = heard_nodes(status)
+        silent = {host for host, it in answers.items() if it is Answer.NONE} & self._answered - heard
+        self._still_s = self._still_s + ROUND_S if can_tell(status) and status.state not in STEPPING else 0.0
         empty = [host for host in listeners if answers[host] is Answer.REFUSED and host in self._served]
-        nodes = status.nodes if status and "ok" in status.stations.values() else []
-        heard = {node.name for node in nodes if node.state == "ok" or node.link_s is not None}
+        nodes = status.nodes if can_tell(status) else []
         awaited = (listeners.keys() - self._served) | (set(cluster.nodes) - heard)
         self._starting_s = {host: it + ROUND_S for host, it in self._starting_s.items() if host in awaited}
         empty += [node.name for node in nodes if node.name not in heard and node.name not in self._starting_s]
@@ -99,19 +121,24 @@ class Losses:
         self._silent_s = {host: self._silent_s.get(host, 0.0) + round_s for host in silent}
         self._empty_s = {host: self._empty_s.get(host, 0.0) + ROUND_S for host in empty}
 
-    def lost(self, cluster: Cluster, status: Status | None, is_idle: bool) -> list[str]:
+    def lost(self, cluster: Cluster, status: Status | None, is_idle: bool, has_closed: bool = False) -> list[str]:
         """Gateways' hosts come first, since gateways log the others' replacements."""
-        works = not is_idle and status is not None and status.state in ("running", "paused", "ended")
+        is_still = is_idle or (can_tell(status) and status.state not in STEPPING and self._still_s >= _STILL_S)
+        node_s = self._lost_s * (EMPTY_FACTOR if has_closed and not is_idle else 1)
         nodes, hosts = set(cluster.nodes), cluster.layout.hosts
 
         def is_lost(host: str) -> bool:
             is_silent, empty_s = self._silent_s.get(host, 0.0) >= self._lost_s, self._empty_s.get(host, 0.0)
             has_failed = self._starting_s.get(host, 0.0) >= EMPTY_FACTOR * self._lost_s
             if host in nodes:
-                return (is_silent and not works) or (is_idle and (has_failed or empty_s >= self._lost_s))
+                has_stopped = is_still and self._silent_s.get(host, 0.0) >= node_s
+                return has_stopped or (is_idle and (has_failed or empty_s >= self._lost_s))
             return is_silent or has_failed or empty_s >= EMPTY_FACTOR * self._lost_s
 
         return [host for host in dict.fromkeys([*hosts["gateway"], *hosts["station"], *cluster.nodes]) if is_lost(host)]
+
+    def silent_nodes(self, cluster: Cluster) -> list[str]:
+        return [host for host in cluster.nodes if self._silent_s.get(host, 0.0) >= self._lost_s]
 
     def is_in_doubt(self, host: str) -> bool:
         return host in self._silent_s or host in self._empty_s or host in self._starting_s

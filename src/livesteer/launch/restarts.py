@@ -9,11 +9,13 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.system import WARNING_SIGNALS
 from livesteer.model.errors import SteeringError
+from livesteer.rank.log.takeover import attempt_in, closed_file, started_file
 
 if TYPE_CHECKING:
     from livesteer.wire.api import Status
@@ -27,6 +29,11 @@ _USERS_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, 
 def is_a_death(code: int) -> bool:
     """Whether this status is neither success nor a user's signal, as the kernel or a shell reports one."""
     return code != 0 and -code not in _USERS_SIGNALS and code - 128 not in _USERS_SIGNALS
+
+
+def is_left_open(folder: Path, run_id: str) -> bool:
+    """Whether the newest attempt has not closed. Its status can't tell: MPI's own aborts may give 143, like SIGTERM."""
+    return attempt_in(closed_file(folder, run_id)) < attempt_in(started_file(folder, run_id))
 
 
 class Restarts:
@@ -59,6 +66,8 @@ class StatusWatch:
         self.status: Status | None = None  # None while no gateway answers
         self._connect = connect
         self._over: int | None = None  # the newest attempt that is not of the present start
+        self._known = 0  # That attempt is this one, or a later one.
+        self._is_late = False  # No status came before the start, so the first one may be of its attempt.
         self._dead_at = math.inf
         self._closed = threading.Event()
         self._heard = threading.Event()
@@ -70,12 +79,22 @@ class StatusWatch:
     def __exit__(self, *_: object) -> None:
         self._closed.set()
 
-    def expect_attempt(self) -> None:
-        """Call this just before each start."""
-        self._over = None
+    def expect_attempt(self, known: int = 0) -> None:
+        """Call this just before each start. The run is `known` to have had so many attempts."""
+        self._known, self._is_late, self._over = max(self._known, self._over or 0, known), False, None
         self._heard.clear()
-        self._heard.wait(4 * ASK_EVERY_S)
+        self._is_late = not self._heard.wait(4 * ASK_EVERY_S)
         self._dead_at = math.inf
+
+    def claim(self, attempt: int) -> None:
+        """This attempt is known to be of the present start."""
+        self._over = attempt - 1 if self._over is None else min(self._over, attempt - 1)
+
+    @property
+    def state(self) -> str:
+        """That of the present start's attempt. It is empty while no gateway answers."""
+        status, over = self.status, self._over
+        return "" if not status else status.state if over is not None and status.attempt > over else "waiting"
 
     @property
     def survivors_hang(self) -> bool:
@@ -91,8 +110,13 @@ class StatusWatch:
             self._closed.wait(ASK_EVERY_S)
 
     def _take(self, status: Status) -> None:
-        if (over := self._over) is None:  # A run is in its first attempt before that begins.
-            over = self._over = 0 if (status.attempt, status.state) == (1, "waiting") else status.attempt
+        begun = 0 if (status.attempt, status.state) == (1, "waiting") else status.attempt  # 1 is shown beforehand.
+        if self._is_late and begun > self._known and status.state in ("running", "paused", "stalled"):
+            self.claim(begun)
+        if (over := self._over) is None:
+            over = self._over = max(begun, self._known)
+        if begun > over:
+            self._known = begun
         if status.state == "dead" and status.attempt > over:
             self._dead_at = min(self._dead_at, time.monotonic())
         else:

@@ -15,9 +15,11 @@ _ROUND_S = 0.1  # for a scheduler to get round all of a job's processes
 class Sentinel:
     """An idle process in a session of its own, which only such signals reach. It blocks them to keep them in view."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_apart: bool = True) -> None:
+        """Unless it `is_apart`, it stays in its owner's process group, and so also has Ctrl-C."""
         self._heard: set[int] = set()
-        self._process = _start()
+        self._is_apart = is_apart
+        self._process = _start(is_apart)
 
     def has_had(self, number: int) -> bool:
         """Since this was last asked."""
@@ -25,7 +27,7 @@ class Sentinel:
         if pending := family.pending(self._process.pid):  # a second of the same kind wouldn't show
             self._heard |= pending
             with suppress(OSError):  # out of processes
-                old, self._process = self._process, _start()
+                old, self._process = self._process, _start(self._is_apart)
                 _end(old)
         had = number in self._heard
         self._heard.discard(number)
@@ -35,7 +37,7 @@ class Sentinel:
         _end(self._process)
 
 
-def _start() -> subprocess.Popen[bytes]:
+def _start(is_apart: bool) -> subprocess.Popen[bytes]:
     """It ends with its input, and so with its owner."""
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
     try:
@@ -44,7 +46,7 @@ def _start() -> subprocess.Popen[bytes]:
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
-            start_new_session=True,
+            start_new_session=is_apart,
         )
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)

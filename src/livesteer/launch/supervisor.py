@@ -19,7 +19,7 @@ import socket
 import sys
 import time
 import traceback
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
@@ -36,6 +36,7 @@ GRACE_S = 3.0  # from SIGTERM to SIGKILL
 SETTLED_S = 2.0  # a child that fails sooner than this waits before its next start
 PAUSE_S_MAX = 5.0
 EXIT_USAGE = 2  # starting again won't help
+_ASK_S = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -113,8 +114,11 @@ class Supervisor:
                 with suppress(ProcessLookupError):
                     os.kill(pid, number)
 
-    def serve(self) -> None:
-        """Until the owner's end. With no owner, until a signal or until nothing is left to run."""
+    def serve(self, wanted: Callable[[], list[Job]] | None = None) -> None:
+        """Until the owner's end. With no owner, until a signal or until nothing is left to run.
+
+        It keeps asking what is `wanted`, and starts any job that it has never had.
+        """
         selector = selectors.PollSelector()  # which has no descriptor for children to inherit
         selector.register(self._woken, selectors.EVENT_READ)
         if self._control:
@@ -122,10 +126,15 @@ class Supervisor:
         try:
             while not self._ending and (self._control or self._running or self._due):
                 wait_s = max(0.0, min(self._due.values()) - time.monotonic()) if self._due else None
+                if wanted:
+                    wait_s = _ASK_S if wait_s is None else min(wait_s, _ASK_S)
                 ready = [key.fileobj for key, _ in selector.select(wait_s)]
                 if self._woken in ready:
                     os.read(self._woken, 4096)
                 self._reap()
+                for job in wanted() if wanted else ():
+                    if job.name not in self._jobs and not self._ending:
+                        self.start(job)
                 if not self._ending:
                     self._start_those_due()
                 if self._control and self._control in ready:

@@ -1,4 +1,10 @@
-"""Looking after a run on a cluster: spares take the places of lost hosts, and the simulation is started again."""
+"""Looking after a run on a cluster: spares take the places of lost hosts, and the simulation is started again.
+
+1. A start has ended well only if its attempt has closed, by the folder or by the status, and its command gave 0.
+2. One that has not closed is a death, whatever its launcher's status, unless `tend` itself has been told to end.
+3. Ranks are killed only once the status shows a dead one, or a node is lost by the rules of losses.py.
+4. Every long wait says what it is for.
+"""
 
 from __future__ import annotations
 
@@ -6,6 +12,7 @@ import asyncio
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import count
@@ -17,19 +24,22 @@ import psutil
 from livesteer.launch import family, topology
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import LaunchError
-from livesteer.launch.losses import ROUND_S, Losses, Prober, to_probe
+from livesteer.launch.losses import ROUND_S, STEPPING, Answer, Losses, Prober, can_tell, free_port, to_probe
 from livesteer.launch.restarts import Restarts, StatusWatch, is_a_death
 from livesteer.launch.sentinel import Sentinel
 from livesteer.launch.supervisor import describe_exit
 from livesteer.launch.system import WARNING_SIGNALS
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import SteeringError
+from livesteer.rank.log.takeover import attempt_in, closed_file, started_file
 
 if TYPE_CHECKING:
     from livesteer.wire.api import Status
 
 END_S = 1.0  # for a launcher to end its ranks, before it is killed
 _NEWS_S = 2.0  # for the status to name a node that has just fallen silent
+_VERDICT_S = 30.0  # for a gateway to say whether the attempt has closed, if the folder can't
+_REMARK_S = 30.0  # after which a wait is explained
 _POLL_S = 0.05
 
 
@@ -42,56 +52,117 @@ class Tender:
         self._prober = Prober()
         self._say = say
         self._said: set[str] = set()
-        self._ending = False
+        self._ending = 0  # the signal that has told it to
+        self._heirs: dict[str, str] = {}  # The spare that has a silent node's other roles gets its ranks too.
+        self._before = 0  # the newest attempt that the folder showed before this start
+        self._has_begun = self._has_closed = False
         self._solver: subprocess.Popen[bytes] | None = None
 
     async def serve(self, command: Sequence[str], restarts: Restarts) -> int:
         """The command's last status. With no command, it replaces hosts until a signal."""
-        sentinel = Sentinel()
+        sentinel = Sentinel(is_apart=False)
         for number in (signal.SIGINT, signal.SIGTERM, *WARNING_SIGNALS):
             asyncio.get_running_loop().add_signal_handler(number, self._signalled, number, sentinel)
         try:
             await self._look(None)
             while not command and not self._ending:
                 await self._mend(is_idle=False)
-            return await self._keep_running(command, restarts)
+            return await self._keep_running(command, restarts) if command else 0
         finally:
             sentinel.close()
 
     def _signalled(self, number: int, sentinel: Sentinel) -> None:
         """Ctrl-C, and a scheduler's signal to the whole job, have reached the command already."""
-        self._ending |= number not in WARNING_SIGNALS
-        if self._solver and number != signal.SIGINT and not sentinel.has_had(number):
-            self._solver.send_signal(number)
+        is_news, is_warning = not sentinel.has_had(number), number in WARNING_SIGNALS
+        if self._solver and is_news and (is_warning or not self._ending):
+            self._solver.send_signal(number if is_warning else signal.SIGTERM)  # srun lives through one SIGINT.
+        elif self._solver and self._ending and number == signal.SIGINT:
+            family.send(_family(self._solver), signal.SIGKILL)
+        self._ending = self._ending or number * (not is_warning)
 
     async def _keep_running(self, command: Sequence[str], restarts: Restarts) -> int:
-        code = 0
         while not self._ending:
-            self._watch.expect_attempt()
+            self._before = attempt_in(started_file(self._folder, self._cluster.run_id))
+            self._has_begun = self._has_closed = False
+            self._said.clear()
+            await asyncio.to_thread(self._watch.expect_attempt, self._before)
+            if self._ending:
+                break
             environment = os.environ | restarts.env | {"LIVESTEER_DIR": str(self._folder)}
             solver = self._solver = subprocess.Popen(command, env=environment)
             mending = asyncio.create_task(self._mend_until_a_node_is_lost())
-            while solver.poll() is None and (self._ending or not (mending.done() or self._watch.survivors_hang)):
-                await asyncio.sleep(_POLL_S)
-            code = solver.returncode
-            if code == signal.SIGTERM and Path(command[0]).name.startswith(("mpiexec", "mpirun")):
-                code = -code  # MPICH's gives the bare number of the signal that ended a rank.
-            # srun sends SIGTERM to a dead rank's survivors, and gives the highest status. A job's end signals us too.
-            if is_sruns := code == 128 + signal.SIGTERM and bool(os.environ.get("SLURM_JOB_ID")) and not self._ending:
-                await asyncio.sleep(_NEWS_S)
-            if code is not None and (self._ending or not (is_sruns or is_a_death(code))):
-                break
-            cause = "a rank has died" if code is None else f"the simulation {describe_exit(code)}"
+            code = await self._follow(solver, mending)
             await _end(solver)
-            self._solver, code = None, solver.returncode
+            self._solver = None
+            if code is not None and await self._is_over(code):
+                return code
+            if self._ending:
+                self._say("The simulation has ended without closing its run.")
+                return solver.returncode or -self._ending
+            how = describe_exit(code) if code else "ended without closing its run"
             loss = await mending
-            restarts.take(loss or cause)
+            restarts.take(loss or ("a rank has died" if code is None else f"the simulation {how}"))
             await self._mend_between_attempts(0.0 if loss else _NEWS_S)
-        return code
+        return -self._ending
+
+    async def _follow(self, solver: subprocess.Popen[bytes], mending: asyncio.Task[str]) -> int | None:
+        """Its status, or None if it is to be ended. Ranks that have been told to end are left to save."""
+        waits_for, since, looked = "", 0.0, 0.0
+        while solver.poll() is None and not mending.done() and (self._ending or not self._watch.survivors_hang):
+            await asyncio.sleep(_POLL_S)
+            if (now := time.monotonic()) > looked + ROUND_S:
+                looked = now
+                self._read_record()
+            if waits_for != (waits_for := self._waits_for()):
+                since = now
+            if waits_for and now > since + (_NEWS_S if self._ending else _REMARK_S):
+                self._say_once(f"Waiting for {waits_for}.")
+        return solver.returncode
+
+    def _waits_for(self) -> str:
+        if self._ending:
+            return "the simulation to end; SIGINT now kills it"
+        if self._has_closed:
+            return "the command to exit, since its run has closed"
+        if not self._watch.state:
+            return "a gateway to answer, without which a dead rank or a lost node can't be told"
+        if not self._has_begun:
+            return "the simulation to attach; if a rank has died before that, end the command"
+        return "" if self._watch.state in STEPPING else f"a step, as the run is {self._watch.state}"
+
+    def _read_record(self) -> bool:
+        """Returns whether the ranks use this folder. If they have a copy, only the status tells of their attempt."""
+        begun, closed = (attempt_in(it(self._folder, self._cluster.run_id)) for it in (started_file, closed_file))
+        if is_here := begun > self._before:
+            self._watch.claim(begun)
+        state = self._watch.state
+        self._has_begun |= is_here or state not in ("", "waiting")
+        stands = self._has_closed and state in ("", "waiting") and not is_here  # A process may attach again.
+        self._has_closed = stands or state == "ended" or (is_here and closed == begun)
+        return is_here
+
+    async def _is_over(self, code: int) -> bool:
+        """Whether the attempt has closed, and no rank has died since."""
+        began = time.monotonic()
+        while not ((is_here := self._read_record()) and code) and not self._has_closed and self._watch.state != "dead":
+            waited_s, is_untold = time.monotonic() - began, not is_here and self._watch.state in ("", "unreachable")
+            if waited_s > _VERDICT_S:
+                raise LaunchError("the command has ended, and no gateway can say whether its run has closed")
+            if waited_s > _NEWS_S and (code or self._ending or not is_untold):
+                break
+            await asyncio.sleep(_POLL_S)
+        is_signalled = code == signal.SIGTERM or not is_a_death(code)  # MPICH gives a signal's bare number.
+        if code and is_signalled and not (self._has_closed or self._ending):
+            await asyncio.sleep(_NEWS_S - (time.monotonic() - began))  # A job's end may reach the ranks before us.
+        return self._has_closed and (is_signalled or bool(self._ending))
 
     async def _mend_until_a_node_is_lost(self) -> str:
+        nodes = self._cluster.nodes
         while self._solver:
-            if lost := await self._mend(is_idle=False):
+            lost = await self._mend(is_idle=False)
+            if self._watch.state not in STEPPING:  # A person may have replaced one.
+                lost += [it for it in nodes if nodes != self._cluster.nodes and it not in self._cluster.nodes]
+            if lost:
                 return f"{lost[0]} is lost"
         return ""
 
@@ -99,17 +170,22 @@ class Tender:
         """Until every node is sound, so that no restart is spent on one that is about to be found lost."""
         for rounds in count(1):
             lacking = await self._mend(is_idle=True)
-            if lacking and lacking[-1] in self._cluster.nodes and not self._losses.spare(self._cluster):
-                raise LaunchError(f"{lacking[-1]} is lost, and no spare is left; resume the run on other hosts")
-            is_sound = rounds * ROUND_S >= least_s and not any(map(self._losses.is_in_doubt, self._cluster.nodes))
-            if is_sound or self._ending:
+            if stuck := [it for it in lacking if it in self._cluster.nodes and not self._spare_for(it)]:
+                raise LaunchError(f"{stuck[-1]} is lost, and no spare is left; resume the run on other hosts")
+            doubted = list(filter(self._losses.is_in_doubt, self._cluster.nodes))
+            if (rounds * ROUND_S >= least_s and not doubted) or self._ending:
                 return
+            if rounds * ROUND_S > _REMARK_S:
+                self._say_once(f"Waiting for {doubted[0]} to answer or be replaced, before the next start.")
 
     async def _mend(self, is_idle: bool) -> list[str]:
         """One round. Returns the nodes that were found to be lost, whether they could be replaced or not."""
         await asyncio.gather(self._look(self._watch.status), asyncio.sleep(ROUND_S))
         cluster = self._cluster
-        lost = [] if self._ending else self._losses.lost(cluster, self._watch.status, is_idle)
+        lost = self._losses.lost(cluster, self._watch.status, is_idle, self._has_closed)
+        for host in self._losses.silent_nodes(cluster) if not (is_idle or can_tell(self._watch.status)) else ():
+            if len(topology.slots_on(cluster, host)) > 1:
+                await self._replace(host, with_node=False)
         now = asyncio.get_running_loop().time
         for host in list(lost):
             began = now()
@@ -124,21 +200,35 @@ class Tender:
         with suppress(SteeringError):
             self._cluster = load_cluster(self._folder)  # A person may have replaced a host.
         ports = to_probe(self._cluster, status)
-        answers = await asyncio.gather(*(self._prober.ask(*it) for it in ports.values()))
+        answers = await asyncio.gather(*(self._ask(*it) for it in ports.values()))
         self._losses.take_round(self._cluster, status, dict(zip(ports, answers, strict=True)))
 
-    async def _replace(self, host: str) -> None:
-        if not (spare := self._losses.spare(self._cluster)):
-            return self._say_once(f"{host} is lost, and no spare is left.")
+    async def _ask(self, address: str, port: int) -> Answer:
+        asking = asyncio.create_task(self._prober.ask(address, port))
+        if (await asyncio.wait([asking], timeout=ROUND_S / 10))[0] or not (free := free_port(self._cluster, address)):
+            return await asking
+        answer, of_kernel = await asyncio.gather(asking, self._prober.ask(address, free))
+        return Answer.ACCEPTED if answer is Answer.NONE and of_kernel is not Answer.NONE else answer
+
+    def _spare_for(self, host: str) -> str | None:
+        heir = self._heirs.get(host)
+        is_fit = heir and topology.slots_on(self._cluster, heir) and heir not in self._cluster.nodes
+        return heir if is_fit else self._losses.spare(self._cluster)
+
+    async def _replace(self, host: str, with_node: bool = True) -> None:
+        news = f"{host} is lost" if with_node else f"{host} is silent"
+        if not (spare := self._spare_for(host)):
+            return self._say_once(f"{news}, and no spare is left.")
         try:
             with Claims() as claims:
                 claims.folder(self._folder)
-                await topology.replace_host(self._folder, host, spare, with_node=True)
+                await topology.replace_host(self._folder, host, spare, with_node=with_node)
             self._cluster = load_cluster(self._folder)
         except (SteeringError, OSError) as error:
-            return self._say_once(f"{host} is lost, and can't be replaced yet: {error}")
+            return self._say_once(f"{news}, and can't be replaced yet: {error}")
+        self._heirs[host] = spare
         self._losses.expect_roles(spare)
-        self._say(f"{host} is lost, and {spare} has taken its place.")
+        self._say(f"{news}, and {spare} has taken its {'place' if with_node else 'steering roles'}.")
 
     def _say_once(self, text: str) -> None:
         if text not in self._said:
@@ -146,12 +236,17 @@ class Tender:
             self._say(text)
 
 
+def _family(solver: subprocess.Popen[bytes]) -> list[psutil.Process]:
+    if solver.poll() is not None:
+        return []
+    launcher = psutil.Process(solver.pid)
+    return [launcher, *launcher.children(recursive=True)]
+
+
 async def _end(solver: subprocess.Popen[bytes]) -> None:
     """srun answers SIGTERM by killing its ranks. An mpiexec's helpers kill theirs when they lose it."""
-    if solver.poll() is not None:
+    if not (processes := _family(solver)):
         return
-    launcher = psutil.Process(solver.pid)
-    processes = [launcher, *launcher.children(recursive=True)]
     solver.terminate()
     for _ in range(round(END_S / _POLL_S)):
         if solver.poll() is None:

@@ -4,6 +4,8 @@
 2. A lone gateway can't log its own loss. Its replacement is written to the folder, and its successor logs that.
 3. Nor can a log that waits for the lost member. That replacement gives up a disk, so only a person may ask for it.
 4. A role whose slot has moved ends, so a host that was only cut off does no harm when it returns.
+5. A gateway logs no replacement of a member unless the others are a quorum without it.
+6. A topology is in the log or the folder before any role hears of it, so no version is ever given twice.
 
 journal/topology.md gives the reasons.
 """
@@ -31,6 +33,7 @@ from livesteer.wire import tree
 KINDS = ("log", "gateway", "station", "agent")
 LOGGING_S = 20.0  # for a gateway to log a topology, which may have to wait for an election
 FOLDER_EVERY_S = 0.5
+_GLANCE_S = 0.5
 _MOVES_KEPT = 64
 
 
@@ -62,7 +65,9 @@ def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool, addr
     layout, slots = cluster.layout, [it for it in slots_on(cluster, old) if with_node or it[0] != "agent"]
     require_layout(cluster)
     if not slots:
-        raise UsageError(f"{old} has no role in this run; the run's folder lists each role's hosts under {HOSTS}/")
+        kinds = ", ".join(kind for kind, _ in slots_on(cluster, new) if layout.version)
+        done = f". If {new} has replaced it already, just start the roles there: {kinds}" if kinds else ""
+        raise UsageError(f"{old} has no role in this run; its folder lists each role's hosts under {HOSTS}/{done}")
     if same_host(old, new):
         raise UsageError(f"{old} can't replace itself; to use it again, just start its roles")
     if cluster.log.peers and all(any(kind == "log" for kind, _ in slots_on(cluster, it)) for it in (old, new)):
@@ -72,7 +77,7 @@ def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool, addr
     endpoints, peers, moved = list(cluster.log.endpoints), list(cluster.log.peers), dict(layout.moved)
     address = address or layout.addresses.get(new, new)
     first = layout.port + all(kind != "gateway" for kind, _ in slots)  # Clients look for a gateway at a spare's first.
-    allocate = count_up_from(max([first, *(port + 1 for port in _ports_on(cluster, address))]))
+    allocate = count_up_from(max([first, *(port + 1 for port in ports_on(cluster, address))]))
     for kind, index in sorted(slots, key=lambda slot: slot[0] != "gateway"):
         if kind != "agent" or not cluster.find_node(new):  # Otherwise the next attempt has one node fewer.
             hosts[kind][index] = new
@@ -98,7 +103,7 @@ def plan_replacement(cluster: Cluster, old: str, new: str, with_node: bool, addr
     return Topology(gateways, stations[:cells], stations[cells:], nodes, endpoints, peers, joined, layout)
 
 
-def _ports_on(cluster: Cluster, host: str) -> list[int]:
+def ports_on(cluster: Cluster, host: str) -> list[int]:
     members = [url.rpartition("/")[2] for url in (*cluster.log.endpoints, *cluster.log.peers) if cluster.log.peers]
     addresses = [*(place.tree for place in cluster.gateways), *members, *cluster.all_stations]
     return [port for name, port in map(split_address, addresses) if same_host(name, host)]
@@ -136,13 +141,21 @@ async def replace_host(
             cluster.adopt(
                 planned := replace(planned, layout=replace(planned.layout, version=planned.layout.version + 1))
             )
+            update_folder(folder, planned)
             parents = [*cluster.all_stations, *(place.tree for place in cluster.gateways)]
-            await asyncio.gather(*(calls.swap(cluster, it, 0.5) for it in parents))
+            await asyncio.gather(*(calls.swap(cluster, it, _GLANCE_S) for it in parents))
         if cluster.topology == planned:
             break
         await asyncio.sleep(0.1)
     update_folder(folder, cluster.topology)
     return [slot for slot in slots_on(cluster, new) if slot not in before]
+
+
+async def catch_up(folder: Path, cluster: Cluster) -> None:
+    """Finishes a replacement that was logged, and then interrupted. The caller holds the folder's lock."""
+    if not await calls.swap_with_a_gateway(cluster, _GLANCE_S):
+        await asyncio.gather(*(calls.swap(cluster, it, _GLANCE_S) for it in cluster.all_stations))
+    update_folder(folder, cluster.topology)
 
 
 async def _log_waits_for(cluster: Cluster, member: int | None) -> bool:

@@ -22,6 +22,7 @@ from livesteer.log.marks import marks_in
 from livesteer.log.opening import etcd_name, etcd_store, log_path, with_credentials_in
 from livesteer.log.records import decode_record, first_link, tag_of
 from livesteer.log.restoring import seed_path
+from livesteer.log.settings import pack_settings
 from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted
 from livesteer.log.state import BLOB_KEY, State
@@ -179,6 +180,8 @@ async def _copy(
     try:
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
             copied = await _copy_records(source, copy := Path(scratch) / "log", run_id, arrays)
+            if cluster:
+                pack_settings(copy, cluster)
             for _ in range(_SWAP_TRIES):
                 (target := Target(path, run_id)).check_records(copy, copied.branched_at)
                 lacking = await asyncio.to_thread(arrays.pack_into, copy, with_arrays, packed.digests(path))

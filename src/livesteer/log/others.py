@@ -9,6 +9,7 @@ from __future__ import annotations
 import asyncio
 import errno
 import logging
+from collections.abc import Container
 from contextlib import suppress
 from functools import partial
 
@@ -55,6 +56,17 @@ async def wait_only_for(cluster: Cluster, index: int) -> bool:
         return False
     stopped = [it for it in reports if it.state != "running"]
     return bool(stopped) and all(it.disk == "sound" and it.places == Places.of(cluster) for it in stopped)
+
+
+async def lacking_for_a_quorum(cluster: Cluster, leaving: Container[int]) -> list[str]:
+    """Nothing if the members that stay are a quorum by themselves. Otherwise those of them that don't vote."""
+    urls, client = [it for index, it in enumerate(cluster.log.endpoints) if index not in leaving], connect(cluster)
+    try:
+        rolls = await asyncio.gather(*(Voice(client, url, cluster).roll() for url in urls))
+    finally:
+        await client.close()
+    absent = [url for url, roll in zip(urls, rolls, strict=True) if not roll]
+    return [] if 2 * (len(urls) - len(absent)) > len(cluster.log.peers) else absent
 
 
 class Others:

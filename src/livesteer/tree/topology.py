@@ -46,11 +46,11 @@ async def swap(cluster: Cluster, address: str, timeout_s: float = 2.0) -> bool:
     return False
 
 
-async def swap_with_a_gateway(cluster: Cluster) -> str | None:
+async def swap_with_a_gateway(cluster: Cluster, timeout_s: float = 1.0) -> str | None:
     """Gives the address of the first to answer."""
 
     async def ask(address: str) -> str | None:
-        return address if await swap(cluster, address, 1.0) else None
+        return address if await swap(cluster, address, timeout_s) else None
 
     asking = [asyncio.create_task(ask(place.tree)) for place in cluster.gateways]
     try:

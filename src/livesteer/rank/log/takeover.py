@@ -26,9 +26,20 @@ def started_file(folder: Path, run_id: str) -> Path:
     return folder / f"started-{run_id}"
 
 
-def note_attempt(folder: Path, run_id: str, attempt: int) -> None:
+def closed_file(folder: Path, run_id: str) -> Path:
+    """It holds the number of the last attempt to have closed, by which `tend` tells an end from a death."""
+    return folder / f"closed-{run_id}"
+
+
+def attempt_in(path: Path) -> int:
+    with suppress(OSError, ValueError):
+        return int(path.read_bytes() or path.name.startswith("started"))  # The first attempt leaves that empty.
+    return 0
+
+
+def note_attempt(folder: Path, run_id: str, attempt: int, file_of: Callable[[Path, str], Path] = started_file) -> None:
     """It is written in place, where NFS clients look. It is never emptied first, as a kill would leave it so."""
-    with open(os.open(started_file(folder, run_id), os.O_CREAT | os.O_WRONLY, 0o600), "w") as file:
+    with open(os.open(file_of(folder, run_id), os.O_CREAT | os.O_WRONLY, 0o600), "w") as file:
         file.write(str(attempt))
         file.truncate()
     sync_folder(folder)
