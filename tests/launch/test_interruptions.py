@@ -1,0 +1,120 @@
+"""Each of the operator's commands is killed before each of its writes, and run again. Nothing may be lost."""
+
+from __future__ import annotations
+
+import json
+import multiprocessing
+import os
+import shutil
+import signal
+import sys
+from contextlib import closing
+from itertools import count
+
+import pytest
+
+from livesteer.cli import main
+from livesteer.launch.topology import hosts_by_kind
+from livesteer.log.script import WholeLog
+from livesteer.model.cluster import load_cluster
+from livesteer.model.entries import Command
+from livesteer.past.store import Store, path_of, reading_store
+from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
+from livesteer.tracks import shares
+from livesteer.wire import blobs, codec
+from livesteer.wire.past import Note, Parcel
+from tests.launch.test_moving import Log, ack, site, tool  # noqa: F401
+from tests.log.test_exports import BLOB, DATA
+from tests.ports import free_ports
+
+# ruff: noqa: F811
+
+_WRITES = {"os.rename", "os.link", "os.remove", "os.mkdir", "os.rmdir", "os.truncate", "sqlite3.connect"}
+
+
+def _run_until(write: int, words: list[str]) -> None:
+    numbers = count()
+
+    def audit(event, details):
+        is_write = event in _WRITES or (event == "open" and details[2] & (os.O_WRONLY | os.O_RDWR))
+        if is_write and next(numbers) == write:
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    sys.dont_write_bytecode = True
+    sys.addaudithook(audit)
+    main(words)
+
+
+def kills(site, *words):
+    """Yields after each kill. The command always starts from the same files, and in the end runs whole."""
+    context, home, before = multiprocessing.get_context("forkserver"), site.folder.parent, site.home / "before"
+    context.set_forkserver_preload([__name__, "livesteer.cli.cluster", "livesteer.cli.recovery"])
+    shutil.copytree(home, before)
+    for write in count():
+        process = context.Process(target=_run_until, args=(write, list(map(str, [*words, "--dir", site.folder]))))
+        process.start()
+        process.join()
+        if process.exitcode != -signal.SIGKILL:
+            assert process.exitcode == 0 and write >= 10
+            return
+        yield
+        shutil.rmtree(home)
+        shutil.copytree(before, home)
+
+
+@pytest.fixture
+def backup(site):
+    """Of a stopped run with an array, a track and three attempts. It lacks the last two of four commands."""
+    site.folder = site.home / "files/run"
+    tool(site, "init", "--gateway-hosts", "127.0.0.2")
+    run_id = load_cluster(site.folder).run_id
+    with Log(site.folder) as log:
+        log.ack(kinds=frozenset({"track"}))
+        log.ack(body=codec.encode(Command("plate", "scatter", {}, blob=BLOB)))
+    (data := site.folder / "runs" / run_id / "gateway0").joinpath(blobs.FOLDER).mkdir()
+    (data / blobs.FOLDER / BLOB.digest).write_bytes(DATA)
+    with closing(Store.open(path_of(data, run_id, 0), 1 << 30)) as store:
+        store.take(Parcel(notes=[Note("peak", (1, 1), b"map")]))
+    shares.Shelf(site.folder, run_id, 1, 0, 1).leave(5, 5, b"peaks", 0)
+    note_attempt(site.folder, run_id, 3)
+    tool(site, "backup", path := site.home / "files/backup")
+    ack(site.folder, 2)
+    return path
+
+
+def commands_in(backup) -> int:
+    with reading_store(backup) as store:
+        assert store.note("peak").data == b"map" and blobs.read_blob_beside(backup, BLOB) == DATA
+    return WholeLog.read(backup)._state.head
+
+
+def assert_agrees(folder) -> None:
+    cluster = load_cluster(folder)
+    assert {it: (folder / "hosts" / it).read_text().split() for it in hosts_by_kind(cluster)} == hosts_by_kind(cluster)
+    assert json.loads((folder / "connection.json").read_text())["gateways"] == [f"http://{cluster.gateways[0].public}"]
+    assert attempt_in(started_file(folder, cluster.run_id)) == 3
+    assert [shares.read(it) for it in shares.home_in(folder, cluster.run_id).glob("*/0")] == [b"peaks"]
+
+
+def test_backup(site, backup):
+    for _ in kills(site, "backup", backup):
+        assert commands_in(backup) in (2, 4)
+        tool(site, "backup", backup)
+        assert commands_in(backup) == 4
+
+
+def test_restore(site, backup):
+    shutil.rmtree(site.folder / "runs")
+    for _ in kills(site, *(words := ("init", "--resume", "--from", backup, "--port", free_ports(8)))):
+        assert "lacks commands 3 to 4" in tool(site, *words)
+        assert_agrees(site.folder)
+        assert commands_in(backup) == 2 and ack(site.folder, 1) == [3]
+
+
+@pytest.mark.parametrize("kind", ["move", "replace"])
+def test_moving_the_gateway(site, backup, kind):
+    move = "init", "--resume", "--port", free_ports(8), "--gateway-hosts"
+    for _ in kills(site, *(words := (*(move if kind == "move" else ("replace", "127.0.0.2")), "127.0.0.3"))):
+        tool(site, *words)
+        assert_agrees(site.folder)
+        assert load_cluster(site.folder).layout.hosts["gateway"] == ["127.0.0.3"] and ack(site.folder, 1) == [5]
