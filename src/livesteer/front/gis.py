@@ -8,9 +8,12 @@ from __future__ import annotations
 
 import asyncio
 import math
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from typing import Any
+from weakref import WeakValueDictionary
 
 import msgspec
 from aiohttp import web
@@ -47,6 +50,8 @@ class GisRoutes:
         self._gateway = gateway
         self._screens: dict[tuple[layers.Layer, int], _Screen] = {}  # by zoom
         self._thread = ThreadPoolExecutor(1, "gis")
+        self._tracer = ThreadPoolExecutor(1, "contours")  # These can take seconds, which no tile should wait.
+        self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # by user
 
     def add_to(self, app: web.Application) -> None:
         app.router.add_get(http.OBJECT + "/contours", self._contours)
@@ -61,6 +66,34 @@ class GisRoutes:
         if lines not in (True, False):
             raise BadRequest("lines must be true or false")
         spec = await self._spec(request, request.match_info["object"], options)
+        connection = http.connection_of(request)
+        async with self._turn(connection.caller.user, options.timeout):
+            reply = await self._picture(request, spec, args, options)
+            with http.reserved(connection, getattr(reply.value, "nbytes", 0), exists=True):
+                tracing = self._tracer.submit(lambda: msgspec.json.encode(reply.contours(levels, lines=lines)))
+                body = await asyncio.wrap_future(tracing)
+        with http.reserved(connection, len(body), exists=True):
+            return web.Response(body=body, content_type="application/geo+json")
+
+    @asynccontextmanager
+    async def _turn(self, user: str, timeout_s: float) -> AsyncIterator[None]:
+        """A user has one picture at a time, so those that wait hold no memory, and are ahead of no other user's."""
+        turn = self._turns.setdefault(user, asyncio.Lock())
+        try:
+            async with asyncio.timeout(timeout_s):
+                await turn.acquire()
+        except TimeoutError:
+            raise Overloaded(
+                f"{user}'s other contours are still being traced; ask for several levels at once", 1.0
+            ) from None
+        try:
+            yield
+        finally:
+            turn.release()
+
+    async def _picture(
+        self, request: web.Request, spec: ObjectSpec, args: dict[str, Any], options: http.ReadOptions
+    ) -> Reply:
         if args.get("field") in [it.name for it in self._gateway.run_state.orders.of(TRACK) if it.object == spec.name]:
             asked = {"name": args.pop("field"), **args, "object": spec.name}
             reply = await tracks.read(
@@ -69,9 +102,7 @@ class GisRoutes:
             reply = whole(reply, False)
         else:
             [reply] = await self._windows(request, spec, [args], options)
-        body = await self._aside(lambda: msgspec.json.encode(reply.contours(levels, lines=lines)))
-        with http.reserved(http.connection_of(request), len(body), exists=True):
-            return web.Response(body=body, content_type="application/geo+json")
+        return reply
 
     async def _address(self, request: web.Request) -> web.StreamResponse:
         """Gives the `url` of an XYZ layer. It takes `field`, `limits` and `hours`."""
