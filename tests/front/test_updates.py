@@ -8,7 +8,7 @@ import pytest
 
 import livesteer.aio
 from livesteer import Overloaded
-from livesteer.front import text
+from livesteer.front import text, tokens
 from livesteer.wire import api, link
 from tests.front import test_websocket as ws
 from tests.front.fake import until
@@ -150,3 +150,24 @@ async def test_a_subscription_fails_if_a_resumed_run_ends_short_of_its_clients_c
         await evaluate(served, 5, index=0, ended=True)
         failure = json.loads(await response.read())
     assert failure["final"] and failure["code"] == "unavailable" and "command 1" in failure["message"]
+
+
+@pytest.mark.parametrize(
+    ("holder", "mebibytes", "goes_on"), [("bob", 40, True), ("bob", 57, False), ("ann", 40, False)]
+)
+async def test_a_map_goes_on_beside_another_users_large_download(served, tmp_path, holder, mebibytes, goes_on):
+    ann, bob = (tokens.issue(tmp_path, it, False) for it in ("ann", "bob"))
+    async with (
+        livesteer.aio.connect(served.urls, ann) as run,
+        livesteer.aio.connect(served.urls, bob if holder == "bob" else ann) as other,
+    ):
+        await anext(updates := run["water"].subscribe("window", "level", shape=(50, 50)))
+        await other.status()
+        (topic,) = served.gateway.subscriptions.topics.values()
+        download = next(it for it in served.front.connections.open if it is not topic.subscribers[0].sink._connection)
+        download.hold(mebibytes << 20)
+        served.world.step = 1
+        await until(lambda: topic.subscribers[0].is_owed or topic.subscribers[0].last.step == 1)
+        assert topic.subscribers[0].is_owed != goes_on
+        download.release(mebibytes << 20)
+        assert (await anext(updates)).step == 1

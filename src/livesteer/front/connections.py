@@ -294,6 +294,8 @@ class Connections:
         self.counters: Counter[str] = Counter()
         self._strangers: dict[Connection, None] = {}  # The oldest is first.
         self._refusals = 0
+        self._held: Counter[str] = Counter()  # by user, as it lately was
+        self._held_in_all = 0
         self._short_until = 0.0
         self._permits = self.keyring.permits  # The open connections were last checked against these.
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -329,6 +331,15 @@ class Connections:
     def admit_watcher(self, connection: Connection, token_digest: str) -> Caller:
         """The same for a tile's address, which has vouched for the digest."""
         return self._let_in(connection, replace(self.keyring.check_digest(token_digest), can_steer=False))
+
+    def held_by(self, user: str) -> int:
+        """The memory that a user's connections hold. Others' parts are added up only now and then."""
+        if not self._held:
+            for connection in self.open:
+                self._held[connection.caller.user if connection.caller else ""] += connection.memory.held
+            self._held_in_all = self._held.total()
+            self.loop.call_later(self.limits.sweep_s, self._held.clear)
+        return self.memory.bytes_max - self.memory.free - (self._held_in_all - self._held[user])
 
     def _let_in(self, connection: Connection, permit: Permit) -> Caller:
         if connection in self._strangers:

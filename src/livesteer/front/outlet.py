@@ -19,6 +19,7 @@ from livesteer.wire import api, codec, updates
 _ECHO_BYTES = 128 << 10
 _LATE_S = 0.1  # An echo may take this much longer than the quickest did.
 _RETRY_S = 0.25
+_FOR_QUERIES = 1 / 8  # of the gateway's memory
 _ID_MAX = 1 << 63
 
 
@@ -122,9 +123,10 @@ class Outlet:
         return self._connection.is_paused or bool(self._echoes and now > self._echoes[0] + self._quickest_s + _LATE_S)
 
     def _has_room(self, size: int) -> bool:
-        """Updates stop once half of the memory is taken, so unread ones never crowd out a query."""
-        memory = self._memory
-        if memory.free >= memory.plenty and self._connection.memory.can_keep(size):
+        """A user's updates stop once that user holds more than is free. The last of it is kept for queries."""
+        memory, connection = self._memory, self._connection
+        needed = max(connection.all.held_by(connection.caller.user), memory.bytes_max * _FOR_QUERIES)
+        if memory.free >= needed and connection.memory.can_keep(size):
             return True
         memory.refusals += 1
         if not self._is_retrying:
