@@ -40,3 +40,11 @@ def test_clients_see_and_change_fields_through_the_solvers_callbacks(start_clust
         window, whole = plate.window("heat", shape=(100, 200)), plate.gather("heat")
         assert np.array_equal(window.value - window.step, first[1::3, 1::3])
         assert np.array_equal(whole.value - whole.step, np.concatenate(np.hsplit(first, [200]), None))
+
+
+def test_a_field_on_vertices_has_a_value_for_each_vertex(start_cluster, tmp_path):
+    run("cc", *STRICT, HERE / "device_vertices.c", *config("--cflags", "--libs"), "-o", "bay", cwd=tmp_path)
+    with start_cluster(command=[tmp_path / "bay"], nodes=1, ranks=1, budget=0.5).connect(timeout=60) as client:
+        assert client["bay"].add("level", 1).wait().status == "applied"
+        most = client["bay"].max("level")
+        assert (most.value, most.position) == (10, [50, 50])

@@ -166,6 +166,8 @@ class Arrays:
 
     def _shape(self, field: str) -> Any:
         """Of a field on a device: a stack's, or a list of each patch's."""
+        if isinstance(self._owner, Unstructured):
+            return (self._owner.rows_of(field),)
         if field not in self._stack_shapes:
             shapes = self._patch_shapes(field) if isinstance(self._owner, Mesh) else [()]
             self._stack_shapes[field] = (self.count, *shapes[0]) if len(set(shapes)) == 1 else shapes
