@@ -5,7 +5,7 @@ A mistake that is made only now and then can still give a wrong reply first. Tha
 
 | Statement | Check | Cost | What is left |
 |---|---|---|---|
-| A static field doesn't change without `edit` ([69](bugs/bug-69-unannounced-writes-found-late.md)) | Under 256 kB, every cell is compared at each frame. A lent one is compared at every eighth, since frames read its memory anyway | 29 µs for 246 kB | Larger fields keep the tripwire and the sweep |
+| A static field doesn't change without `edit` ([69](bugs/bug-69-unannounced-writes-found-late.md)) | Under 256 kB, every cell is compared at each frame. A lent one is compared at every eighth, since frames read its memory anyway | 29 µs for 246 kB | Larger fields kept the tripwire and the sweep, until private ones came to be compared whole |
 | `writing` comes before any write | Every cell is compared in the first three frames that name the array | Six reads of the array, once | A later write waits for the sweep |
 | Bounds are true ([338](bugs/bug-338-false-bounds.md)) | All are compared before the first is used, and then 1 MB a second. Derived fields are included | One read of the field, then 512 kB twice a second, or [2 MB every 2 s](boundary-answers.md) for a large field | A bound that turns false is used until the audit comes round |
 | Ids stay with their points ([339](bugs/bug-339-renumbered-ids.md)) | Once an id has changed its position, requests by id are refused unless `ids=True` was declared | Comparing positions in `set_rows`, only while neither is known | `ids=True` can be untrue |

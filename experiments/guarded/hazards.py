@@ -23,9 +23,9 @@ from pathlib import Path
 
 import numpy as np
 
+from experiments.guarded import tripwire
 from livesteer._native import guard_forks
 from livesteer.frames.arena import Arena, address_of, attach_file, private_memory
-from livesteer.rank.publishing import tripwire
 
 BYTES = 1125 * 4096  # one of Saltmarsh's fields, at 488 patches a rank
 

@@ -2,7 +2,23 @@
 
 State: partly fixed
 
-[An earlier check](../audits.md) has been added since this page was written.
+**Fixed for every array that the solver allocates itself.** Each kept frame now compares a static array whole with its copy. One that differs, a list of patches and a strided array are copied as any other field is.
+The tripwire, the sample and the sweep of copies, which the rest of this page describes, are deleted: a check that samples can't make a reply right, and the wire needed Linux 6.7.
+`test_one_write_to_a_large_static_field_is_right_in_the_next_frame` in `tests/rank/objects/test_sweeps.py` was expected to fail, and now passes.
+
+| CPU time of a frame, median of 40 | 60 kB | 1.1 MB | 34 MB |
+|---|---|---|---|
+| Before | 0.04 ms | 0.04 ms | 0.04 ms |
+| Comparing only the cells that aren't ghosts, in C and in Fortran order | 0.06, 0.06 ms | 0.39, 1.9 ms | 11, 54 ms |
+| Comparing all bytes, which was kept | 0.03 ms | 0.06 ms | 4.6 ms |
+| A lent array, as in Saltmarsh, before and after | 0.03 ms | 0.03 ms | 0.03 ms |
+
+Copying at every frame was not chosen, since each kept frame would then hold a copy. The budget spaces out frames that are dear.
+
+**Still open for `steering.share` and `steering.empty`,** which a solver must ask for. Agents read those in place, at any time. A write that was never announced differs from the published
+value only in the cell itself, so to know that value the rank must read every cell for each frame, which is all that sharing saves.
+
+## Earlier work
 
 Found by a model, testing with solvers of its own, in two forms. Both scripts now pass.
 

@@ -240,7 +240,7 @@ def test_buffers_that_lie_idle_lose_their_pages(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("name", "lent", "cause"),
-    [("level", True, "after it was published"), ("bed", True, "after it was"), ("bed", False, "is static")],
+    [("level", True, "after it was published"), ("bed", True, "after it was"), ("bed", False, "")],
 )
 @pytest.mark.parametrize("cells", [4, 32])
 def test_a_write_that_was_not_told_of_is_reported_and_later_frames_are_right(tmp_path, name, lent, cause, cells):
@@ -257,7 +257,7 @@ def test_a_write_that_was_not_told_of_is_reported_and_later_frames_are_right(tmp
         frame = scene.publish()
         array[...] = -value
         assert (field(frame, name) == value).all() and frame.intact()
-        assert f"water[{name!r}] on rank 0" in scene.frames.problem() and cause in scene.frames.problem()
+        assert (f"water[{name!r}] on rank 0" in scene.frames.problem()) == lent and cause in scene.frames.problem()
 
 
 def test_a_binding_that_goes_wrong_in_mid_run_is_the_clients_error_until_it_is_mended(tmp_path):

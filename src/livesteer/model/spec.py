@@ -35,7 +35,7 @@ class Param(Struct, frozen=True):
 class Field(Struct, frozen=True):
     """One field of a mesh or point set.
 
-    A `static` field is published again only after it is rebound or edited. A derived field is never stored:
+    A `static` field seldom changes, so kept steps share one copy of it. A derived field is never stored:
     `derive` is an expression of other fields, or the import path of an elementwise function of those in `inputs`.
     `low` and `high` bound what commands may write, and `effects` says what such a write invalidates.
     """

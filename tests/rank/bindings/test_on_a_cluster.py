@@ -105,7 +105,7 @@ def test_swapped_and_overwritten_arrays_give_right_answers_and_the_run_goes_on(t
         grid.add("followed", 0.5).wait()
         assert grid.max("dropped").value == 0
         state.careless = True
-        wait_until(lambda: str(run.status().problems).count("is static") == 2)
+        wait_until(lambda: grid.max("dropped").value)
         assert grid.max("wall").value == grid.gather("wall").value.sum() == 3
         followed, bed = grid.max("followed"), grid.max("bed")
         assert (followed.value, bed.value) == (followed.step + 0.5, bed.step)

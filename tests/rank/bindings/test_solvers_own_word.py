@@ -5,11 +5,9 @@ from __future__ import annotations
 import time
 from typing import Any
 
-import numpy as np
 import pytest
 
 import livesteer
-from livesteer.rank.publishing.tripwire import Tripwire
 from tests.support import wait_until
 from tests.support.still_solver import start_file
 
@@ -88,7 +86,6 @@ def test_a_bound_that_hides_a_cell_which_has_blown_up(start_cluster, tmp_path, c
         assert top.nonfinite == run["water"].sum("level").nonfinite == 1
 
 
-@pytest.mark.skipif(not Tripwire.across(np.ones(1 << 17)), reason="the kernel can't tell of writes")
 @pytest.mark.parametrize("clamps", [False, True])
 def test_a_small_write_to_a_static_array_is_found_at_once(start_cluster, tmp_path, clamps):
     with start_file(start_cluster, "eroding_bed.py", clamps).connect(timeout=60) as run:

@@ -143,7 +143,7 @@ def test_any_write_to_a_small_static_field_is_right_in_the_next_frame(tmp_path, 
         assert not scene.frames.problem()
         bed[cell[0]][cell[1:]] = 7
         shown = field(scene.advance(), "bed")
-        assert (np.asarray(getattr(shown, "flat", shown)) == 7).sum() == 1 and "is static" in scene.frames.problem()
+        assert (np.asarray(getattr(shown, "flat", shown)) == 7).sum() == 1 and not scene.frames.problem()
 
 
 @pytest.mark.parametrize("announced", [True, False])

@@ -9,11 +9,10 @@ import pytest
 from livesteer import Field
 from livesteer._native import digest, same_cells
 from livesteer.rank.objects import sweep
-from livesteer.rank.publishing import publisher, showing, tripwire
+from livesteer.rank.publishing import publisher, showing
 from tests.frames.scene import Scene, field
 
 CELLS, FRAME_S = 160, 0.05
-BYTES = 6 * CELLS * CELLS * 8
 FORMS = {"stack": np.array, "Fortran": np.asfortranarray, "list": list, "strided": lambda it: it.repeat(2, 2)[..., ::2]}
 
 
@@ -21,7 +20,6 @@ FORMS = {"stack": np.array, "Fortran": np.asfortranarray, "list": list, "strided
 def clock(monkeypatch):
     clock = SimpleNamespace(now=1.0)
     monkeypatch.setattr(publisher, "monotonic", lambda: clock.now)
-    monkeypatch.setattr(tripwire, "_files", lambda pid: None)  # which would find most writes before the sweeps do
     return clock
 
 
@@ -48,29 +46,25 @@ def total(frame, name):
 
 @pytest.mark.parametrize("form", FORMS)
 @pytest.mark.parametrize(("row", "y", "x"), [(0, 1, 1), (3, 77, 5), (5, CELLS, CELLS)])
-@pytest.mark.parametrize("gap_s", [FRAME_S, 5.0])
-def test_one_write_to_one_static_cell_is_shown_within_the_stated_time(tmp_path, clock, form, row, y, x, gap_s):
+def test_one_write_to_one_static_cell_is_right_in_the_next_frame(tmp_path, clock, form, row, y, x):
     scene, bed = settled(tmp_path, clock, form)
     bed[row][y, x] = 7
-    for _ in frames(clock, BYTES / 4e6 + 0.5, gap_s):
-        frame = scene.publish()
-    assert total(frame, "bed") == 7 and "is static" in scene.frames.problem()
+    assert total(scene.publish(), "bed") == 7
     bed[2][9, 9] = 1
-    assert total(scene.publish(), "bed") == 8
+    assert total(scene.publish(), "bed") == 8 and not scene.frames.problem()
 
 
 @pytest.mark.parametrize("sharers", [1, 4.5])
-def test_ranks_that_share_a_core_divide_its_sweeps_between_them(tmp_path, clock, monkeypatch, sharers):
-    scene, bed = settled(tmp_path, clock, "stack", 2 * CELLS)
-    scene.writer.sharers, read = sharers, []
-    monkeypatch.setattr(showing, "same_cells", lambda *given: read.append(given[0].nbytes) or same_cells(*given))
+def test_ranks_that_share_a_core_divide_its_sweep_between_them(tmp_path, clock, monkeypatch, sharers):
+    scene, _ = settled(tmp_path, clock, "lent", 2 * CELLS)
+    scene.writer.sharers, costs, note = sharers, [], showing.Showing._note_stretch
+    monkeypatch.setattr(showing.Showing, "_note_stretch", lambda *given: costs.append(note(*given)) or costs[-1])
+    for _ in frames(clock, 10 * sharers):  # until the lap that has begun is over
+        scene.publish()
+    costs.clear()
     for _ in frames(clock, 10 * sharers):
         scene.publish()
-    assert sum(read) / 10 == pytest.approx(4e6, rel=0.1)
-    bed[3, 77, 5] = 7
-    for _ in frames(clock, (4 * BYTES / 4e6 + 0.5) * sharers):
-        frame = scene.publish()
-    assert total(frame, "bed") == 7
+    assert sum(costs) / 10 == pytest.approx(1e6, rel=0.1)
 
 
 @pytest.mark.parametrize("cells", [4, 32])
@@ -82,7 +76,7 @@ def test_a_small_static_field_is_right_in_the_next_frame(tmp_path, clock, cells)
 
 
 @pytest.mark.parametrize("written", [range(1000, 2000), [0], [511], [512], [1999]], ids=str)
-def test_a_write_to_a_static_list_of_small_patches_is_found_within_the_stated_time(tmp_path, clock, written):
+def test_a_write_to_a_static_list_of_small_patches_is_right_in_the_next_frame(tmp_path, clock, written):
     scene, lo = Scene(tmp_path, cells=400), np.indices((50, 40)).reshape(2, -1).T * 8
     scene.water.set_layout(np.zeros(2000), lo, lo + 8)
     scene.water["level"] = lambda array=np.zeros((2000, 8, 8)): array
@@ -91,17 +85,25 @@ def test_a_write_to_a_static_list_of_small_patches_is_found_within_the_stated_ti
         scene.publish()
     for row in written:
         bed[row] += 1
-    for _ in frames(clock, FRAME_S / 2 if len(written) > 1 else 1 / 4 + 0.5):
-        frame = scene.publish()
+    frame = scene.publish()
     assert total(frame, "bed") == 64 * len(written)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 69: with no help from the kernel, a small write waits for the sweep")
 def test_one_write_to_a_large_static_field_is_right_in_the_next_frame(tmp_path, clock):
     scene, bed = settled(tmp_path, clock, "stack", 400)
     bed[5, 390, 7] = 7
     clock.now += FRAME_S
     assert total(scene.publish(), "bed") == 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 69: only reading every cell could show the write")
+def test_one_unannounced_write_to_a_shared_array_spoils_no_frame(tmp_path, clock):
+    scene, _ = settled(tmp_path, clock, "stack")
+    level = scene.filled(0.0, in_place=True)
+    scene.water["level"] = lambda: level
+    frame = scene.publish()
+    level[5, 100, 101] = 7
+    assert not frame.intact() or total(frame, "level") == 0
 
 
 def test_one_write_to_a_lent_static_field_is_reported(tmp_path, clock):
@@ -160,14 +162,13 @@ def test_the_same_small_write_at_every_step_is_found_within_the_stated_time(tmp_
     assert np.array_equal(field(frame, "level"), before) and frame.intact()
 
 
-def test_the_sweeps_read_no_more_than_their_rates_and_their_time_is_set_apart(tmp_path, clock, monkeypatch):
+def test_the_sweep_reads_no_more_than_its_rate_and_its_time_is_set_apart(tmp_path, clock, monkeypatch):
     scene, _ = settled(tmp_path, clock, "stack")
     read, spent_s = [], scene.writer.pool.allocating_s
     monkeypatch.setattr(showing, "digest", lambda cells, rows: read.append(cells.nbytes) or 0)
-    monkeypatch.setattr(showing, "same_cells", lambda cells, *_: read.append(2 * cells.nbytes) or True)
     for _ in frames(clock, 5.0, 0.01):
         scene.advance()
-    assert 2 * 4e6 * 5 < sum(read) <= 2 * (4e6 + 1e6) * 5 and scene.writer.pool.allocating_s > spent_s
+    assert 1e6 * 5 < sum(read) <= 2 * 1e6 * 5 and scene.writer.pool.allocating_s > spent_s
 
 
 @pytest.mark.parametrize("shape", [(1,), (70_000,), (70_000, 3), (3, 300, 301), (1, 2, 40_000), (900, 9, 9, 2)])

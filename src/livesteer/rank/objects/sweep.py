@@ -11,7 +11,6 @@ from functools import cache
 import numpy as np
 
 STRETCH_BYTES = 1 << 18
-CALL_BYTES = 1 << 15  # what is read in the time that it takes to begin a stretch
 _REST_S = 0.5  # after a lap with nothing to check
 _TOGETHER_FRAMES, _LATE_S = 8, 0.4
 Index = tuple[slice, ...]

@@ -23,10 +23,8 @@ class Editor:
         self._pool, self._owners, self._showings = pool, owners, showings
         self.spent_s = 0.0  # on copies, and on pages for them
 
-    def withdraw(self, edited: Fielded, field: str, values: Any, rows: Any) -> None:
-        """Other fields in the same memory change too."""
-        if showing := self._showings.get(edited.key):
-            showing.lift_wire(field)
+    def withdraw(self, values: Any, rows: Any) -> None:
+        """Every field in the same memory changes too."""
         if type(values) is np.ndarray:
             buffer = self._pool.find(values)
             buffers = [buffer] if buffer else []

@@ -27,7 +27,7 @@ from livesteer.rank.publishing.showing import NOTHING, Showing
 from livesteer.wire import codec
 
 _FRAME_S, _PATCH_S, _BYTES_PER_S = 1e-4, 2e-6, 3e9  # the last with all of a node's ranks copying at once
-_COPIES_BYTES_PER_S, _NAMED_BYTES_PER_S = 4e6, 1e6  # how fast unannounced writes are looked for
+_NAMED_BYTES_PER_S = 1e6  # how fast unannounced writes are looked for
 _LENT_CHECKED_MAX = 16
 _IMMUTABLE = (float, int, bool, str, type(None))
 _encode = msgpack.Encoder().encode
@@ -56,7 +56,6 @@ class Publisher:
         self.redeclared = False  # since the caller cleared this
         self._problems: dict[str, str] = {}  # by subject
         self._logged: set[str] = set()
-        self._copies = Sweep(_COPIES_BYTES_PER_S, self._lap_of(Showing.sweep_copies))
         self._named = Sweep(_NAMED_BYTES_PER_S, self._lap_of(Showing.sweep_named))
 
     @property
@@ -125,7 +124,7 @@ class Publisher:
         if self._editor and self._pool and not self._pool.forked:
             began_at -= self._editor.spent_s
             with self._pool:
-                self._editor.withdraw(owner, field, values, rows)
+                self._editor.withdraw(values, rows)
                 self._note_announcement(began_at + self._editor.spent_s)
 
     def _note_announcement(self, began_at: float) -> None:
@@ -198,7 +197,7 @@ class Publisher:
                     except UsageError:  # A frame would hold only this error.
                         continue
                     buffer = self._pool.find(array) if isinstance(array, np.ndarray) else None
-                    spared = not (buffer.in_place and lasting) if buffer else field in it.static
+                    spared = buffer and not (buffer.in_place and lasting)
                     if spared and field not in showing.distrusted and not isinstance(array, Remote):
                         continue
                     if isinstance(array, np.ndarray | Remote):
@@ -254,8 +253,6 @@ class Publisher:
             objects = list(objects)
             self._store_catalogue(serial, objects)
         fleeting, showings, now = False, self._showings, monotonic()
-        if self._copies.due_at <= now and self._copies.suits(now, serial, self.sharers):
-            self._aside(self._copies.advance, now, self.sharers)
         for it in objects:
             if showing := showings.get(it.key):
                 if showing.stretches:

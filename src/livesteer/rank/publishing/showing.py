@@ -1,23 +1,20 @@
 """How one mesh or point set appears in frames.
 
 A field is named where it lies if that is in shared memory, put in the header if it is small, and otherwise copied.
-Static fields and tables are left as they are until they change.
+A table is left as it is until it is set. So is the copy of a static array, with which each frame compares every cell.
 
-Naming an array, or not copying it again, trusts the solver to say when it writes. That is audited. Every cell of a
-small static field is compared at each frame, and so is every cell of a shared array in the first frames that name it.
-Otherwise a sample of cells finds a large write at once. For a small one, two sweeps go through every cell: one compares
-static fields with their copies, and the other sees whether a named array is still as it was published. Where it can, a
-`Tripwire` tells of any write to a copied static field at once. A field that fails is copied into every frame from then
-on, and clients are told why.
+Naming an array trusts the solver to say when it writes. That is audited. Every cell of a small static field is compared
+at each frame, and so is every cell of a shared array in the first frames that name it. Otherwise a sample of cells
+finds a large write at once. For a small one, a sweep goes through every cell, and sees whether it is still as it was
+published. A field that fails is copied into every frame from then on, and clients are told why.
 """
 
 from __future__ import annotations
 
 import math
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from functools import partial
-from itertools import count, pairwise, takewhile
+from itertools import count, takewhile
 from typing import Any
 
 import numpy as np
@@ -30,16 +27,11 @@ from livesteer.frames.pool import Buffer, Pool
 from livesteer.model.errors import UsageError
 from livesteer.model.remote import Remote
 from livesteer.rank.objects.objects import Fielded, Mesh
-from livesteer.rank.objects.sweep import CALL_BYTES, STRETCH_BYTES, interior, stretch
-from livesteer.rank.publishing.tripwire import Tripwires
+from livesteer.rank.objects.sweep import STRETCH_BYTES, interior, stretch
 
 INLINE_BYTES = 1 << 14
-_SAMPLED_PATCHES = 16
-_SMALL_BYTES = 1 << 18  # From this size on, a static field can have a tripwire.
-_SMALL_PATCHES = 64
-_COMPARED_BYTES = 1 << 20  # Comparing so many bytes with their copy takes about as long as finding them does.
+_SMALL_BYTES = 1 << 18
 _PROBATION_FRAMES = 3  # A call of `writing` that is missing or late is usually so at every step.
-_PATCH_BYTES = 256  # the least that a patch of a list counts for in a sweep
 NOTHING = Raw(msgpack.encode(None))
 _THOROUGH_FRAMES = 8  # lent arrays are sampled in the first so many frames, then once in so many, and in lasting ones
 _AUDITED_EDITS = 17  # a prime, so that fields which are edited in turn all come up
@@ -47,11 +39,11 @@ _to_bytes = np.ndarray.tobytes  # some subclasses refuse their own
 
 
 class Sample(Struct, gc=False):
-    """It holds while its buffer's generation does, or with no buffer, while the field counts as unchanged."""
+    """It holds while its buffer's generation does."""
 
-    arrays: list[np.ndarray]  # a stack, or some patches of a list
+    array: np.ndarray
     rows: bytes
-    buffer: Buffer | None
+    buffer: Buffer
     generation: int
     checksum: int
     whole: bool = False  # If so, `checksum` is a digest of all the cells, and `rows` holds a flag for each row.
@@ -83,11 +75,10 @@ class Showing:
         self._rows, self._ghosts = b"", owner.spec.ghosts  # to sample
         self._frames, self._thorough = 0, True
         self.stretches: list[Stretch] = []  # to be compared at the next frame or call of `writing`
-        self._copies: dict[str, tuple[np.ndarray, bytes | None]] = {}  # of static fields, with where patches start
+        self._copies: dict[str, np.ndarray] = {}  # of static fields
         self._digests: dict[str, dict[int, int]] = {}  # of the stretches of static fields that are lent
         self._named_in_place: dict[str, int] = {}  # How many frames have named each field so, until its probation ends.
         self._unreadable: set[str] = set()  # The fields that have an error in `share`.
-        self._wires = Tripwires()
         self._edits = 0
         self._was_read = (
             False  # True once fields on a device have been checked, which may be before any frame has them.
@@ -109,21 +100,23 @@ class Showing:
         self._thorough = lasting or self._frames < _THOROUGH_FRAMES or not self._frames % _THOROUGH_FRAMES
         if self._samples:
             self.verify(None, self._thorough)
-        if self._wires.laid or self._wires.waiting:
-            for field in self._wires.take_tripped(owner.unchanged):
-                all(map(partial(self._compare_copy, field, 0, 1), count()))
         if owner.table is not self.shown_table:
             self._store_table(serial)
         if self._frames == 1 and owner.spec.levels > 1:  # or the first regrid would have to fault in a second copy
             owner.unchanged -= self._copies.keys()
         self.fleeting = False
         for field, array in arrays.items():
-            if field in owner.unchanged:
+            if field in self._copies:
+                if field in owner.unchanged and self._is_as_copied(field, array):
+                    continue
+                owner.unchanged.discard(field)
+                self._hold(field, None)
+            elif field in owner.unchanged:
                 continue
             buffer = lent.get(id(array)) or lent.get(id(getattr(array, "base", None)))
             if buffer and field not in self.distrusted and not (lasting and self._may_change(buffer)):
                 fields[field] = self._name(field, array, buffer, serial)
-            elif type(array) is np.ndarray and array.nbytes <= INLINE_BYTES and field not in owner.static:
+            elif type(array) is np.ndarray and array.nbytes <= INLINE_BYTES:
                 fields[field] = _inline(array)
             else:
                 fields[field] = self._copy(field, array, serial)
@@ -145,14 +138,15 @@ class Showing:
             buffer = it.buffer
             if buffers and buffer not in buffers:
                 continue
-            if buffer.generation != it.generation if buffer else field not in self._owner.unchanged:
+            if buffer.generation != it.generation:
                 del self._samples[field]
                 self._owner.unchanged.discard(field)
-            elif thorough or not buffer or field not in self._owner.unchanged:
-                found = _digest(it.arrays, it.rows) if it.whole else self._checksum(it.arrays, it.rows, it.generation)
+            elif thorough or field not in self._owner.unchanged:
+                array, rows = it.array, it.rows
+                found = digest(array, rows) if it.whole else checksum(array, rows, self._ghosts, it.generation)
                 if found != it.checksum:
                     self._distrust(field, buffer)
-                elif buffer and not buffer.in_place and buffer.last != UNTIL_DROPPED:
+                elif not buffer.in_place and buffer.last != UNTIL_DROPPED:
                     del self._samples[field]
 
     def verify_stretches(self, buffers: list[Buffer] | None = None) -> None:
@@ -162,10 +156,6 @@ class Showing:
                 self.stretches.append(it)
             elif it.buffer.generation == it.generation and digest(it.cells, it.owned) != it.digest:
                 self._distrust(it.field, it.buffer)
-
-    def lift_wire(self, field: str) -> None:
-        """Before an edit. Otherwise each page that it writes to would cost a fault."""
-        self._wires.forget(field)
 
     def stop_watching(self, buffers: list[Buffer], array: Any, rows: np.ndarray | None) -> None:
         """The solver is about to write to these rows of an array that is lent from these buffers, or with None to any.
@@ -180,26 +170,20 @@ class Showing:
         self._edits += 1
         audited = rows is not None and (self._edits < _AUDITED_EDITS or not self._edits % _AUDITED_EDITS)
         for field in watched:
-            if (it := self._samples.pop(field, None)) and audited and it.arrays[0] is array and not it.whole:
+            if (it := self._samples.pop(field, None)) and audited and it.array is array and not it.whole:
                 assert rows is not None
                 others = {*memoryview(it.rows).cast("q")}.difference((rows % len(array)).tolist())
                 it.rows = np.array(sorted(others), np.int64).tobytes()
-                it.checksum = self._checksum(it.arrays, it.rows, it.generation)
+                it.checksum = checksum(array, it.rows, self._ghosts, it.generation)
                 self._samples[field] = it
 
-    def sweep_copies(self) -> Iterator[int]:
-        """A lap for a `Sweep`, to be advanced before `update`. Anything may change while it is suspended."""
-        for field, (copy, starts) in list(self._copies.items()):
-            for first, end in _groups(copy, starts):
-                yield from takewhile(bool, map(partial(self._compare_copy, field, first, end), count()))
-
     def sweep_named(self) -> Iterator[int]:
-        """The same, to be advanced after `update`."""
+        """A lap for a `Sweep`, to be advanced after `update`. Anything may change while it is suspended."""
         for field in self._fields:
             yield from takewhile(bool, map(partial(self._note_stretch, field), count()))
 
     def close(self) -> None:
-        self._fields, self._copies, self.stretches, self._wires = (), {}, [], Tripwires()
+        self._fields, self._copies, self.stretches = (), {}, []
         self.share.fields.clear()  # a sweep may be suspended in any of them
         while self._held:
             self._pool.drop(self._held.popitem()[1])
@@ -257,7 +241,7 @@ class Showing:
             return Ref(buffer.slot, buffer.generation, form, b"", None, sample)
         if field in self._owner.static:
             buffer.last = UNTIL_DROPPED
-            self._settle(field, array, buffer, None)
+            self._settle(field, array, buffer)
         elif self._thorough or buffer.first != serial:  # a solver that publishes it twice may mean to write to it
             self._sample(field, array, buffer)
         return Ref(buffer.slot, buffer.generation, form, b"", None, None, True, self._pool.editions[buffer.slot])
@@ -281,11 +265,12 @@ class Showing:
             ref = Ref(buffer.slot, buffer.generation, form, b"", starts)
         else:
             ref = _inline(array)
-        if field in owner.static and field not in self.distrusted and not self._pool.is_in_place(array):
-            self._settle(field, array, None, buffer)
-            self._copies[field] = copy if buffer else np.ndarray(array.shape, array.dtype, ref.data), starts
-            if starts is None:
-                self._wires.note_copy(field, array, self._frames < _THOROUGH_FRAMES)
+        is_static = field in owner.static and field not in self.distrusted
+        if is_static and buffer and starts is None and array.flags.forc and not self._pool.is_in_place(array):
+            self._hold(field, buffer)
+            self._samples.pop(field, None)
+            self._copies[field] = copy
+            owner.unchanged.add(field)
         elif buffer:
             self._pool.drop(buffer)
         return ref
@@ -297,16 +282,21 @@ class Showing:
         buffer.first = buffer.last = serial
         return buffer, np.ndarray(shape, dtype, buffer.memory, 0, strides)
 
-    def _settle(self, field: str, array: Any, named: Buffer | None, copy: Buffer | None) -> None:
-        """A static field stays as it is, in a lent buffer or as a copy, until the solver says otherwise."""
-        self._hold(field, copy)
+    def _settle(self, field: str, array: np.ndarray, buffer: Buffer) -> None:
+        """A static field in a lent buffer stays as it is, until the solver says otherwise."""
         self._digests[field] = {}
-        (self._sample_whole if self._is_small(array) else self._sample)(field, array, named)
+        (self._sample_whole if array.nbytes < _SMALL_BYTES else self._sample)(field, array, buffer)
         self._owner.unchanged.add(field)
+
+    def _is_as_copied(self, field: str, array: np.ndarray) -> bool:
+        """One that has changed with no edit may well do so at every step, so it is not compared again."""
+        if same_cells(array.ravel("K")[None], self._copies[field].ravel("K")[None], b""):
+            return True
+        self.distrusted.add(field)
+        return False
 
     def _hold(self, name: str, buffer: Buffer | None) -> None:
         self._copies.pop(name, None)
-        self._wires.forget(name)
         if old := self._held.pop(name, None):
             self._pool.drop(old)
         if buffer:
@@ -327,66 +317,14 @@ class Showing:
         if not self._fields:
             self.share.fields.clear()
 
-    def _sample(self, field: str, array: Any, buffer: Buffer | None) -> tuple[bytes, Any, int]:
-        rows, generation = self._rows, buffer.generation if buffer else 0
-        arrays = [array]
-        if not isinstance(array, np.ndarray):
-            places = memoryview(rows).cast("q").tolist()
-            arrays, rows = [array[row][None] for row in places[:: (len(places) - 1) // _SAMPLED_PATCHES + 1]], bytes(8)
-        found = self._checksum(arrays, rows, generation)
-        self._samples[field] = Sample(arrays, rows, buffer, generation, found)
-        return rows, self._ghosts, found
+    def _sample(self, field: str, array: np.ndarray, buffer: Buffer) -> tuple[bytes, Any, int]:
+        found = checksum(array, self._rows, self._ghosts, buffer.generation)
+        self._samples[field] = Sample(array, self._rows, buffer, buffer.generation, found)
+        return self._rows, self._ghosts, found
 
-    def _sample_whole(self, field: str, array: Any, buffer: Buffer | None) -> None:
-        if isinstance(array, np.ndarray):
-            arrays = [interior(array, self._ghosts)]
-            owned = self._owned_among(len(array), slice(None))
-        else:
-            arrays = [interior(array[row], self._ghosts, False) for row in self._owner.owned_rows().tolist()]
-            owned = b""
-        self._samples[field] = Sample(
-            arrays, owned, buffer, buffer.generation if buffer else 0, _digest(arrays, owned), True
-        )
-
-    def _is_small(self, array: Any) -> bool:
-        if isinstance(array, np.ndarray):
-            return array.nbytes < _SMALL_BYTES
-        rows = self._owner.owned_rows()
-        return len(rows) <= _SMALL_PATCHES and sum([array[row].nbytes for row in rows.tolist()]) < _SMALL_BYTES
-
-    def _checksum(self, arrays: list[np.ndarray], rows: bytes, seed: int) -> int:
-        if len(arrays) == 1:
-            return checksum(arrays[0], rows, self._ghosts, seed)
-        return sum([checksum(it, rows, self._ghosts, seed + at) for at, it in enumerate(arrays)])
-
-    def _compare_copy(self, field: str, first: int, end: int, number: int) -> int:
-        """Of these patches of a list, or of a stack. Returns its cost, or 0 if there is no such stretch."""
-        owner = self._owner
-        try:
-            array = owner.array(field)
-        except UsageError:  # Clients get this error.
-            return 0
-        if field not in self._copies or field not in owner.unchanged:
-            return 0
-        copy, starts = self._copies[field]
-        if starts is not None and (8 * end > len(starts) or (number and end > first + 1)):
-            return 0
-        with suppress(IndexError, ValueError):  # the solver has changed a list of patches, which is a write too
-            if starts is None:
-                array, copy = interior(array, self._ghosts), interior(copy, self._ghosts)
-            else:
-                patches = [interior(array[row], self._ghosts, False) for row in owner.owned_rows()[first:end].tolist()]
-                array = patches[0] if len(patches) == 1 else np.concatenate(patches, axis=None)
-                copy = copy[memoryview(starts).cast("q")[first] :][: array.size].reshape(array.shape)
-            if not (index := stretch(array, number, _COMPARED_BYTES) if end == first + 1 else (slice(None),)):
-                return 0
-            cells, owned = array[index], b""
-            if starts is None:
-                owned = self._owned_among(len(array), index[0])
-            if same_cells(cells, copy[index], owned):
-                return max(cells.nbytes, CALL_BYTES, _PATCH_BYTES * (end - first))
-        self._distrust(field, None)
-        return 0
+    def _sample_whole(self, field: str, array: np.ndarray, buffer: Buffer) -> None:
+        cells, owned = interior(array, self._ghosts), self._owned_among(len(array), slice(None))
+        self._samples[field] = Sample(cells, owned, buffer, buffer.generation, digest(cells, owned), True)
 
     def _note_stretch(self, field: str, number: int) -> int:
         """Returns its cost, or 0 if there is no such stretch."""
@@ -408,21 +346,18 @@ class Showing:
         """The solver is free to write to the other rows."""
         return self._owner.owned_flags(rows)[some].tobytes()
 
-    def _distrust(self, field: str, buffer: Buffer | None) -> None:
+    def _distrust(self, field: str, buffer: Buffer) -> None:
         owner = self._owner
         edit = f"{owner.spec.name}.edit({field!r})"
-        if buffer and buffer.in_place:
+        if buffer.in_place:
             cause = "was written to with no call of steering.writing before"
-        elif buffer:
-            cause = f"was written to after it was published, instead of a new array from steering.empty or {edit}"
         else:
-            cause = f"is static, and was written to with no call of {edit} before"
+            cause = f"was written to after it was published, instead of a new array from steering.empty or {edit}"
         self.distrusted.add(field)
         owner.unchanged.discard(field)
         self._samples.pop(field, None)
         self._hold(field, None)
-        if buffer:
-            self._pool.withdraw(buffer)
+        self._pool.withdraw(buffer)
         problem = owner.misfit(field, f"{cause}, so replies may have been wrong; it is now copied into every kept step")
         self._report(f"{owner.key} writes {field}", str(problem))
 
@@ -437,16 +372,3 @@ class Showing:
 
 def _inline(array: np.ndarray) -> Ref:
     return Ref(INLINE, 0, encode_form(INLINE, 0, 0, array.dtype, array.shape, None), _to_bytes(array))
-
-
-def _digest(arrays: list[np.ndarray], owned: bytes) -> int:
-    return hash(tuple([digest(it, owned) for it in arrays]))
-
-
-def _groups(copy: np.ndarray, starts: bytes | None) -> Iterator[tuple[int, int]]:
-    """Runs of a list's patches that lie within one stretch of its copy, and each other patch alone."""
-    if starts is None:
-        return iter([(0, 1)])
-    edges = np.append(np.frombuffer(starts, np.int64), copy.size) * copy.itemsize // STRETCH_BYTES
-    crossing = np.flatnonzero(np.diff(edges))
-    return pairwise(np.unique([0, *crossing, *crossing + 1, len(edges) - 1]).tolist())

@@ -7,7 +7,6 @@ the marks can be read. That misses a device's direct writes, and isn't there on 
 from __future__ import annotations
 
 import ctypes
-import math
 import os
 import platform
 import struct
@@ -15,7 +14,6 @@ from contextlib import suppress
 from fcntl import ioctl
 from functools import cache
 from mmap import PAGESIZE
-from time import monotonic
 from weakref import WeakSet
 
 import numpy as np
@@ -30,7 +28,6 @@ _UFFDIO_WRITEPROTECT, _PAGEMAP_SCAN = 0xC018AA06, 0xC0606610
 _CHECK_WPASYNC, _PAGE_IS_WRITTEN = 2, 2
 
 _BYTES_MIN = 1 << 18  # the sweep soon reads a smaller one
-_REST_S = 10.0
 _SPAN_MAX = 1.25  # times its size. One that is spread more thinly shares its pages with something else
 
 
@@ -103,50 +100,3 @@ def _files(pid: int) -> tuple[int, int] | None:
     except OSError:
         os.close(faults)
         return None
-
-
-class Tripwires:
-    """Of one object's static fields, from when each is copied until it is written to.
-
-    The first write to each page costs the solver a fault. So a field that is copied often has none until it has
-    rested. One that keeps being tripped, as by filling ghosts, rests twice as long each time.
-    """
-
-    def __init__(self) -> None:
-        self.laid: dict[str, Tripwire] = {}
-        self.waiting: dict[str, np.ndarray] = {}
-        self._copied_at: dict[str, float] = {}
-        self._trips: dict[str, int] = {}
-
-    def note_copy(self, field: str, array: np.ndarray, starting: bool) -> None:
-        now, before = monotonic(), self._copied_at.get(field, -math.inf)
-        if array.nbytes >= _BYTES_MIN:
-            self._copied_at[field], self.waiting[field] = now, array
-            if starting or now > before + self._rest_s(field):
-                self._lay(field)
-
-    def forget(self, field: str) -> None:
-        self.laid.pop(field, None)
-        self.waiting.pop(field, None)
-
-    def take_tripped(self, unchanged: set[str]) -> list[str]:
-        """Those of these fields that have been written to. The memory of any other may have been freed."""
-        for field in list(self.waiting):
-            if field in unchanged and monotonic() > self._copied_at[field] + self._rest_s(field):
-                self._lay(field)
-        tripped = [field for field, it in self.laid.items() if field in unchanged and it.is_tripped()]
-        for field in tripped:
-            self._trips[field] = self._trips.get(field, 0) + 1
-            self.waiting[field] = self.laid.pop(field).array
-            if self._trips[field] == 1:
-                self._lay(field)
-            else:
-                self._copied_at[field] = monotonic()
-        return tripped
-
-    def _rest_s(self, field: str) -> float:
-        return _REST_S * 2.0 ** max(self._trips.get(field, 0) - 1, 0)
-
-    def _lay(self, field: str) -> None:
-        if wire := Tripwire.across(self.waiting.pop(field)):
-            self.laid[field] = wire
