@@ -35,7 +35,7 @@ def five_tracks(connection: Path, faults: list[str], side: int = 500) -> Iterato
         yield run
         for name in FIVE:
             run.forget(name).wait()
-            if (reply := run["water"].tracked(name, stride=side)).steps_missed:
+            if (reply := run["water"].tracked(name, stride=side, allow_partial=True)).steps_missed:
                 faults.append(f"the track {name} missed {reply.steps_missed} steps: {reply.problem}")
 
 
@@ -65,7 +65,7 @@ def tracks(sides: tuple[int, ...], seconds: float, **size: Any) -> None:
                 for _ in range(5):
                     time.sleep(0.5 + np.random.random())
                     began = time.monotonic()
-                    run["water"].tracked("peak")
+                    run["water"].tracked("peak", allow_partial=True)
                     waits.append(time.monotonic() - began)
                 share, expected_us = status.shares["orders"], sum([it.command.cost_us for it in run.orders()])
                 click.echo(

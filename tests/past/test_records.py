@@ -301,7 +301,7 @@ def test_the_dearer_orders_yield_first_and_a_step_that_is_left_out_takes_no_turn
         do(user, "track", "row", "peak", "level", shape=(200, 600))
         paces.append(0.25)
         world.run(3)
-        assert user.call(lambda run: run["row"].tracked("peak")).steps_missed > 20
+        assert user.call(lambda run: run["row"].tracked("peak", allow_partial=True)).steps_missed > 20
         assert not (read(user).gaps or alarms(user)[0].steps_missed)
         paces.append(1 / 16)
         world.run(3)
@@ -460,8 +460,9 @@ def test_a_full_disk_is_named_and_costs_no_step_once_it_has_room(monkeypatch):
             patch.setattr("livesteer.past.store.FREE_BYTES_MIN", 1 << 62)
             world.run(2)
             assert "nearly full" in str(user.call(lambda run: run.status()).problems)
-            with pytest.raises(livesteer.Unavailable, match="nearly full"):
-                read(user, timeout=1)
+            check_exact(world, unkept := read(user), first)
+            assert unkept.gaps[-1][1] >= world.job.step - 5 and len(unkept) < 5
+            world.run(1)
         check_exact(world, series := read(user), first)
         assert len(series) > 60 and not series.gaps
 

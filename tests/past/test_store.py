@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import sqlite3
 from random import Random
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from livesteer import BadRequest
 from livesteer.past import series, spans, store
+from livesteer.past.owed import Owed
 from livesteer.past.store import Store, lacking, reading_store
 from livesteer.wire import api, codec
 from livesteer.wire.past import Due, Note, Parcel, Turn
@@ -62,7 +64,7 @@ def test_stores_that_got_turns_in_any_order_agree_once_they_have_traded(seed, mo
     held = {*got[0], *got[1]} - failed
     gaps = spans.union([(it, it + 1) for it in set(range(80)) - held])
     gaps = [(FIRST + EVERY * first, FIRST + EVERY * (end - 1)) for first, end in gaps]
-    subject = SUBJECT._replace(last_step=FIRST + EVERY * 80 - 1)
+    subject = SUBJECT._replace(owed=Owed(FIRST + EVERY * 80 - 1, EVERY))
     for kept in (one, other):
         for since, until in [(-100, 1000), *[sorted(random.sample(range(-10, 250), 2)) for _ in range(5)]]:
             found = read(kept, subject, since_step=since, until_step=until)
@@ -112,3 +114,18 @@ def test_a_file_stays_near_its_size_and_does_not_take_back_what_it_has_dropped(t
         assert not lacking(again.holdings(), late.holdings())
         late.copy_from(again)
     assert read(late).steps.tolist() == found.steps.tolist()
+
+
+@pytest.mark.parametrize("free", [200 << 20, 1 << 20])
+def test_a_smaller_limit_makes_room_on_a_nearly_full_disk(tmp_path, monkeypatch, free):
+    kept = Store.open(path := tmp_path / "past" / "store", 1 << 30)
+    monkeypatch.setattr(store, "SEGMENT_TURNS_MAX", 2)
+    kept.take(Parcel([turn(it, Random(it).randbytes(100_000).hex()) for it in range(40)]))
+    kept.close()
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=free))
+    kept = Store.open(path, 1 << 20)
+    assert kept.dropped() and (path.stat().st_size < 2 << 20) == (free > 1 << 20)
+    if free == 1 << 20:  # There is no room to copy it, so its free pages are used again.
+        monkeypatch.setattr(store, "FREE_BYTES_MIN", 2 << 20)
+        kept.take(Parcel([turn(40)]))
+    kept.close()

@@ -18,7 +18,7 @@ import pytest
 import livesteer
 from livesteer import BadRequest, Incomplete, Overloaded
 from livesteer.budget.orders import OrdersPace
-from livesteer.gateway import track_copies
+from livesteer.gateway import track_store
 from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
 from livesteer.rank.orders import tracks as rank_tracks
@@ -59,8 +59,9 @@ def window(step, shape, min_level=0):
     return np.where(fine, at[1], np.nan if min_level else at[0]), fine | (not min_level)
 
 
-def check(reply, left_out=()):
-    assert reply.steps_missed == len(left_out), reply.problem
+def check(reply, left_out=(), thinned=()):
+    """The next step stands for the time of those that the budget has `thinned` out."""
+    assert reply.steps_missed == len(left_out) and reply.complete == (not left_out), reply.problem
     field, how, more = ORDERS[reply.name]
     steps = np.array([it for it in range(reply.since_step, reply.step + 1) if it not in left_out])
     if not len(steps):
@@ -69,7 +70,11 @@ def check(reply, left_out=()):
     values, sampled = map(np.array, zip(*[window(it, SHAPE, **more) for it in steps.tolist()], strict=True))
     values = {"h": values, "2 * h": 2 * values, "h > 7": values > 7, "h > 4": values > 4}[field]
     if how == "duration":
-        elapsed = (steps / 10 - (steps - 1) / 10) * (steps > reply.since_step)
+        timed = np.array(
+            [it for it in range(reply.since_step, reply.step) if it == reply.since_step or it not in thinned]
+        )
+        before = timed[timed.searchsorted(steps) - 1] if len(timed) else steps
+        elapsed = (steps / 10 - before / 10) * (steps > reply.since_step)
         expected = np.apply_along_axis(math.fsum, 0, values * elapsed[:, None, None])
     elif how == "first":
         expected = np.where(values.any(0), steps[values.argmax(0)] / 10, np.nan)
@@ -212,7 +217,9 @@ class Tracking(Trial):
                 await define(run, [name])
             elif self.random.random() < 0.1:
                 await run.forget(name)
-            self.replies.append(await run.tracked("sea", name))
+            reply = await run.tracked("sea", name, allow_partial=True)
+            if not any(it.ranks for it in reply.missing):
+                self.replies.append(reply)
         except livesteer.SteeringError:
             pass
 
@@ -248,7 +255,8 @@ def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, pace):
                 assert reply.mask.all()
             else:
                 (job,) = [it for it in world.jobs if it.attempt == reply.attempt]
-                check(reply, {it for it in unserved(job, thinned) if reply.since_step <= it <= reply.step})
+                left_out = {it for it in unserved(job, thinned) if reply.since_step <= it <= reply.step}
+                check(reply, left_out, left_out)
                 lacking += reply.steps_missed > 0
         checked += len(trial.replies)
         resumed += any(it.attempt > 1 for it in trial.replies)
@@ -274,11 +282,11 @@ def test_steps_that_cannot_be_sampled_are_counted_and_explained(fault, words):
     with World(Shape(toy=type("Faulty", (NestedSea,), {fault: range(40, 44)}), lane="boundary")) as world:
         user = begin(world, ["wet"])
         world.until(lambda: world.job.step > 52, "the run has not gone on")
-        check(read(user, "wet"), range(40, 44))
+        check(read(user, "wet", allow_partial=True), range(40, 44))
         world.job.kill()
         world.run(1.5)
         world.launch(world.job.checkpoints[-1], 2)
-        check(reply := read(user, "wet", timeout=30), range(40, 44))
+        check(reply := read(user, "wet", timeout=30, allow_partial=True), range(40, 44))
         assert words in reply.problem
 
 
@@ -287,14 +295,14 @@ def test_tracks_that_prove_too_dear_leave_steps_out_until_the_budget_is_raised()
     with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
         user = begin(world, ["peak"])
         world.run(20.0)
-        reply = read(user, "peak")
+        reply = read(user, "peak", allow_partial=True)
         assert 0 < reply.steps_missed < reply.step - reply.since_step and "budget" in reply.problem
         assert user.call(lambda run: run.status()).overhead < 0.055
         user.call(lambda run: run.set_budget(0.5))
         world.run(10.0)
-        missed = read(user, "peak").steps_missed
+        missed = read(user, "peak", allow_partial=True).steps_missed
         world.run(2.0)
-        assert read(user, "peak").steps_missed == missed
+        assert read(user, "peak", allow_partial=True).steps_missed == missed
 
 
 class SavingAlone(Sea):
@@ -315,7 +323,7 @@ def test_a_solver_that_saves_on_one_rank_goes_on_and_its_resumed_track_says_what
         world.run(1.5)
         world.launch(saved := world.job.checkpoints[-1])
         world.run(2.0)
-        check(reply := read(user, "peak"), range(first, saved.step + 1))
+        check(reply := read(user, "peak", allow_partial=True), range(first, saved.step + 1))
         assert "on all ranks" in reply.problem
 
 
@@ -354,13 +362,13 @@ def test_a_share_that_is_lost_or_damaged_is_named_with_the_steps_that_it_costs(t
         for path in world.folder.glob("runs/*/shares/*/1"):
             harm(path)
         world.run(2.0)
-        reply = read(user, "wet")
+        reply = read(user, "wet", allow_partial=True)
         check(reply, range(reply.since_step, saved.step + 1) if toy is Sea else ())
         told = f"steps {reply.since_step} to {saved.step} are missing, since the checkpoint's share from rank 1"
         assert (told in reply.problem) == (toy is Sea)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a rank that calls checkpoint() saves its share")
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="only a rank that calls checkpoint() saves its share")
 def test_a_checkpoint_on_one_rank_keeps_a_track():
     with World(Shape(toy=SavingAlone, checkpoint_every=2)) as world:
         user = begin(world, ["peak"])
@@ -371,7 +379,7 @@ def test_a_checkpoint_on_one_rank_keeps_a_track():
 
 def test_gateways_keep_what_the_ranks_have_let_go_or_lost(monkeypatch):
     monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
-    monkeypatch.setattr(track_copies, "COPIES_MAX", 4)
+    monkeypatch.setattr(track_store, "COPIES_MAX", 4)
     with World(Shape(toy=Sea, gateways=3)) as world:
         user = begin(world)
         world.run(8.0)
@@ -399,7 +407,7 @@ def test_a_copy_from_steps_that_a_resume_has_undone_is_not_served():
         world.run(1.0)
         user.call(lambda run: run.forget("peak"))
         world.run(2.0)
-        assert "track/peak" in world.roles["gateway0"].past.copies.holdings.notes
+        assert "sheet/1/peak" in world.roles["gateway0"].past.copies.holdings.notes
         world.job.kill()
         world.run(1.5)
         world.launch(saved, skip=(1, 2))

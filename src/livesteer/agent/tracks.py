@@ -13,12 +13,13 @@ from livesteer.wire import tree
 
 
 def read_band(folder: Path, frames: NodeFrames, ask: tree.Ask, args: dict[str, Any]) -> tuple[Any, bytes]:
-    """It speaks only for the ranks whose snapshots are of the step that is asked for, if one is."""
+    """It speaks only for the ranks whose snapshots are of the step and the command that are asked for, if any are."""
     shares, ranks = [], 0
     for rank in bits.members(bits.unpack(frames.ranks)):
         path = snapshot.path_of(folder, ask.attempt, rank, args["track"], args["reader"])
         with contextlib.suppress(FileNotFoundError):
-            if (share := snapshot.read(path))[0].step == args["step"] or args["step"] is None:
+            account = (share := snapshot.read(path))[0]
+            if args["step"] in (None, account.step) and args.get("index") in (None, account.index):
                 shares.append(share)
                 ranks |= 1 << rank
     return snapshot.merged(shares, args) if shares else None, bits.pack(ranks)

@@ -9,6 +9,7 @@ import click
 
 from livesteer.cli.client_commands import follow, wait_option
 from livesteer.cli.client_options import connected, last_kept_option
+from livesteer.cli.client_past import order_option
 from livesteer.cli.client_replies import check_out, out_option, partial_option, present
 from livesteer.cli.client_words import FreeCommand, parse_arguments
 
@@ -39,6 +40,7 @@ def track(run: Run, as_json: bool, object: str, name: str, words: tuple[str, ...
 @click.argument("object")
 @click.argument("name")
 @click.option("--stride", type=click.IntRange(min=1), default=1, help="Take one in so many rows and columns.")
+@order_option
 @partial_option
 @last_kept_option
 @out_option
@@ -54,12 +56,13 @@ def tracked(run: Run, as_json: bool, object: str, name: str, out: Path | None, a
 
 
 @click.command()
+@click.option("--forgotten", is_flag=True, help="List those that have ended, and can still be read.")
 @connected
-def orders(run: Run, as_json: bool) -> None:
+def orders(run: Run, as_json: bool, forgotten: bool) -> None:
     """List the definitions, tracks, records and alarms that are in force."""
     from livesteer.cli import client_output as output
 
-    found = run.orders()
+    found = run.orders(forgotten=forgotten)
     output.print_json({"type": "OrderList", "orders": found}) if as_json else output.show_orders(found)
 
 

@@ -21,6 +21,9 @@ if TYPE_CHECKING:
 
 _LOOK_S = 0.2
 _OUT = click.Path(dir_okay=False, path_type=Path)
+order_option = click.option(
+    "--order", type=int, help="The index of an earlier one of that name; see `orders --forgotten`."
+)
 
 
 def _named_view(command: Any) -> Any:
@@ -67,6 +70,7 @@ def alarm(run: Run, as_json: bool, name: str, object: str, view: str, words: Any
 @click.argument("name")
 @click.option("--since-step", type=int, help="The first step to give.")
 @click.option("--until-step", type=int, help="The last.")
+@order_option
 @click.option("--out", type=_OUT, help="Write or replace a .csv or .nc.")
 @connected
 def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -> None:
@@ -78,7 +82,7 @@ def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -
     if out:
         found.save(out, overwrite=True)
     if as_json:
-        names = ("attempt", "steps", "times", "values", "gaps", "dropped_before", "unit", "columns")
+        names = ("attempt", "steps", "times", "values", "gaps", "dropped_before", "unit", "columns", "order", "earlier")
         fields = {it: getattr(found, it) for it in names} | {"mask": getattr(found.values, "mask", None)}
         return output.print_json({"type": "Series"} | fields)
     shown = range(len(found))[-output.ROWS_SHOWN_MAX :] if not out else ()
@@ -91,12 +95,15 @@ def series(run: Run, as_json: bool, name: str, out: Path | None, **steps: Any) -
         click.echo(f"Steps {first} to {last} are lacking.")
     if found.dropped_before is not None:
         click.echo(f"The steps before {found.dropped_before} have been dropped, for the store's size.")
+    if found.earlier:
+        click.echo(f"Earlier records had this name. Read one with --order {', '.join(map(str, found.earlier[-8:]))}.")
 
 
 @click.command()
 @click.argument("name")
 @click.option("--at-step", type=int, help="The newest reply at or before this step.")
 @click.option("--at-time", type=float, help="Or this model time.")
+@order_option
 @click.option("--out", type=_OUT, help="Write or replace a .npz, .nc or .tif.")
 @connected
 def recorded(run: Run, as_json: bool, name: str, out: Path | None, **moment: Any) -> None:
@@ -136,6 +143,8 @@ def alarms(run: Run, as_json: bool, names: tuple[str, ...], wait: bool) -> None:
         for it in found
     ]
     output.table(rows, ("alarm", "view", "limit", "state", "steps missed", "action"))
+    for it in [it for it in found if it.steps_missed and it.problem]:
+        click.echo(f"{it.name} has missed steps: {it.problem}.")
 
 
 def _listed(run: Run, names: tuple[str, ...]) -> list[Alarm]:
@@ -150,10 +159,14 @@ def _wait(run: Run, names: tuple[str, ...]) -> list[Alarm]:
     while True:
         with suppress(Unavailable, Overloaded):
             has_ended = run.status().state == "ended"
-            if fired := [it for it in _listed(run, names) if it.fired]:
+            listed = _listed(run, names)
+            if fired := [it for it in listed if it.fired]:
                 return fired
             if has_ended:
-                raise click.ClickException("the run has ended, and no alarm has fired")
+                untested = "".join(
+                    [f"; {it.name!r} missed {it.steps_missed} steps" for it in listed if it.steps_missed]
+                )
+                raise click.ClickException(f"the run has ended, and no alarm has fired{untested}")
         time.sleep(_LOOK_S)
 
 

@@ -23,6 +23,7 @@ from livesteer.cli import demo_past
 from livesteer.cli import launch_options as options
 from livesteer.cli.console import console_link
 from livesteer.launch import LaunchError, LocalCluster, Pins
+from livesteer.launch.collecting import wait_until_saved
 from livesteer.launch.hosts import expand_numbers
 from livesteer.launch.local import holds_new_branch, load_saved
 from livesteer.launch.mpi import find_mpiexec
@@ -53,7 +54,7 @@ class _Terminal:
 
     def __init__(self, cluster: LocalCluster, wraps_a_command: bool) -> None:
         """Around a user's command, standard output is the command's alone, and a hangup doesn't end it."""
-        self.ending = False
+        self.ending = self.is_impatient = False
         self.out = Outlet(os.dup(sys.stdout.fileno()))
         is_one_file = os.path.sameopenfile(sys.stdout.fileno(), sys.stderr.fileno())
         self.errors = self.out if is_one_file else Outlet(os.dup(sys.stderr.fileno()))
@@ -77,6 +78,7 @@ class _Terminal:
             if number in WARNING_SIGNALS:
                 self._cluster.signal_simulation(number)
             elif number == signal.SIGINT and time.monotonic() > self._ended_at + 1.0:  # wrappers may double a signal
+                self.is_impatient = True
                 self._cluster.signal_simulation(signal.SIGKILL)
             else:
                 self.end()
@@ -207,6 +209,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None
             code = _follow(cluster, command, terminal)
         else:
             code = _follow_with_restarts(cluster, command, terminal, Restarts(restarts, terminal.say))
+        is_saved = _collect(cluster, terminal)
         _name_log(cluster, terminal)
         if not code and not stay and not cluster.has_attached():
             terminal.say("The command never called `attach`, so it was not steered.")
@@ -219,7 +222,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None
                 cluster.wait_simulation()
             except LaunchError as error:
                 terminal.say(f"Error: {error}")
-        raise click.exceptions.Exit(128 - code if code < 0 else code)
+        raise click.exceptions.Exit(128 - code if code < 0 else code or int(not is_saved))
 
 
 def _follow_with_restarts(
@@ -359,11 +362,28 @@ def _finish(cluster: LocalCluster, terminal: _Terminal) -> None:
     terminal.end()
     while cluster.simulation_running():
         terminal.pause()
+    is_saved = _collect(cluster, terminal)
     try:
         summary = cluster.wait_simulation()
     finally:
         _name_log(cluster, terminal)
     terminal.say(json.dumps(summary))
+    if not is_saved:
+        raise click.exceptions.Exit(1)
+
+
+def _collect(cluster: LocalCluster, terminal: _Terminal) -> bool:
+    """Wait until the gateways have the final maps and the last records. False if they can't get them all."""
+    if not (cluster.has_past() and cluster.has_attached()):
+        return True
+
+    def pause() -> bool:
+        terminal.pause()
+        return terminal.is_impatient
+
+    for loss in (losses := wait_until_saved(cluster.connect, pause)):
+        terminal.say(f"Error: {loss}", err=True)
+    return not losses
 
 
 def _name_log(cluster: LocalCluster, terminal: _Terminal) -> None:

@@ -306,16 +306,28 @@ class Run:
         return self._send(api.Call("", ALARM, given), {}, timeout)
 
     async def series(
-        self, name: str, since_step: int | None = None, until_step: int | None = None, *, timeout: float | None = None
+        self,
+        name: str,
+        since_step: int | None = None,
+        until_step: int | None = None,
+        *,
+        order: int | None = None,
+        timeout: float | None = None,
     ) -> past.Series:
-        """A record's values over time. Both steps are included."""
-        return await past.series(partial(self._ask, timeout=timeout), name, since_step, until_step)
+        """A record's values over time. Both steps are included. `order` picks an earlier record of that name."""
+        return await past.series(partial(self._ask, timeout=timeout), name, since_step, until_step, order)
 
     async def recorded(
-        self, name: str, *, at_step: int | None = None, at_time: float | None = None, timeout: float | None = None
+        self,
+        name: str,
+        *,
+        at_step: int | None = None,
+        at_time: float | None = None,
+        order: int | None = None,
+        timeout: float | None = None,
     ) -> Reply:
         """A record's newest reply at or before a step or a model time, or its newest of all."""
-        return await past.recorded(partial(self._ask, timeout=timeout), name, at_step, at_time)
+        return await past.recorded(partial(self._ask, timeout=timeout), name, at_step, at_time, order)
 
     async def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
         """The alarms that have not been forgotten, whether they have fired or not."""
@@ -333,6 +345,7 @@ class Run:
         name: str,
         *,
         stride: int = 1,
+        order: int | None = None,
         timeout: float | None = None,
         allow_partial: bool = False,
         last_kept: bool = False,
@@ -340,6 +353,7 @@ class Run:
         """As an object's `tracked`."""
         specs = {it.name: it.spec for it in self.known.values()}
         args = {"object": object, "name": name, "stride": _whole_number("stride", stride)}
+        args |= {} if order is None else {"order": _whole_number("order", order)}
         return whole(
             await tracks.read(self.session.request, specs, args, seconds(timeout, self.timeout), last_kept),
             allow_partial,
@@ -357,9 +371,13 @@ class Run:
         is_local = public.is_loopback(split_address(address)[0])
         return f"{'http' if is_local else 'https'}://{address}{answer.path}"
 
-    async def orders(self, timeout: float | None = None) -> list[Order]:
-        """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""
-        return (await self._ask(api.ListOrders(0, seen=self.session.seen), timeout)).orders
+    async def orders(self, timeout: float | None = None, *, forgotten: bool = False) -> list[Order]:
+        """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`.
+
+        With `forgotten` it gives those that have ended and can still be read, by giving their `index` as `order`.
+        """
+        listed = await self._ask(api.ListOrders(0, seen=self.session.seen, forgotten=bool(forgotten)), timeout)
+        return listed.forgotten if forgotten else listed.orders
 
     def forget(self, name: str, timeout: float | None = None) -> asyncio.Future[Ticket]:
         """End a definition, track, record or alarm. What was kept can still be read."""

@@ -381,16 +381,29 @@ class Run:
         return Ticket(self._worker, self._worker.call(self._inner.alarm, name, object, view, args, **named))
 
     def series(
-        self, name: str, since_step: int | None = None, until_step: int | None = None, *, timeout: float | None = None
+        self,
+        name: str,
+        since_step: int | None = None,
+        until_step: int | None = None,
+        *,
+        order: int | None = None,
+        timeout: float | None = None,
     ) -> past.Series:
-        """A record's values over time. Both steps are included."""
-        return self._worker.call(self._inner.series, name, since_step, until_step, timeout=timeout)
+        """A record's values over time. Both steps are included. `order` picks an earlier record of that name."""
+        return self._worker.call(self._inner.series, name, since_step, until_step, order=order, timeout=timeout)
 
     def recorded(
-        self, name: str, *, at_step: int | None = None, at_time: float | None = None, timeout: float | None = None
+        self,
+        name: str,
+        *,
+        at_step: int | None = None,
+        at_time: float | None = None,
+        order: int | None = None,
+        timeout: float | None = None,
     ) -> Reply:
         """A record's newest reply at or before a step or a model time, or its newest of all."""
-        return self._worker.call(self._inner.recorded, name, at_step=at_step, at_time=at_time, timeout=timeout)
+        how = {"at_step": at_step, "at_time": at_time, "order": order, "timeout": timeout}
+        return self._worker.call(self._inner.recorded, name, **how)
 
     def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
         """The alarms that have not been forgotten, whether they have fired or not."""
@@ -409,6 +422,7 @@ class Run:
         name: str,
         *,
         stride: int = 1,
+        order: int | None = None,
         timeout: float | None = None,
         allow_partial: bool = False,
         last_kept: bool = False,
@@ -417,7 +431,7 @@ class Run:
         how = {"stride": stride, "timeout": timeout, "allow_partial": allow_partial, "last_kept": last_kept}
         if object and object not in self._inner.known and self.status(timeout=timeout).state != "waiting":
             self.objects(timeout)
-        return self._worker.call(self._inner.tracked, object, name, **how)
+        return self._worker.call(self._inner.tracked, object, name, order=order, **how)
 
     def tiles(
         self, object: str, field: str, limits: tuple[float, float], hours: float = 24.0, timeout: float | None = None
@@ -425,9 +439,12 @@ class Run:
         """As an object's `tiles`."""
         return self._worker.call(self._inner.tiles, object, field, limits, hours, timeout)
 
-    def orders(self, timeout: float | None = None) -> list[Order]:
-        """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`."""
-        return self._worker.call(self._inner.orders, timeout)
+    def orders(self, timeout: float | None = None, *, forgotten: bool = False) -> list[Order]:
+        """The definitions, tracks, records and alarms in force. Each has a `name`, `kind`, `object` and `args`.
+
+        With `forgotten` it gives those that have ended and can still be read, by giving their `index` as `order`.
+        """
+        return self._worker.call(self._inner.orders, timeout, forgotten=forgotten)
 
     def forget(self, name: str, timeout: float | None = None) -> Ticket:
         """End a definition, track, record or alarm. What was kept can still be read."""

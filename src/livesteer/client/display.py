@@ -30,6 +30,8 @@ def shortfall(answer: Any) -> str:
     """What an incomplete answer lacks, in words."""
     gaps = [
         f"{gap.node or 'an unknown node'} (ranks {spans(gap.ranks) or 'unknown'}: {gap.reason})"
+        if gap.node or gap.ranks
+        else gap.reason
         for gap in answer.missing[:GAPS_NAMED_MAX]
     ]
     more = len(answer.missing) - len(gaps)

@@ -26,6 +26,7 @@ class Series:
 
     `gaps` has the first and last step of each stretch of due steps that is lacking. `dropped_before` is None unless
     the store has let the oldest go. `columns` names the numbers of a view that gives several by name.
+    `order` is the record's index in the log, and `earlier` has those of the records that had its name before it.
     """
 
     def __init__(self, name: str, pages: list[api.Series], newest: Reply | None) -> None:
@@ -33,6 +34,7 @@ class Series:
         if len({(np.shape(it.values)[1:], it.unit, it.columns) for it in filled}) > 1:
             raise BadRequest(f"the shape or unit of {name!r} changes within these steps; ask for fewer")
         self.name, self.attempt, self.unit, self.columns = name, last.attempt, filled[0].unit, filled[0].columns
+        self.order, self.earlier = last.index, last.earlier
         self.dropped_before = pages[0].dropped_before
         self.gaps = list(dict.fromkeys([gap for page in pages for gap in page.gaps]))
         self.steps, self.times = _joined([it.steps for it in filled]), _joined([it.times for it in filled])
@@ -97,12 +99,12 @@ def alarm(
     return _order(find, name, question) | _numbers(Real, above=above, below=below) | action
 
 
-async def series(ask: Ask, name: str, since_step: Any, until_step: Any) -> Series:
+async def series(ask: Ask, name: str, since_step: Any, until_step: Any, order: Any = None) -> Series:
     """A long one comes in pages. It starts again if the run is resumed, or the oldest are dropped, between two."""
-    steps = _numbers(Integral, since_step=since_step, until_step=until_step)
+    steps = _numbers(Integral, since_step=since_step, until_step=until_step, order=order)
     pages = [await ask(api.ReadSeries(0, _name(name), **steps))]
     while (more_from := pages[-1].more_from) is not None:
-        pages.append(await ask(api.ReadSeries(0, name, **steps | {"since_step": more_from})))
+        pages.append(await ask(api.ReadSeries(0, name, **steps | {"since_step": more_from, "order": pages[0].index})))
         first, last = pages[0], pages[-1]
         if (last.index, last.attempt) != (first.index, first.attempt) or (last.dropped_before or 0) > more_from:
             pages = [await ask(api.ReadSeries(0, name, **steps))]
@@ -110,8 +112,8 @@ async def series(ask: Ask, name: str, since_step: Any, until_step: Any) -> Serie
     return Series(name, pages, _reply(newest) if newest else None)
 
 
-async def recorded(ask: Ask, name: str, at_step: Any, at_time: Any) -> Reply:
-    moment = _numbers(Integral, at_step=at_step) | _numbers(Real, at_time=at_time)
+async def recorded(ask: Ask, name: str, at_step: Any, at_time: Any, order: Any = None) -> Reply:
+    moment = _numbers(Integral, at_step=at_step, order=order) | _numbers(Real, at_time=at_time)
     return _reply(await ask(api.ReadRecorded(0, _name(name), **moment)))
 
 

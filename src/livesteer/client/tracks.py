@@ -61,9 +61,11 @@ async def _complete(request: Request, first: api.Reply, args: dict[str, Any], ti
 
     async def fetch() -> None:
         for row in starts:
-            query = api.Query(0, "", api.TRACKED, args | {"at_step": first.step, "first_row": row})
+            query = api.Query(
+                0, "", api.TRACKED, args | {"at_step": first.step, "first_row": row, "order": page["order"]}
+            )
             reply = await request(query, timeout_s)
-            if (reply.attempt, reply.missing) != (first.attempt, first.missing):
+            if (reply.attempt, reply.index, reply.missing) != (first.attempt, first.index, first.missing):
                 raise BadRequest("the run was resumed, or lost a node, while the track was being read")
             take(reply.result)
 

@@ -99,11 +99,17 @@ class SeriesOptions(Options):
     since_step: api.Step | None = None
     until_step: api.Step | None = None
     values: bool = True
+    order: api.Index | None = None
 
 
 class RecordedOptions(Options):
     at_step: api.Step | None = None
     at_time: float | None = None
+    order: api.Index | None = None
+
+
+class OrdersOptions(SeenOptions):
+    forgotten: bool = False
 
 
 class Budget(Struct, forbid_unknown_fields=True):
@@ -309,7 +315,8 @@ async def _kept_view(request: web.Request) -> web.StreamResponse:
 async def _recorded(request: web.Request) -> web.StreamResponse:
     """Gives one reply of a record."""
     it = read_options(dict(request.query), RecordedOptions)
-    answer = await ask(request, api.ReadRecorded(0, request.match_info["name"], it.at_step, it.at_time, it.timeout), it)
+    name = request.match_info["name"]
+    answer = await ask(request, api.ReadRecorded(0, name, it.at_step, it.at_time, it.timeout, it.order), it)
     return (
         failure_response(answer)
         if isinstance(answer, api.Failure)
@@ -320,7 +327,8 @@ async def _recorded(request: web.Request) -> web.StreamResponse:
 async def _series(request: web.Request) -> web.StreamResponse:
     """Gives a record's values over time. If the answer has `more_from`, ask again from that step."""
     it, name = read_options(dict(request.query), SeriesOptions), request.match_info["name"]
-    answer = await ask(request, api.ReadSeries(0, name, it.since_step, it.until_step, it.values, it.timeout), it)
+    asked = api.ReadSeries(0, name, it.since_step, it.until_step, it.values, it.timeout, it.order)
+    answer = await ask(request, asked, it)
     if isinstance(answer, api.Failure):
         return failure_response(answer)
     return await with_arrays(request, {key: item for key, item in text.fields(answer).items() if key != "newest"})
@@ -347,9 +355,10 @@ async def _tracked(request: web.Request) -> web.StreamResponse:
 
 async def _orders(request: web.Request) -> web.StreamResponse:
     """Lists the definitions, tracks, records and alarms that are in force."""
-    options = read_options(dict(request.query), SeenOptions)
+    options = read_options(dict(request.query), OrdersOptions)
     seen = conversation_of(request).added_to(options.newest_seen)
-    return await json_response(request, await ask(request, api.ListOrders(0, options.timeout, seen), options))
+    asked = api.ListOrders(0, options.timeout, seen, options.forgotten)
+    return await json_response(request, await ask(request, asked, options))
 
 
 async def _forget(request: web.Request) -> web.StreamResponse:

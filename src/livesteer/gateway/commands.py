@@ -87,7 +87,10 @@ class Commands:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
             if not request.withdraws and self._queue.is_overdue(client, request.seq):
                 raise Overloaded("the command waited too long while more were sent, and was withdrawn; send fewer", 1.0)
-            command, body = self._bodies.make(caller.user, request)
+            made = self._bodies.make(caller.user, request)
+            if self._log.branch:
+                self._recorder.refuse_if_late(made[0])
+            command, body = made
             kinds = command.kinds
         except (BadRequest, Overloaded) as error:
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
 
-from livesteer.gateway import claims, status
+from livesteer.gateway import claims, listings, status
 from livesteer.gateway.blob_server import BlobServer
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.gateway.budgets import Budgets
@@ -35,6 +35,7 @@ from livesteer.gateway.tallies import Tallies
 from livesteer.gateway.tickets import Tickets
 from livesteer.gateway.topology import Mover
 from livesteer.gateway.track_copies import TrackCopies
+from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import ALARM, RECORD, TRACK
@@ -82,7 +83,6 @@ class Gateway:
         self.standing = Standing(
             self.index, len(cluster.nodes), self.children, self.run_state, self.tallies, self.queries.admission
         )
-        self.tracks = Tracks(self.index, self.run_state, self.queries, self.tallies)
         self.subscriptions = Subscriptions(self.run_state, self.standing, self.handle, self.counters)
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
         self._confirmed = Confirmed(log, self.run_state)
@@ -94,12 +94,14 @@ class Gateway:
         self.commands = Commands(cluster, log, self.run_state, self.recorder, self.counters, self.blobs, self._tickets)
         self._feed = LogFeed(log, self.recorder, self.spawn)
         self._own_feed = OwnFeed(self._feed, self._convoy.take_along)
-        self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder)
+        self.past = Past(cluster, self.index, log, self.folder, self.children, self.recorder, self._ask_nodes)
         self.past.copies.seed = self.seed
-        self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self.past)
+        self._track_store = TrackStore(self.index, self.past)
+        self.tracks = Tracks(self.index, self.run_state, self.queries, self.tallies, self._track_store)
+        self._track_copies = TrackCopies(self.index, self.run_state, self.tracks, self._track_store)
         self.services[tree.Who] = self.presence.serve
         self.services[tree.Trade] = self.past.copies.serve
-        self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self.past)
+        self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self._collect_last)
         mover = Mover(cluster, log, self.children)
         self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
         self.spawn(mover.keep_up())
@@ -149,6 +151,8 @@ class Gateway:
                     )
                 elif caller.can_steer and (self._awaits_budget(request) or defining.wants_trial(run_state, request)):
                     self.spawn(self._submit_after(self._prepare_order(caller, request), caller, request, respond))
+                elif not request.object and caller.can_steer and self._track_copies.holds_up(request):
+                    self.spawn(self._submit_after(self._track_copies.make_way_for(request), caller, request, respond))
                 else:
                     self.commands.submit(caller, request, respond)
             else:
@@ -170,7 +174,12 @@ class Gateway:
     def in_use(self) -> bool:
         """Whether the simulation may still need it, which ranks that can't be heard also do, in order to close."""
         closed = self.log.sealed and self.log.saved >= self.log.head
+        if self.run_state.vitals.ended and not all(self.unsaved().values()):
+            return True
         return self.children.ranks_at_work() or bool(self.run_state.published and not (closed or self.run_state.dead))
+
+    def unsaved(self) -> dict[str, str]:
+        return self._track_copies.unsaved() | self.past.unsaved()
 
     def budget(self) -> float:
         if (self.log.is_unread or self.log.refusal) and self.run_state.allowance.period:
@@ -213,7 +222,7 @@ class Gateway:
             self.tallies.renew(renewed)
         self._run_state_changed()
         self.recorder.roster_changed()
-        self.past.collector.roster_changed()
+        self.past.collector.roster_changed(bool(renewed))
         self.past.follow()
         self._track_copies.follow()
 
@@ -252,6 +261,15 @@ class Gateway:
             self.recorder.take(message)
         elif isinstance(message, tree.Lacking):
             self.past.collector.give_up(message)
+
+    async def _ask_nodes(self) -> Any:
+        found, _ = await self.tallies.ask_nodes(self.run_state.attempt, details.PATH, {}, 3 * self.cluster.silence_s)
+        return found
+
+    async def _collect_last(self) -> None:
+        """Before a new attempt makes the nodes forget what they hold."""
+        await self.past.take_last_turns()
+        await self._track_copies.finish()
 
     def _run_state_changed(self) -> None:
         self.queries.run_state_changed()
@@ -323,7 +341,6 @@ class Gateway:
         respond(response)
 
     async def _answer(self, caller: Caller, request: Any) -> api.Response:
-        run_state = self.run_state
         match request:
             case api.Query():
                 return await self.tracks.answer(caller, request)
@@ -331,11 +348,9 @@ class Gateway:
                 outcome = await self._tickets.outcome(caller, request)
                 return api.Done(request.id, self.log.attempt, outcome)
             case api.Describe():
-                await self.recorder.until(lambda: run_state.published)
-                return api.Catalogue(request.id, list(run_state.specs.values()))
+                return await listings.objects(self.recorder, self.past, request)
             case api.ListOrders():
-                await self.recorder.until(lambda: run_state.published and run_state.applied >= request.seen.index)
-                return api.OrderList(request.id, list(run_state.orders.live.values()))
+                return await listings.orders(self.log, self.recorder, self.past, self._track_store, request)
             case api.ReadSeries() | api.ReadRecorded() | api.ListAlarms():
                 return await self.past.answer(request)
             case api.History():
@@ -345,11 +360,7 @@ class Gateway:
                 async with self._histories:
                     return await read_history(self.log, request)
             case api.Inspect():
-                found = None
-                if request.nodes:
-                    found, _ = await self.tallies.ask_nodes(
-                        run_state.attempt, details.PATH, {}, 3 * self.cluster.silence_s
-                    )
+                found = await self._ask_nodes() if request.nodes else None
                 connected = await self.presence.everywhere(request.timeout_s / 4) if request.connected else None
                 return replace(status.describe(self, request.id, found or {}), connected=connected)
             case api.SetBudget():

@@ -36,6 +36,8 @@ async def read_history(log: CommandLog, request: api.History) -> api.Records:
     records = []
     for index, by in commands.items():
         own = log.at_end(known[index]) if index in known else None
+        if not by.key and by.args.get("ahead") and (ran := log.action_of(index)) and ran.step is not None:
+            own = replace(log.at_end(ran), action=False)
         records.append(api.Record(index, by, None if own and own.is_provisional else own))
         if outcome := actions.get(index):
             action = replace(by.parts[0], user=by.user, client=by.client, seq=by.seq, logged_at=by.logged_at)

@@ -4,16 +4,16 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Any
 
-from livesteer.gateway.past.service import Past
 from livesteer.gateway.recorder import Recorder
 from livesteer.gateway.tallies import Tallies
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import Script
+from livesteer.model.entries import Command, Script
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.tree import details
-from livesteer.wire import tree
+from livesteer.wire import codec, tree
 from livesteer.wire.link import Link
 
 if TYPE_CHECKING:
@@ -26,8 +26,15 @@ _WATCH_S_MAX = 45.0  # for a step, where some ranks can't be heard; rank 0 gives
 
 
 class LogServer:
-    def __init__(self, cluster: Cluster, log: CommandLog, recorder: Recorder, tallies: Tallies, past: Past) -> None:
-        self._past = past
+    def __init__(
+        self,
+        cluster: Cluster,
+        log: CommandLog,
+        recorder: Recorder,
+        tallies: Tallies,
+        collect_last: Callable[[], Awaitable[None]],
+    ) -> None:
+        self._collect_last = collect_last
         self._cluster, self._log, self._recorder, self._tallies = cluster, log, recorder, tallies
 
     async def serve(self, link: Link, request: Any) -> None:
@@ -50,7 +57,7 @@ class LogServer:
                 await self._recorder.vouch_for_log()
                 if request.abandons != request.after == log.attempt and not log.is_abandoned:
                     await self._refuse_while_running(request.after, request.if_heard)
-                await self._past.take_last_turns()
+                await self._collect_last()
                 reached = await self._hear_out()
                 await self._recorder.weigh_checkpoint(request.progress)
                 return tree.Granted(
@@ -86,6 +93,8 @@ class LogServer:
         if request.actions_from is not None:
             undone = {*log.skipping, *log.skipping.values()}
             script.actions = {at: it for at, it in log.actions_from(request.actions_from).items() if at not in undone}
+            for index in script.actions.keys() & log.with_orders:
+                script.firings[index] = codec.decoder(Command).decode((await log.entries(index - 1, 1))[0].body)
             script.of_format_1 = await log.saved_in_format_1() if known else 0
         script.unsure, script.upgraded = log.unsure, log.upgraded
         script.holds = log.holds

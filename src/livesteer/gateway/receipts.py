@@ -78,7 +78,9 @@ class ReceiptCollector:
         entries = self._in_order(ENTRIES, is_enough)
         # An action waits for its schedule's outcome, without which a resume would take the schedule for new.
         last = after[ENTRIES] + len(entries)
-        actions = takewhile(lambda it: it[1].index <= last or it[1].fate in _PLANS, self._in_order(ACTIONS, is_enough))
+        actions = takewhile(
+            lambda it: it[1].index <= last or self._goes_ahead(it[1]), self._in_order(ACTIONS, is_enough)
+        )
         batch = [*actions, *entries]
         receipts = [receipt for _, receipt in batch]
         outcomes = [_outcome(receipt, ranks == run_state.everyone) for ranks, receipt in batch]
@@ -107,6 +109,10 @@ class ReceiptCollector:
             self._attempt = self._run_state.attempt
             self._actions_saved = 0
             self._actions_seen = 0
+
+    def _goes_ahead(self, action: Receipt) -> bool:
+        """An alarm's firing has no outcome of its own until the entries before it have been repeated."""
+        return action.fate in _PLANS or action.index in self._log.with_orders
 
     def _after(self) -> tuple[int, int]:
         return self._log.saved, self._actions_saved

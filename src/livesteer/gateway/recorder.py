@@ -8,14 +8,17 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
+from msgspec.structs import replace
+
 from livesteer.gateway.receipts import ReceiptCollector
 from livesteer.gateway.run_state import RunState
-from livesteer.model.entries import Command, Outcome, Progress, held_until, short_hash
-from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
+from livesteer.model.entries import SCHEDULE, Command, Outcome, Progress, held_until, short_hash
+from livesteer.model.errors import BadRequest, Overloaded, RankDied, Resumed, SteeringError, Unavailable
 from livesteer.tree.children import Children
 from livesteer.wire import codec
 from livesteer.wire.receipts import ENTRIES, Receipt, Receipts
@@ -25,6 +28,7 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 AWAITING_MAX = 65536
+LATE_STEPS = 32
 _DEFER_S_MIN, _DEFER_S_MAX, _RETRY_S = 0.1, 0.25, 0.02
 _LAST_STEPS_S, _HEARING_S = 1.0, 3.0
 logger = logging.getLogger(__name__)
@@ -44,6 +48,7 @@ class Recorder:
         self._own: set[int] = set()  # those of them that were acked here
         self._deferred = (0, 0.0)  # an applied index, and until when it is left to another gateway
         self._next = (0, -1)  # the first entry that has no outcome, and the step that it was logged after
+        self._repeated = (0, -1)  # an attempt, and the last step that the entries from before it wait for
         self._awaiting = self._told = 0
         self._task = keep_running("saving outcomes", self._work)
 
@@ -64,6 +69,32 @@ class Recorder:
         """The step that a resumed run must pass before it applies the next command, or -1."""
         log, (index, after_step) = self._log, self._next
         return max(after_step, log.acted_step, held_until(log.holds, index)) if index == log.saved + 1 else -1
+
+    async def repeats_until(self) -> int:
+        """The step that this attempt must reach before a new command can have its turn."""
+        log = self._log
+        if self._repeated[0] != (attempt := log.attempt):
+            skipped, steps = set(log.skipped), [-1]
+            if last := next((it for it in range(log.saved, 0, -1) if it not in skipped), 0):
+                steps.append((await log.outcomes(last - 1, 1))[0].step or 0)
+            if last := next((it for it in range(log.head, log.saved, -1) if it not in skipped), 0):
+                (entry,) = await log.entries(last - 1, 1)
+                steps += [codec.decoder(Command).decode(entry.body).after_step or 0, held_until(log.holds, last)]
+            self._repeated = attempt, max(steps)
+        return max(self._repeated[1], log.acted_step)
+
+    def refuse_if_late(self, command: Command) -> None:
+        """In a branch, a new command follows all those of its parent, and nobody means it to wait long for that."""
+        log, step = self._log, self.run_state.reached
+        if self._repeated[0] != log.attempt:
+            raise Unavailable("this gateway has yet to read how far the branch repeats its parent's commands")
+        until = max(self._repeated[1], log.acted_step)
+        is_for_later = not command.key and command.name == SCHEDULE and command.args.get("at_step", math.inf) > until
+        if until > step + LATE_STEPS and not is_for_later:
+            raise Resumed(
+                f"this branch is at step {step}, and repeats logged commands until step {until}, so this one could "
+                "apply only then. Send it then, schedule it for a later step, or branch again and skip those commands"
+            )
 
     def take(self, receipts: Receipts) -> None:
         self.receipts.take(receipts)
@@ -151,6 +182,12 @@ class Recorder:
 
     async def outcome(self, index: int) -> Outcome:
         log = self._log
+        if log.attempt > 1 and index in log.with_orders:  # An alarm's firing may run ahead of its turn.
+            await self.until(
+                lambda: log.action_of(index) or log.saved >= index or self.ended or self.dead or self.broken
+            )
+            if (action := log.action_of(index)) and action.step is not None:
+                return replace(log.at_end(action), action=False)
         await self.until(lambda: log.saved >= index or self.ended or self.dead or self.broken, index)
         if self.broken:
             raise Unavailable(self.broken)
@@ -194,6 +231,8 @@ class Recorder:
         await self._check_against_tree()
         if self.broken or attempt != log.attempt:
             return
+        if log.branch:
+            await self.repeats_until()
         if attempt > 1 and log.head > log.saved >= self._next[0]:
             (entry,) = await log.entries(log.saved, 1)
             self._next = entry.index, codec.decoder(Command).decode(entry.body).after_step or -1

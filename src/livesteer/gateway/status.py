@@ -59,6 +59,8 @@ class Source(Protocol):
 
     def is_short(self) -> bool: ...
 
+    def unsaved(self) -> dict[str, str]: ...
+
     def traffic(self) -> dict[str, float]: ...
 
 
@@ -131,6 +133,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         slow,
         _losses(run_state, state, stations | survey.gateways, now) + faults,
         may_pause=cluster.allow_pause,
+        unsaved=gateway.unsaved(),
     )
 
 

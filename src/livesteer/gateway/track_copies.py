@@ -1,46 +1,48 @@
 """Keeps a copy of each track in the gateways' store, for backups, for dead runs, and for when the ranks let it go.
 
-One is made when a track is forgotten, when the run ends, and otherwise about once a minute. A gateway that finds a
-recent enough copy from another makes none.
+One is made when a track is forgotten, when the run ends, and otherwise about once a minute, or less often for a large
+one. A gateway that finds a recent enough copy from another makes none.
 """
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 
 from livesteer.gateway.caller import Caller
-from livesteer.gateway.past.service import Past
 from livesteer.gateway.run_state import RunState
+from livesteer.gateway.track_store import TrackStore, version_of
 from livesteer.gateway.tracks import Tracks
-from livesteer.model.errors import SteeringError
+from livesteer.model.entries import FORGET, Command
+from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.model.orders import Order
 from livesteer.tracks import windows
-from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.tiles import bytes_of
 from livesteer.wire import api
 
 PERIOD_S = 60.0
-COPIES_MAX = 64
 
-_BYTES_MAX = 31 << 20  # A note in the store holds a little more.
+_PERIOD_BYTES = 32 << 20  # A larger track is copied less often, in proportion.
 _LOOK_S = 0.25
 _FETCH_S = 30.0
-_RETRY_S = 5.0
+_RETRY_S, _FINAL_RETRY_S = 5.0, 1.0
 _CLOSING_S = 3.0
+
+_Key = tuple[int, int, bool]  # an attempt, a track's index, and whether that track has had its last step
 
 
 class TrackCopies:
-    def __init__(self, gateway: int, run_state: RunState, tracks: Tracks, past: Past) -> None:
+    def __init__(self, gateway: int, run_state: RunState, tracks: Tracks, store: TrackStore) -> None:
         self._gateway = gateway
         self._run_state = run_state
         self._tracks = tracks
-        self._past = past
+        self._store = store
         self._caller = Caller("", False)
         self._clock = asyncio.get_running_loop().time
         self._task: asyncio.Task[None] | None = None
-        self._due_at: dict[tuple[int, int, bool], float] = {}  # By attempt, track, and whether that has ended.
-        tracks.stored = self.read
+        self._due_at: dict[_Key, float] = {}  # It is infinite once the final copy is stored.
+        self._troubles: dict[_Key, str] = {}  # why the last try failed
 
     def follow(self) -> None:
         """Call it when the orders may have changed."""
@@ -54,57 +56,78 @@ class TrackCopies:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._copy_due(), _CLOSING_S * self._run_state.vitals.ended)
 
-    async def _copy_due(self) -> None:
-        run_state, now = self._run_state, self._clock()
-        orders = {
+    async def finish(self) -> None:
+        """Wait for the final copies of a run that has ended. Raises Unavailable if they take long."""
+        deadline = self._clock() + _FETCH_S / 2
+        while self._run_state.vitals.ended and not all(self.unsaved().values()):
+            if self._clock() > deadline:
+                raise Unavailable("the gateway is still saving the last attempt's tracks")
+            await asyncio.sleep(_LOOK_S / 5)
+
+    def unsaved(self) -> dict[str, str]:
+        """The tracks that have no final copy yet, each with what stands in its way, if anything does."""
+        run_state = self._run_state
+        general = "the ranks ended without close()" if run_state.dead else ""
+        general = general or ("" if run_state.is_whole else "not every rank is heard")
+        return {
+            f"the track {order.name!r}": general or self._troubles.get(key, "")
+            for key, order in self._kept().items()
+            if self._due_at.get(key) != math.inf
+        }
+
+    def holds_up(self, request: api.Submit) -> bool:
+        """Whether it is a `forget` that would make the ranks let go of an earlier track, which has no final copy."""
+        if request.object or request.command != FORGET or request.void or not self._run_state.is_whole:
+            return False
+        orders = self._run_state.expected_orders().copy()
+        orders.apply(0, Command("", FORGET, {"name": str(request.args.get("name"))}), 0)
+        staying = {it.index for it in windows.kept_by_ranks(orders)}
+        leaving = [key for key in self._kept() if key[1] not in staying and key not in self._troubles]
+        return not self._run_state.stuck and any([self._due_at.get(key) != math.inf for key in leaving])
+
+    async def make_way_for(self, request: api.Submit) -> None:
+        while self.holds_up(request):
+            await asyncio.sleep(_LOOK_S / 5)
+
+    def _kept(self) -> dict[_Key, Order]:
+        run_state = self._run_state
+        return {
             (run_state.attempt, it.index, it.ended_step is not None or run_state.vitals.ended): it
             for it in windows.kept_by_ranks(run_state.orders)
-            if bytes_of(it.args["shape"]) <= _BYTES_MAX
+            if run_state.published
         }
-        first_at = now + PERIOD_S / 10 * (1 + self._gateway)
-        self._due_at = {key: self._due_at.get(key, now if key[2] else first_at) for key in orders}
-        for key, order in orders.items():
-            if self._due_at[key] <= now and run_state.is_whole and not run_state.dead:
-                wait_s = _RETRY_S
-                with contextlib.suppress(SteeringError):
-                    await self._copy(order, is_final=key[2])
-                    wait_s = float("inf") if key[2] else PERIOD_S
-                self._due_at[key] = self._clock() + wait_s
-
-    async def read(self, name: str) -> Sheet | None:
-        note = await self._past.get(_note_of(name))
-        sheet = await self._past.copies.here(lambda _: Sheet.unpack(note.data)) if note and note.data else None
-        return sheet if sheet and self._past.has_happened(sheet.attempt, sheet.account.step) else None
 
     async def _keep_up(self) -> None:
         while windows.kept_by_ranks(self._run_state.orders):
             await asyncio.sleep(_LOOK_S * (1 + self._gateway))
             await self._copy_due()
 
-    async def _copy(self, order: Order, is_final: bool) -> None:
+    async def _copy_due(self) -> None:
+        run_state, now, orders = self._run_state, self._clock(), self._kept()
+        first_at = now + PERIOD_S / 10 * (1 + self._gateway)
+        self._due_at = {key: self._due_at.get(key, now if key[2] else first_at) for key in orders}
+        self._troubles = {key: it for key, it in self._troubles.items() if key in orders}
+        for key, order in orders.items():
+            if self._due_at[key] <= now and run_state.is_whole and not run_state.dead and key[0] == run_state.attempt:
+                periods = max(bytes_of(order.args["shape"]) / _PERIOD_BYTES, 1.0)
+                try:
+                    await self._copy(order, periods, is_final=key[2])
+                    self._troubles.pop(key, None)
+                    wait_s = math.inf if key[2] else periods * PERIOD_S
+                except SteeringError as error:
+                    self._troubles[key] = str(error)
+                    wait_s = _FINAL_RETRY_S if key[2] else _RETRY_S
+                self._due_at[key] = self._clock() + wait_s
+
+    async def _copy(self, order: Order, periods: float, is_final: bool) -> None:
         run_state = self._run_state
         step = run_state.step if order.ended_step is None else order.ended_step
-        step -= 0 if is_final else int(PERIOD_S / (run_state.vitals.step_s or 1.0))
-        note = await self._past.get(_note_of(order.name))
-        if note and note.version >= (run_state.attempt, max(step, order.step + (not is_final))):
+        step -= 0 if is_final else int(periods * PERIOD_S / (run_state.vitals.step_s or 1.0))
+        wanted = version_of(run_state.attempt, max(step, order.step + (not is_final)), is_final)
+        if await self._store.version(order) >= wanted:
             return
-        sheet = await self._tracks.fetch(self._caller, order, api.Seen(), self._clock() + _FETCH_S)
+        sheet = await self._tracks.fetch(self._caller, order, api.Seen(), self._clock() + periods * _FETCH_S)
         if sheet.missing:
-            raise SteeringError("a node is missing")
-        version = sheet.attempt, sheet.account.step if order.ended_step is None else order.ended_step
-        await self._past.put(_note_of(order.name), version, await self._past.copies.here(lambda _: sheet.pack()))
-        await self._drop_oldest()
-
-    async def _drop_oldest(self) -> None:
-        notes = [
-            (version, name)
-            for name, version in self._past.copies.holdings.notes.items()
-            if name.startswith(_note_of(""))
-        ]
-        for (attempt, step), name in sorted(notes, reverse=True)[COPIES_MAX : COPIES_MAX + 4]:
-            if (note := await self._past.get(name)) and note.data:
-                await self._past.put(name, (attempt, step + 1), b"")
-
-
-def _note_of(name: str) -> str:
-    return f"track/{name}"
+            raise SteeringError(f"{sheet.missing[0].node or 'a node'} has not sent its share")
+        step = sheet.account.step if order.ended_step is None else order.ended_step
+        await self._store.write(sheet, version_of(sheet.attempt, step, is_final))

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -18,6 +18,7 @@ from livesteer.gateway.caller import Caller
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.run_state import THE_RUN, RunState
 from livesteer.gateway.tallies import Tallies
+from livesteer.gateway.track_store import TrackStore
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest, Overloaded, RankDied, SteeringError, Unavailable
@@ -39,8 +40,10 @@ _NO_COPY = "the ranks can't answer, and the gateways have no copy of that track;
 
 
 class Tracks:
-    def __init__(self, gateway: int, run_state: RunState, queries: Queries, tallies: Tallies) -> None:
-        self.stored: Callable[[str], Awaitable[Sheet | None]] | None = None  # The last copy of a track, by name.
+    def __init__(
+        self, gateway: int, run_state: RunState, queries: Queries, tallies: Tallies, store: TrackStore
+    ) -> None:
+        self._store = store
         self._gateway = gateway
         self._run_state = run_state
         self._queries = queries
@@ -54,11 +57,11 @@ class Tracks:
         asked, run_state = _read(query), self._run_state
         deadline = self._loop.time() + max(query.timeout_s - 0.25, 0.9 * query.timeout_s)
         if asked.at_step is not None:
-            sheet = self._held_at(asked.name, asked.at_step)
+            sheet = self._held_at(asked)
         elif query.last_kept and (run_state.stuck or not run_state.is_current):
-            sheet = await self._from_store(asked.name, Unavailable(_NO_COPY), last_kept=True)
+            sheet = await self._from_store(asked, Unavailable(_NO_COPY), last_kept=True)
         else:
-            sheet = await self._final(asked.name) or await self._newest(caller, query, asked.name, deadline)
+            sheet = await self._final(asked, query.seen, deadline) or await self._newest(caller, query, asked, deadline)
         if asked.object not in ("", sheet.order.object):
             raise BadRequest(f"the track {asked.name!r} is of {sheet.order.object}, not of {brief(asked.object)}")
         self._hold(sheet)
@@ -75,7 +78,8 @@ class Tracks:
         step = step if order.ended_step is None else -1
         async with self._turns.setdefault(order.index, asyncio.Lock()):
             for it in self._held:
-                if it.order == order and (it.attempt, it.account.step) >= (attempt, step) and not it.missing:
+                is_fresh = (it.attempt, it.account.step) >= (attempt, step) and self._is_final_or_shown(it, seen)
+                if it.order == order and is_fresh and not it.missing:
                     return replace(it, ended=run_state.vitals.ended) if run_state.vitals.ended > it.ended else it
             self._make_room(samples := windows.samples_in(order))
             self._fetching += samples
@@ -84,8 +88,8 @@ class Tracks:
             finally:
                 self._fetching -= samples
 
-    async def _newest(self, caller: Caller, query: api.Query, name: str, deadline: float) -> Sheet:
-        run_state, seen = self._run_state, query.seen
+    async def _newest(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
+        run_state, seen, name = self._run_state, query.seen, asked.name
         await self._until(
             lambda: (
                 run_state.is_current
@@ -95,18 +99,40 @@ class Tracks:
             ),
             deadline,
         )
-        if order := next((it for it in windows.kept_by_ranks(run_state.orders) if it.name == name), None):
-            return await self.fetch(caller, order, seen, deadline)
+        listed = run_state.orders.live.get(name) or run_state.orders.ended.get(name)
+        index = asked.order or (listed.index if listed and listed.kind == TRACK else None)
+        for order in windows.kept_by_ranks(run_state.orders):
+            if order.name == name and index in (None, order.index):
+                return await self.fetch(caller, order, seen, deadline)
         names = ", ".join([it.name for it in run_state.orders.of(TRACK)]) or "none"
-        return await self._from_store(name, BadRequest(f"there is no track {brief(name)}; the run has {names}"))
+        which = f"{brief(name)} of order {asked.order}" if asked.order else brief(name)
+        return await self._from_store(asked, BadRequest(f"there is no track {which}; the run has {names}"))
 
-    async def _final(self, name: str) -> Sheet | None:
-        """The copy from the run's last step, if that run's ranks are gone."""
-        sheet = await self.stored(name) if self.stored and not self._run_state.is_current else None
-        return sheet if sheet and sheet.ended and sheet.attempt >= self._run_state.newest_attempt else None
+    async def _final(self, asked: api.Tracked, seen: api.Seen, deadline: float) -> Sheet | None:
+        """The copy from the track's last step, if the run's ranks are gone."""
+        run_state = self._run_state
+        sheet = None if run_state.is_current else await self._store.read(asked.name, asked.order)
+        if sheet and sheet.order.ended_step is not None:
+            return sheet
+        if not (sheet and sheet.ended and sheet.attempt >= max(self._store.attempt, seen.attempt)):
+            return None
+        if sheet.attempt < run_state.newest_attempt:  # That one has taken no step, unless it is about to.
+            await self._until(lambda: run_state.is_current or self._has_no_ranks(), deadline)
+        return None if run_state.is_current else sheet
 
-    async def _from_store(self, name: str, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
-        sheet = await self.stored(name) if self.stored else None
+    def _has_no_ranks(self) -> bool:
+        run_state = self._run_state
+        return run_state.dead or run_state.vitals.ended or (run_state.settled and not run_state.heard)
+
+    def _is_final_or_shown(self, sheet: Sheet, seen: api.Seen) -> bool:
+        """A paused step changes with each command, and again when the solver finishes it."""
+        run_state, account = self._run_state, sheet.account
+        return not account.is_paused or (
+            run_state.vitals.paused and account.index >= max(run_state.applied, seen.index)
+        )
+
+    async def _from_store(self, asked: api.Tracked, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
+        sheet = await self._store.read(asked.name, asked.order)
         if not sheet or (sheet.order.ended_step is None and not last_kept):
             raise otherwise
         self._make_room(windows.samples_in(sheet.order))
@@ -132,7 +158,14 @@ class Tracks:
                 attempt, reader, step = taken.attempt, self._gateway, taken.result["value"]
                 if step is None:
                     raise BadRequest(f"the track {order.name!r} has just been replaced; ask again")
+            shown = max(run_state.step, seen.step * (seen.attempt == attempt)), max(run_state.applied, seen.index)
             sheet, lacking = await self._collect(order, attempt, reader, step, deadline)
+            is_paused = reader == snapshot.AT_REST and order.ended_step is None and not run_state.vitals.ended
+            if is_paused and (not sheet or (sheet.account.step, sheet.account.index) < shown):
+                if self._loop.time() > deadline:  # The ranks leave their snapshots just after they have stopped.
+                    raise Unavailable(f"the ranks have not shown the paused step of the track {order.name!r}")
+                await asyncio.sleep(_POLL_S)
+                continue
             now, tries = self._loop.time(), tries + bool(lacking & run_state.heard or not sheet)
             if not lacking or tries >= _TRIES or now > deadline or (run_state.given_up(now) and not tries):
                 if not sheet:
@@ -181,7 +214,7 @@ class Tracks:
 
         if step is None:
             await read((0, 0))
-            args["step"] = accounts.pop().step if accounts else -1
+            args["step"], args["index"] = (accounts[0].step, accounts.pop().index) if accounts else (-1, 0)
         for first in range(0, len(bands), _BANDS_AT_ONCE):
             for ranks in await asyncio.gather(*map(read, bands[first : first + _BANDS_AT_ONCE])):
                 heard &= ranks
@@ -192,9 +225,10 @@ class Tracks:
         missing = [replace(it, region=spec.domain or None) for it in run_state.gaps(lacking, spec, 0)]
         return Sheet(order, attempt, accounts[0], tiles, missing, run_state.vitals.ended and step is None), lacking
 
-    def _held_at(self, name: str, step: int) -> Sheet:
+    def _held_at(self, asked: api.Tracked) -> Sheet:
+        name, step = asked.name, asked.at_step
         for sheet in reversed(self._held):
-            if (sheet.order.name, sheet.account.step) == (name, step):
+            if (sheet.order.name, sheet.account.step) == (name, step) and asked.order in (None, sheet.order.index):
                 return sheet
         raise BadRequest(f"this gateway no longer holds step {step} of the track {brief(name)}; read it from row 0")
 
@@ -202,7 +236,7 @@ class Tracks:
         if timer := self._held.pop(sheet, None):
             timer.cancel()
         self._held[sheet] = self._loop.call_later(_HELD_S, self._held.pop, sheet)
-        for older in [it for it in self._held if it.order.name == sheet.order.name][:-3]:
+        for older in [it for it in self._held if it.order.index == sheet.order.index][:-3]:
             self._held.pop(older).cancel()
 
     def _make_room(self, samples: int) -> None:

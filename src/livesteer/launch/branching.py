@@ -76,6 +76,12 @@ def _fill(
     asyncio.run(export_run(parent, backup := folder / "backup", data, add_past=add_past))
     chosen = _first_that_fits(found, backup, skip)
     copy = chosen.copy_into(folder / checkpoints.FOLDER) if chosen else None
+    if chosen and copy and copy.is_file() and (copied := next(checkpoints.find(copy))).progress != chosen.progress:
+        chosen = copied
+    if chosen and (chosen not in found or not chosen.progress):  # A live solver may have saved again since the export.
+        backup.unlink()
+        asyncio.run(export_run(parent, backup, data, add_past=add_past))
+        _first_that_fits([chosen], backup, skip)
     cluster = _laid_out_like(with_credentials_in(parent, old), port)
     seed = asyncio.run(restoring.make_seed(backup, folder, None, 0, cluster.run_id, skip))
     unpack_shares(backup, folder, cluster.run_id)

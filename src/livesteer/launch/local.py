@@ -357,6 +357,12 @@ class LocalCluster:
             return run.status().step is not None
         return False
 
+    def has_past(self) -> bool:
+        """Whether the run has had any order."""
+        from livesteer.past.store import FOLDER
+
+        return any([(self.data(name) / FOLDER).exists() for name in self.names("gateway")])
+
     def may_have_run(self) -> bool:
         """News of a step can be held up. False only if nothing has attached, or all ranks are heard and have none."""
         if not any(any(self.cluster.node_dir(node).glob("rank-*")) for node in self.cluster.nodes):

@@ -8,6 +8,7 @@ A skip becomes history only once its attempt has come to the command. Until then
 
 from __future__ import annotations
 
+import math
 from collections.abc import Container, Iterable, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -19,6 +20,8 @@ from livesteer.model.entries import (
     ALARM,
     BACKLOG_MAX,
     CANCEL,
+    DEFINE,
+    PAUSING,
     RAN,
     RECORD,
     TRACK,
@@ -38,6 +41,7 @@ if TYPE_CHECKING:
 NONCES_MAX = 16
 SKIPPED_MAX = 4096
 MOVES_MAX = 4096
+_CHANGING_NOTHING = (DEFINE, TRACK, RECORD, *PAUSING)
 _ERROR_BYTES_MAX = 512 << 10  # of all the outcomes that a checkpoint brings, since they share one record
 
 
@@ -80,13 +84,35 @@ async def begin_attempt(
 
 
 async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[int]) -> None:
-    """These skips are history at once, so that no attempt of the branch has to be told of them."""
+    """These skips are history at once, so that no attempt of the branch has to be told of them.
+
+    It also skips the firing of each alarm that may have had its cause among them. Those alarms are tested anew.
+    """
     _check_logged(draft, skip)
+    later = [it for it in draft.state.with_orders if it > min(skip, default=draft.head)]
+    entries = [entry for index in later for entry in await history.entries(index - 1, 1, 0)]
+    retested = _caused_by(draft, await _read_past(history, None, skip), entries)
+    skip = sorted(retested.union(skip))
     if len(draft.control.skipped.union(skip)) > SKIPPED_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
     skipping = _skipping(draft, await _read_past(history, None, skip))
-    draft.control = replace(draft.control, branch=run_id, skipping=skipping, sealed=False)
+    retested |= draft.control.retested & draft.control.skipped
+    draft.control = replace(draft.control, branch=run_id, skipping=skipping, sealed=False, retested=retested)
     draft.save_skips(draft.head)
+
+
+def _caused_by(draft: Draft, past: Past, entries: Iterable[Entry]) -> frozenset[int]:
+    """Those of `entries` that are alarms' firings, at a step that the commands which are to be skipped had changed."""
+    first = math.inf
+    for entry, outcome in past.skipping:
+        command = codec.decoder(Command).decode(entry.body)
+        is_idle = entry.index in draft.state.scheduled or (not command.key and command.name in _CHANGING_NOTHING)
+        if not is_idle and (ran := draft.state.actions.get(entry.index, outcome)) and ran.status in RAN:
+            first = min(first, ran.step or 0)
+    commands = {it.index: codec.decoder(Command).decode(it.body) for it in entries}
+    return frozenset(
+        [at for at, it in commands.items() if not it.key and "alarm" in it.args and it.args["step"] >= first]
+    )
 
 
 def _check_logged(draft: Draft, skip: list[int]) -> None:
@@ -165,6 +191,8 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
     if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
         origin = (attempt, max(progress.attempt, 1), progress.step) if progress else (attempt, 0, -1)
         control = replace(control, origins=(*control.origins, origin)[-MOVES_MAX:])
+    retested = _caused_by(draft, past, [entry for entry, _ in past.skipping])
+    control = replace(control, retested=control.retested & control.skipped | retested)
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
     draft.save_skips(progress.index if progress else 0)
     draft.save(attempt, _fitted(news))

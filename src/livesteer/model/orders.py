@@ -54,7 +54,9 @@ class Order(Struct, frozen=True, omit_defaults=True):
 
 class Orders(Struct, omit_defaults=True):
     live: dict[str, Order] = {}  # by name, in the order of the log
-    ended: dict[str, Order] = {}  # the last that were forgotten, unless their names have been taken again
+    ended: dict[
+        str, Order
+    ] = {}  # the last that were forgotten, by name or, if that is taken again, by a text that is none
     published: int = 0  # counts the steps that were published while ranks had any to serve, over all attempts
     revision: int = 0  # counts the changes
     acted: tuple[int, ...] = ()  # These firings have run ahead of their entries, whose turns are still to come.
@@ -93,7 +95,8 @@ class Orders(Struct, omit_defaults=True):
         name = command.args["name"]
         old = self.live.pop(name, None)
         if command.name != FORGET:
-            self.ended.pop(name, None)
+            if name in self.ended:  # The gateways may have yet to copy it.
+                self.ended = {f"\n{it.index}" if key == name else key: it for key, it in self.ended.items()}
             self.live[name] = Order(index, command, step, self.published, _size(command))
         elif old:
             self.ended[name] = replace(old, ended_step=step)

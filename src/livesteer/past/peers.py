@@ -23,7 +23,7 @@ from msgspec import DecodeError
 from livesteer.log.thread import DiskThread
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import SteeringError, Unavailable
-from livesteer.past.store import Store, lacking, path_of, reading_store
+from livesteer.past.store import DiskFull, Store, lacking, path_of, reading_store
 from livesteer.wire import codec, tree
 from livesteer.wire.link import Link
 from livesteer.wire.neighbour import Neighbour
@@ -34,6 +34,7 @@ WRITE_S = 0.25  # the longest that a turn waits for the disk, if nobody reads it
 UNWRITTEN_BYTES_MAX = 128 << 20
 NOTE_BYTES_MAX = 32 << 20
 
+_TURN_BYTES = 1024  # what Python takes for one, beside its results
 _SILENCE_S = 5.0
 _STRAGGLER_S = 0.5  # A read waits this much longer for a gateway beyond the majority, unless that was late last time.
 _decoder = codec.decoder(Traded)
@@ -81,14 +82,17 @@ class Copies:
         """`is_from_start` says that the run has recorded nothing yet."""
         self._is_from_start = is_from_start
         self.holdings = Holdings()  # on this disk
-        self.problem = ""
+        self.problem = ""  # why nothing more can be kept
+        self.failure = ""  # the same, unless all that is wrong is a lack of room
+        self.is_urgent: Callable[[], bool] = lambda: False  # whether an alarm needs each new turn, kept or not
         self.seed: Path | None = None  # the backup that the run has been restored from
         self._path, self._bytes_max = path_of(folder, cluster.log_id, index), cluster.store_bytes
         self._peers = [Peer(cluster, it) for it in range(len(cluster.gateways)) if it != index]
         self._loop = asyncio.get_running_loop()
         self._thread: DiskThread | None = None
         self._store: Store | None = None
-        self._unwritten: list[tuple[Turn, int]] = []
+        self._is_seeded = False
+        self._unwritten: dict[tuple[int, int], tuple[Turn, int]] = {}  # by attempt and number, with its size
         self._unwritten_bytes = 0
         self._writer: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
@@ -103,29 +107,42 @@ class Copies:
                 await asyncio.wait_for(self.here(Store.close), _SILENCE_S)
             self._thread.end()
 
+    @property
+    def exists(self) -> bool:
+        return bool(self._thread or self.seed) or self._path.exists()
+
+    @property
+    def unwritten(self) -> list[Turn]:
+        return [it for it, _ in self._unwritten.values()]
+
     def add(self, turn: Turn, size: int) -> bool:
-        """False if the disk is too far behind."""
-        if self._unwritten_bytes + size > UNWRITTEN_BYTES_MAX:
-            return False
-        self._unwritten.append((turn, size))
+        """False if the disk is too far behind. If it has failed and turns are urgent, the oldest make way."""
+        size += _TURN_BYTES
+        while self._unwritten and self._unwritten_bytes + size > UNWRITTEN_BYTES_MAX:
+            if not (self.problem and self.is_urgent()):
+                return False
+            self._let_go(next(iter(self._unwritten)))
+        self._let_go((turn.attempt, turn.number))
+        self._unwritten[turn.attempt, turn.number] = turn, size
         self._unwritten_bytes += size
         if not self._writer or self._writer.done():
             self._writer = self._spawn(self._write())
         return True
 
     async def here(self, work: Callable[[Store], T]) -> T:
-        """Use this gateway's store alone, once it has all that was added."""
+        """Use this gateway's store alone, once it has all that was added, or all that its disk has room for."""
         self._thread = self._thread or DiskThread()
-        unwritten, self._unwritten = self._unwritten, []
+        turns = self.unwritten
         try:
-            result, self.holdings = await self._thread.run(lambda: self._in_thread([it for it, _ in unwritten], work))
+            result, self.holdings, refusal = await self._thread.run(lambda: self._in_thread(turns, work))
         except (OSError, sqlite3.Error, Unavailable, DecodeError, zlib.error) as error:
-            self._unwritten, unwritten = unwritten + self._unwritten, []
             self.problem = f"records can't be kept in {self._path}: {error}"
+            self.failure = "" if isinstance(error, DiskFull) else self.problem
             raise Unavailable(self.problem) from error
-        finally:
-            self._unwritten_bytes -= sum([size for _, size in unwritten])
-        self.problem = ""
+        self.failure = ""
+        self.problem = refusal and f"records can't be kept in {self._path}: {refusal}"
+        for turn in () if refusal else turns:
+            self._let_go((turn.attempt, turn.number))
         return result
 
     async def read(self, work: Callable[[Store], T]) -> T:
@@ -180,6 +197,10 @@ class Copies:
     def _others_needed(self) -> int:
         return (len(self._peers) + 1) // 2
 
+    def _let_go(self, key: tuple[int, int]) -> None:
+        if held := self._unwritten.pop(key, None):
+            self._unwritten_bytes -= held[1]
+
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._tasks.add(task := self._loop.create_task(work))
         task.add_done_callback(self._forget_task)
@@ -196,24 +217,37 @@ class Copies:
             with suppress(Unavailable):
                 await self.here(bool)
 
-    def _in_thread(self, turns: list[Turn], work: Callable[[Store], T]) -> tuple[T, Holdings]:
+    def _in_thread(self, turns: list[Turn], work: Callable[[Store], T]) -> tuple[T, Holdings, str]:
+        """The text says why the turns were not written, if they weren't."""
+        refusal = ""
         try:
             if not self._store:
                 self._store = Store.open(self._path, self._bytes_max)
                 if self.seed and self.seed.exists():
                     with reading_store(self.seed) as backup:
                         self._store.copy_from(backup or self._store)
+                self._is_seeded = True
                 if self._is_from_start:
                     self._store.begin_to_count()
                     self._is_from_start = False
-            if turns:
-                self._store.take(Parcel(turns))
-            return work(self._store), self._store.holdings()
-        except (OSError, sqlite3.Error):
-            store, self._store = self._store, None
-            if store:
-                store.close()
+            try:
+                if turns:
+                    self._store.take(Parcel(turns))
+            except DiskFull as error:
+                refusal = str(error)
+            return work(self._store), self._store.holdings(), refusal
+        except DiskFull:
+            if not self._is_seeded:
+                self._close_store()
             raise
+        except (OSError, sqlite3.Error):
+            self._close_store()
+            raise
+
+    def _close_store(self) -> None:
+        store, self._store = self._store, None
+        if store:
+            store.close()
 
     async def _with_majority(self, work: Callable[[Peer], Coroutine[Any, Any, None]], straggler_s: float) -> None:
         """A gateway beyond the majority is worth a short wait, since one within it may have lost its disk."""

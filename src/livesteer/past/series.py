@@ -3,15 +3,16 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
 from livesteer.model.errors import BadRequest
+from livesteer.past.owed import Last, Owed, after_last
 from livesteer.past.store import STEP_MAX, STEPS, VALUES, WHOLE, Store
 from livesteer.past.stretches import result_at
 from livesteer.wire import api
-from livesteer.wire.past import Due, Form, Stretch
+from livesteer.wire.past import Due, Form, Spans, Stretch
 
 PAGE_BYTES_MAX = 24 << 20
 
@@ -25,7 +26,15 @@ class Subject(NamedTuple):
     order: int
     first_step: int
     lineage: Lineage
-    last_step: int | None = None  # if it has ended, and its due steps were a fixed number apart
+    owed: Owed = Owed()
+
+
+class Source(Protocol):
+    """What `walk` needs of a store."""
+
+    def dropped(self) -> tuple[int, int] | None: ...
+
+    def read(self, order: int, attempt: int, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]: ...
 
 
 def lineage_of(origins: Iterable[tuple[int, int, int]], attempt: int) -> Lineage:
@@ -45,14 +54,14 @@ def steps_of(stretch: Stretch) -> np.ndarray:
     return np.frombuffer(stretch.steps, "<i8")
 
 
-def first_kept(store: Store, subject: Subject) -> int:
+def first_kept(store: Source, subject: Subject) -> int:
     """The steps before this one have been dropped, or are before the order began."""
     gone_attempt, gone_step = store.dropped() or (0, 0)
     gone = [min(it, gone_step) if at == gone_attempt else it for at, it in subject.lineage if 0 < at <= gone_attempt]
     return max([subject.first_step, *[it + 1 for it in gone]])
 
 
-def walk(store: Store, subject: Subject, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
+def walk(store: Source, subject: Subject, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
     """What is held of these steps, in order and each once."""
     first_step = max(first_step, first_kept(store, subject))
     for attempt, attempts_last in subject.lineage:
@@ -69,6 +78,21 @@ def walk(store: Store, subject: Subject, first_step: int, last_step: int, depth:
             yield stretch
 
 
+def lacking_after(subject: Subject, stretch: Stretch | None, turns: Spans) -> range:
+    """The due steps that follow the last stretch that is held, if any is. `turns` are those that are held."""
+    attempt = subject.lineage[-1][0]
+    if stretch:
+        since = stretch.turn if stretch.attempt == attempt else None
+    else:
+        since = 0 if all([last < subject.first_step for _, last in subject.lineage[:-1]]) else None
+    if since is not None and subject.owed.is_shown_by_turns and all([it[0] <= since for it in turns.get(attempt, ())]):
+        return range(0)
+    if not stretch:
+        return after_last(subject.owed, subject.first_step, None)
+    last = Last(steps_of(stretch).item(-1), np.frombuffer(stretch.times, "<f8").item(-1), _spacing_of(stretch))
+    return after_last(subject.owed, subject.first_step, last)
+
+
 def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tuple[api.Series, api.Reply | None]:
     """A page, and its newest reply.
 
@@ -80,10 +104,10 @@ def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tupl
     start = _reply_before(store, subject, since)
     gaps = _Gaps(subject.first_step if kept_from == subject.first_step else None)
     shown: list[Stretch] = []
-    size, more_from = 0, None
+    size, more_from, last = 0, None, None
     for stretch in walk(store, subject, start, STEP_MAX, VALUES if request.values else STEPS):
         steps = steps_of(stretch)
-        gaps.add(stretch, steps)
+        gaps.add(last := stretch, steps)
         if steps[0] > until:
             break
         if stretch.form.lack or steps[-1] < since:
@@ -97,7 +121,8 @@ def read_series(store: Store, subject: Subject, request: api.ReadSeries) -> tupl
         if stretch:
             shown.append(stretch)
     else:
-        gaps.end(subject.last_step)
+        if last or kept_from == subject.first_step:
+            gaps.end(lacking_after(subject, last, store.holdings().turns))
     series = api.Series(
         request.id,
         subject.order,
@@ -163,7 +188,7 @@ class _Gaps:
         self._gaps: list[tuple[int, int]] = []
         self._first_step = first_step
         self._last_step: int | None = None
-        self._count = self._spacing = 0
+        self._count = 0
         self._is_open = False  # No reply has followed the last gap.
 
     def add(self, stretch: Stretch, steps: np.ndarray) -> None:
@@ -175,15 +200,13 @@ class _Gaps:
             self._note(self._first_step, due.previous)
         self._last_step = steps.item(-1)
         self._count = due.count + len(steps)
-        self._spacing = due.spacing or (steps.item(1) - steps.item(0) if len(steps) > 1 else 0)
         if stretch.form.lack:
             self._note(steps.item(0), steps.item(-1))
         self._is_open = bool(stretch.form.lack)
 
-    def end(self, step: int | None) -> None:
-        last, spacing = self._last_step, self._spacing
-        if step is not None and last is not None and spacing and last + spacing <= step:
-            self._note(last + spacing, step - (step - last) % spacing)
+    def end(self, lacking: range) -> None:
+        if lacking:
+            self._note(lacking[0], lacking[-1])
 
     def within(self, since: int, until: int) -> list[tuple[int, int]]:
         """Each that reaches into these steps, whole."""
@@ -192,6 +215,11 @@ class _Gaps:
     def _note(self, first: int, last: int) -> None:
         self._gaps.append((self._gaps.pop()[0] if self._is_open else first, last))
         self._is_open = True
+
+
+def _spacing_of(stretch: Stretch) -> int:
+    steps = steps_of(stretch)
+    return stretch.due.spacing or (steps.item(1) - steps.item(0) if len(steps) > 1 else 0)
 
 
 def _cut(it: Stretch, low: int, high: int) -> Stretch:

@@ -31,6 +31,8 @@ FREE_BYTES_MIN = 256 << 20  # left for the log, which may share the disk
 STEP_MAX = 1 << 62
 
 _PARCEL_BYTES = 4 << 20
+_NOTES_SHARE = 8  # Notes may take all but this part of FREE_BYTES_MIN, since they hold the final maps.
+_SPARE_BYTES_MIN = 1 << 20
 _ROW_BYTES = 64  # what SQLite adds to a stretch
 _SEGMENTS_MIN = 16  # in a full store
 _DROPPED = "dropped"  # the note whose version is the last attempt and turn that have gone, and whose data is the step
@@ -49,6 +51,10 @@ STEPS, VALUES, WHOLE = range(3)  # how much of a stretch is read
 _decode_turn = codec.decoder(Turn).decode
 _decode_stretch = codec.decoder(Stretch).decode
 _decode_spans = codec.decoder(list[spans.Span]).decode
+
+
+class DiskFull(OSError):
+    """Nothing has been written, and the store can still be used."""
 
 
 def path_of(folder: Path, log_id: str, gateway: int) -> Path:
@@ -75,7 +81,7 @@ def reading_store(path: Path) -> Iterator[Store | None]:
 
 
 class Store:
-    """After any error, close it and open it again."""
+    """After any error but DiskFull, close it and open it again."""
 
     def __init__(self, database: sqlite3.Connection, bytes_max: int = STEP_MAX) -> None:
         self._database = database
@@ -108,6 +114,7 @@ class Store:
             for setting in (*settings, f"journal_size_limit = {_PARCEL_BYTES}"):
                 database.execute(f"PRAGMA {setting}")
             store = cls(database, bytes_max)
+            store._fit_in(path.parent)
             sync_folder(path.parent.parent)
         except BaseException:
             ownership.release()
@@ -142,6 +149,13 @@ class Store:
         found = self._database.execute("SELECT data FROM past_notes WHERE name = ?", (name,)).fetchone()
         return Note(name, self._notes[name], found[0]) if found else None
 
+    def filled_notes(self, prefix: str) -> list[str]:
+        """The names of those that begin so, and have data."""
+        found = self._database.execute(
+            "SELECT name FROM past_notes WHERE name GLOB ? AND length(data)", (f"{prefix}*",)
+        )
+        return [name for (name,) in found]
+
     def read(self, order: int, attempt: int, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
         """The stretches that have any of these steps, by their first steps. Some may have the same steps."""
         rows = [it for it in self._rows.get((order, attempt), ()) if first_step <= it[0].step <= last_step]
@@ -169,8 +183,8 @@ class Store:
     def take(self, parcel: Parcel) -> None:
         if self._ownership and self._ownership.taken:
             raise OSError("another gateway has taken the file over")
-        if self._folder and parcel != Parcel() and shutil.disk_usage(self._folder).free < FREE_BYTES_MIN:
-            raise OSError("the disk is nearly full; free some space, or resume with a smaller --store-size")
+        if self._folder and not self._has_room(self._folder, parcel):
+            raise DiskFull("the disk is nearly full; free some space, or resume with a smaller --store-size")
         with self._database:
             for note in parcel.notes:
                 self._put(note)
@@ -208,6 +222,29 @@ class Store:
     def copy_from(self, other: Store) -> None:
         while wanted := lacking(self.holdings(), other.holdings()):
             self.take(other.give(wanted))
+
+    def _spare_bytes(self) -> int:
+        """Of the file, which dropped rows have left free."""
+        pages, size = (self._database.execute(f"PRAGMA {it}").fetchone()[0] for it in ("freelist_count", "page_size"))
+        return int(pages * size)
+
+    def _has_room(self, folder: Path, parcel: Parcel) -> bool:
+        notes_bytes, free = sum([len(it.data) for it in parcel.notes]), shutil.disk_usage(folder).free
+        if not (parcel.turns or parcel.segments):
+            return not notes_bytes or free >= FREE_BYTES_MIN // _NOTES_SHARE + 2 * notes_bytes
+        if free >= FREE_BYTES_MIN:
+            return True
+        return free >= FREE_BYTES_MIN // 2 and self._spare_bytes() >= _SPARE_BYTES_MIN
+
+    def _fit_in(self, folder: Path) -> None:
+        """The limit may have been lowered. SQLite gives space back only by copying all that stays, which takes room."""
+        with self._database:
+            self._drop_oldest(False)
+        pages, size = (self._database.execute(f"PRAGMA {it}").fetchone()[0] for it in ("page_count", "page_size"))
+        used = pages * size - (spare := self._spare_bytes())
+        if spare > used and 3 * used < shutil.disk_usage(folder).free < 2 * FREE_BYTES_MIN:
+            self._database.execute("VACUUM")
+            self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def _lacks(self, attempt: int, turns: list[spans.Span]) -> bool:
         return bool(lacking(Holdings(self._turns, self._notes), Holdings({attempt: turns})))

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 import zlib
 from typing import Any
 
@@ -26,12 +27,9 @@ class Sheet(Struct, eq=False):
     missing: list[api.Gap] = []
     ended: bool = False  # The run has.
 
-    def pack(self) -> bytes:
-        part = zlib.compress(b"".join(self.tiles.part()), 1)
-        return codec.encode((self.order, self.attempt, self.account, self.ended, part))
-
     @classmethod
     def unpack(cls, data: bytes) -> Sheet:
+        """From a gateway's copy of format 4."""
         order, attempt, account, ended, part = codec.decoder(tuple[Order, int, Account, bool, bytes]).decode(data)
         tiles = Tiles(order.args["how"], order.args["shape"])
         tiles.merge(zlib.decompress(part))
@@ -59,15 +57,20 @@ class Sheet(Struct, eq=False):
         right -= (right - left) * (args["shape"][1] % stride / args["shape"][1])
         top -= (top - bottom) * (args["shape"][0] % stride / args["shape"][0])
         result |= {name: args[name] for name in ("name", "object", "field", "how", "unit", "space")}
+        if args["how"] == "duration":  # A unit such as "hours since 2024-01-01" would make it a date.
+            result["unit"] = re.split(r"(?i)\s+since\s", args["unit"])[0]
         result |= {name: args[name] for name in ("axis", "offset") if args["offset"] is not None}
         result |= {
             "extent": [left, bottom, right, top],
             "shape": [rows, columns],
             "rows": [first_row, end_row],
+            "order": self.order.index,
             "since_step": self.order.step,
             "steps_missed": account.missed + account.failed,
             "problem": account.problem if account.missed + account.failed else "",
             "forgotten": self.order.ended_step is not None,
         }
         time = math.nan if account.time is None else account.time
-        return api.Reply(id, self.attempt, account.step, time, account.index, result, self.missing, self.ended)
+        lacking = [api.Gap(None, [], f"{result['steps_missed']} of the track's steps: {account.problem}")]
+        missing = self.missing + lacking * bool(result["steps_missed"])
+        return api.Reply(id, self.attempt, account.step, time, account.index, result, missing, self.ended)

@@ -36,10 +36,12 @@ class Account(Struct, array_like=True):
     missed: int = 0  # steps that it knows no rank to have folded. Another rank may know better
     failed: int = 0  # steps at which a rank could not fold its own samples
     problem: str = ""  # why the last of either was left out
+    counted_to: float | None = None  # the time of the last step that was folded, if the budget has left out later ones
+    is_paused: bool = False  # The solver has yet to finish the last step.
 
     def beside(self, other: Account) -> Account:
-        if other.step != self.step:
-            return max(self, other, key=lambda it: it.step)
+        if (other.step, other.index) != (self.step, self.index):
+            return max(self, other, key=lambda it: (it.step, it.index))
         missed, failed = min(self.missed, other.missed), max(self.failed, other.failed)
         problem = max(self, other, key=lambda it: it.failed).problem * bool(missed + failed)
         return replace(self, missed=missed, failed=failed, problem=problem)

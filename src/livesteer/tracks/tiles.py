@@ -68,6 +68,16 @@ class Tiles:
             if start < end:
                 self._memory.madvise(mmap.MADV_DONTNEED, start, end - start)
 
+    @contextlib.contextmanager
+    def on_trial(self) -> Iterator[None]:
+        """Whatever is folded meanwhile is taken back."""
+        states, (numbers, pages) = self.states.copy(), self.part()
+        try:
+            yield
+        finally:
+            self.drop(np.flatnonzero((self.states != BLANK) & (states == BLANK)))
+            self.states[:], self._pages[numbers] = states, pages
+
     def bands(self, samples_max: int) -> Iterator[tuple[int, int]]:
         """Ranges of tiles' numbers that make up the grid."""
         count = samples_max // (TILE_ROWS * TILE_COLUMNS)

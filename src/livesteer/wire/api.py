@@ -18,6 +18,7 @@ CALLS_MAX = 256  # One Group may have so many calls.
 TRACKED = "tracked"  # This view of the run itself reads a track.
 
 Step = Annotated[int, Meta(ge=-(2**62), le=2**62)]
+Index = Annotated[int, Meta(ge=1, le=2**62)]
 
 
 class Message(Struct, tag=True, omit_defaults=True):
@@ -106,6 +107,7 @@ class Tracked(Struct, forbid_unknown_fields=True):
     stride: Annotated[int, Meta(ge=1, le=1 << 14)] = 1
     first_row: Annotated[int, Meta(ge=0, le=1 << 14)] = 0
     at_step: int | None = None
+    order: Index | None = None  # It is given for an earlier track of that name.
 
 
 class Question(Struct, frozen=True, forbid_unknown_fields=True):
@@ -367,10 +369,12 @@ class ListOrders(Message):
 
     timeout_s: float = 10.0
     seen: Seen = Seen()
+    forgotten: bool = False
 
 
 class OrderList(Message):
     orders: list[Order]  # These are in force. The oldest is first.
+    forgotten: list[Order] = []  # If they were asked for: the tracks, records and alarms that can still be read.
 
 
 class ReadRecorded(Message):
@@ -380,6 +384,7 @@ class ReadRecorded(Message):
     at_step: Step | None = None
     at_time: float | None = None
     timeout_s: float = 10.0
+    order: Index | None = None  # By default it is the newest record of that name that had begun by then.
 
 
 class Recorded(Message):
@@ -396,6 +401,7 @@ class ReadSeries(Message):
     until_step: Step | None = None
     values: bool = True
     timeout_s: float = 10.0
+    order: Index | None = None  # By default it is the newest record of that name that had begun by `until_step`.
 
 
 class Series(Message):
@@ -413,6 +419,7 @@ class Series(Message):
     dropped_before: int | None = None
     more_from: int | None = None
     newest: Recorded | None = None  # The last row's whole reply says where the samples are.
+    earlier: list[int] = []  # The records with these indices had the same name before it.
 
 
 class ListAlarms(Message):
@@ -433,6 +440,8 @@ class Alarm(Struct, frozen=True):
     step: int | None = None
     value: float | int | None = None
     index: int | None = None  # Its action, if it has one, was logged at this index.
+    unit: str = ""
+    problem: str = ""  # It says why a step was last missed.
 
 
 class AlarmList(Message):
@@ -531,6 +540,8 @@ class Status(Message):
     needs_person: list[str] = []  # These are the reasons why a person must step in, if there are any.
     may_pause: bool = False  # True if the run was started with --allow-pause.
     connected: Connected | None = None
+    # The gateways have yet to store these up to the run's last step. Each has what stands in the way, if anything does.
+    unsaved: dict[str, str] = {}
 
 
 class SetBudget(Message):

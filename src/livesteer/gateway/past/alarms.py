@@ -1,4 +1,4 @@
-"""Tests alarms against their stored values, in the order of the steps, and logs each one's firing.
+"""Tests alarms against their values, in the order of the steps, and logs each one's firing.
 
 An alarm is a record of every step. The test passes a step that is lacking only when neither the nodes nor the other
 gateways can supply it, so the step that fires is the first that anybody can know of.
@@ -6,15 +6,17 @@ gateways can supply it, so the step that fires is the first that anybody can kno
 A firing is a group of the alarm's commands, whose arguments say what was seen. Every gateway submits it under the same
 name, so the log takes it once. It ends the alarm on the ranks.
 
-If a resume or a branch skips the firing, the alarm is tested anew. One that is beyond its limit by the same step has
-fired, and its action stays skipped. Otherwise it is armed again.
+If a resume or a branch skips the firing along with what may have caused it, the alarm is armed again. If it skips only
+the firing, an alarm that is beyond its limit by the same step has fired, and its action stays skipped.
 """
 
 from __future__ import annotations
 
 import asyncio
+import heapq
 import math
 import time
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
@@ -22,17 +24,20 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.book import Book, Placed
 from livesteer.gateway.past.collector import Collector
+from livesteer.gateway.past.finishing import NO_CELL
 from livesteer.gateway.recorder import Recorder
 from livesteer.log import Refused, Submission
 from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, Command
-from livesteer.model.errors import SteeringError
-from livesteer.past import series
+from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.past import series, spans
 from livesteer.past.peers import Copies
 from livesteer.past.store import STEP_MAX, VALUES, Store
+from livesteer.past.stretches import stretches
 from livesteer.wire import api, codec
-from livesteer.wire.past import Stretch
+from livesteer.wire.past import Stretch, Turn
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -46,7 +51,22 @@ class _Watch(Struct):
     missed: int = 0
     value: float | int | None = None  # if that step's was beyond the limit
     trouble: str = ""  # why it could not be tested
+    problem: str = ""  # why a step was last missed
     is_at_gap: bool = False
+    last: Stretch | None = None  # that was tested, without its values
+
+
+class _WithUnwritten:
+    """A store, and the turns for which its disk has no room."""
+
+    def __init__(self, store: Store, turns: list[Turn]) -> None:
+        self._store, self._turns, self.dropped = store, turns, store.dropped
+
+    def read(self, order: int, attempt: int, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]:
+        turns = [it for it in self._turns if it.attempt == attempt and first_step <= it.step <= last_step]
+        rows = [(turn, due, due.results[order]) for turn in turns for due in turn.dues if order in due.results]
+        stored = self._store.read(order, attempt, first_step, last_step, depth)
+        return iter(heapq.merge(stored, stretches(order, rows), key=lambda it: it.turn))
 
 
 def beyond(args: dict[str, Any], values: Any) -> Any:
@@ -55,11 +75,14 @@ def beyond(args: dict[str, Any], values: Any) -> Any:
 
 
 class Alarms:
-    def __init__(self, log: CommandLog, book: Book, copies: Copies, collector: Collector, recorder: Recorder) -> None:
+    def __init__(
+        self, log: CommandLog, book: Book, copies: Copies, collector: Collector, recorder: Recorder, bearings: Bearings
+    ) -> None:
         self._log, self._book, self._copies, self._collector, self._recorder = log, book, copies, collector, recorder
+        self._bearings = bearings
         self._run_state = recorder.run_state
         self._watches: dict[int, _Watch] = {}
-        self._attempt = 0  # of the log, when those were made
+        self._attempt = 0  # whose past those follow
         self._is_wanted = asyncio.Event()
         self._lock = asyncio.Lock()
 
@@ -68,7 +91,7 @@ class Alarms:
             self._is_wanted.set()
 
     def armed(self) -> list[Placed]:
-        return [it for it in self._book.in_force(ALARM) if not self._firing(it)]
+        return [it for it in self._book.in_force(ALARM) if not self.firing(it)]
 
     def trouble(self, alarm: Placed) -> str:
         return self._watches.get(alarm.index, _Watch()).trouble
@@ -82,32 +105,44 @@ class Alarms:
                 await self._book.follow_log()
                 await self._test()
 
-    async def describe(self) -> list[api.Alarm]:
+    async def describe(self, subject_of: Callable[[Placed], series.Subject], has_ended: bool) -> list[api.Alarm]:
+        subjects = [(it, subject_of(it)) for it in self._book.in_force(ALARM)]
         await self._test()
-        return [self._describe(it) for it in self._book.in_force(ALARM)]
+        return [self._describe(*it, has_ended) for it in subjects]
 
-    def _firing(self, alarm: Placed) -> dict[str, Any]:
-        """The ranks know of it too, which counts if the log is from an older backup."""
-        if index := self._book.firings.get(alarm.index):
-            logged = self._book.commands[index].args | {"index": index}
-            if index not in self._log.skipped:
-                return logged
-            watch = self._watches.get(alarm.index) if self._attempt == self._log.attempt else None
-            if not watch or watch.value is None or (watch.tested_step or 0) > logged["step"]:
-                return {}
-            return logged | {"step": watch.tested_step, "value": watch.value, "steps_missed": watch.missed}
-        order = self._run_state.orders.live.get(alarm.command.args["name"])
-        return order.state if order and order.index == alarm.index else {}
+    def firing(self, alarm: Placed) -> dict[str, Any]:
+        """What it saw, or nothing. The ranks know of it too, which counts if the log is from an older backup."""
+        log = self._log
+        if not (indices := self._book.firings.get(alarm.index)):
+            order = self._bearings.orders.live.get(alarm.command.args["name"]) if log.epoch else None
+            return order.state if order and order.index == alarm.index else {}
+        skipped = log.skipped
+        indices = [it for it in indices if not (it in log.retested and (it in skipped or it in log.skipping))]
+        for index in [it for it in indices if it not in skipped][:1]:
+            return self._book.commands[index].args | {"index": index}
+        watch = self._watches.get(alarm.index) if self._attempt == self._bearings.attempt else None
+        if not (indices and watch and watch.value is not None):
+            return {}
+        if (watch.tested_step or 0) > (logged := self._book.commands[indices[-1]].args)["step"]:
+            return {}
+        seen = {"step": watch.tested_step, "value": watch.value, "steps_missed": watch.missed}
+        return logged | seen | {"index": indices[-1]}
 
-    def _describe(self, alarm: Placed) -> api.Alarm:
+    def _describe(self, alarm: Placed, subject: series.Subject, has_ended: bool) -> api.Alarm:
         args, watch = alarm.command.args, self._watches.get(alarm.index, _Watch())
         asked = args["name"], args["object"], args["view"], args["args"], args.get("above"), args.get("below")
-        if it := self._firing(alarm):
+        told: dict[str, Any] = {"unit": watch.last.form.unit if watch.last else "", "problem": watch.problem}
+        if it := self.firing(alarm):
             index = it["index"] if alarm.command.parts else None
-            return api.Alarm(*asked, True, it["steps_missed"], it["step"], it["value"], index)
-        if watch.value is not None and self._log.sealed:  # The run has ended before the firing could be logged.
-            return api.Alarm(*asked, True, watch.missed, watch.tested_step, watch.value)
-        return api.Alarm(*asked, False, watch.missed)
+            told = {name: it.get(name, "") for name in told}
+            return api.Alarm(*asked, True, it["steps_missed"], it["step"], it["value"], index, **told)
+        if watch.value is None:
+            if untested := series.lacking_after(subject, watch.last, self._copies.holdings.turns):
+                told["problem"] = _lacking(untested[0], untested[-1])
+            return api.Alarm(*asked, False, watch.missed + len(untested), **told)
+        if has_ended:  # That came before the firing could be logged.
+            return api.Alarm(*asked, True, watch.missed, watch.tested_step, watch.value, **told)
+        return api.Alarm(*asked, False, watch.missed, **told)
 
     async def _test(self) -> None:
         async with self._lock:
@@ -115,26 +150,34 @@ class Alarms:
             if not (armed := self.armed()):
                 return
             is_over = log.sealed and run_state.settled and not run_state.attempt
+            is_over |= self._bearings.attempt < log.attempt
             settled = (STEP_MAX, 0) if is_over else self._collector.settled
             await self._go_on(armed, settled, False)
             if any([it.is_at_gap for it in self._watches.values()]):
-                await self._copies.catch_up()
+                try:
+                    await self._copies.catch_up()
+                except Unavailable:
+                    if not self._copies.problem:  # With no room for the others' steps, it goes on without them.
+                        raise
                 await self._go_on(armed, settled, True)
             for alarm in sorted(armed, key=lambda it: self._watches[it.index].tested_step or 0):
                 if (watch := self._watches[alarm.index]).value is not None:
                     await self._fire(alarm, watch)
 
     async def _go_on(self, armed: list[Placed], settled: tuple[int, int], passes_gaps: bool) -> None:
-        attempt = self._log.attempt
+        attempt, lineage, unwritten = self._bearings.attempt, self._bearings.lineage, self._copies.unwritten
         known = self._watches if attempt == self._attempt else {}
         watched = {it.index for it in (*armed, *self._book.in_force(ALARM))}
         watches = {it: replace(known.get(it, _Watch()), is_at_gap=False) for it in watched}
-        lineage = series.lineage_of(self._log.origins, attempt)
 
         def work(store: Store) -> None:
+            held = store.holdings().turns
+            first = min([watches[it.index].tested_step or it.step for it in armed])
+            news = [it for it in unwritten if it.step >= first]
+            source = _WithUnwritten(store, [it for it in news if _lacks(held.get(it.attempt, []), it.number)])
             for alarm in armed:
                 subject = series.Subject("", alarm.index, alarm.step, lineage)
-                _test_one(store, subject, alarm.command.args, watches[alarm.index], settled, passes_gaps)
+                _test_one(source, subject, alarm.command.args, watches[alarm.index], settled, passes_gaps)
 
         await self._copies.here(work)
         self._watches, self._attempt = watches, attempt
@@ -143,13 +186,17 @@ class Alarms:
         """A refusal uses its number up, and every gateway that tries that number gets it too."""
         log, name, client = self._log, alarm.command.args["name"], f"alarm:{alarm.index}"
         seen = {"alarm": name, "order": alarm.index, "step": watch.tested_step, "value": watch.value}
+        seen |= {"unit": watch.last.form.unit if watch.last else "", "problem": watch.problem}
+        is_what_if = log.branch or log.skipped or log.skipping
+        if alarm.command.parts and is_what_if and await self._recorder.repeats_until() > self._run_state.reached:
+            seen["ahead"] = True
         command = Command("", GROUP, seen | {"steps_missed": watch.missed}, alarm.command.user, client)
         command = replace(command, parts=alarm.command.parts, format=FORMAT, logged_at=time.time())
         for seq in range(1, api.PIPELINE_MAX):
             born = log.birth
             await self._book.follow_log()
             is_closed = log.sealed or self._recorder.broken or log.head - log.saved >= BACKLOG_MAX
-            if is_closed or self._firing(alarm) or log.attempt != self._attempt or not self._run_state.is_current:
+            if is_closed or self.firing(alarm) or log.attempt != self._attempt or not self._run_state.is_current:
                 return
             if self._run_state.vitals.held > log.head:  # This may be an old copy of the log.
                 return await log.refresh()
@@ -159,8 +206,16 @@ class Alarms:
                 self._recorder.adopt(await log.submit(submission))
 
 
+def _lacks(held: list[spans.Span], number: int) -> bool:
+    return spans.first_lacking(held, number) == number
+
+
+def _lacking(first: int, last: int) -> str:
+    return f"it has no values for steps {first} to {last}"
+
+
 def _test_one(
-    store: Store,
+    store: series.Source,
     subject: series.Subject,
     args: dict[str, Any],
     watch: _Watch,
@@ -179,7 +234,9 @@ def _test_one(
         if missed and not (passes_gaps and (stretch.attempt, stretch.turn) <= settled):
             watch.is_at_gap = (stretch.attempt, stretch.turn) <= settled
             return
-        watch.missed += missed
+        if missed:
+            watch.missed += missed
+            watch.problem = _lacking(first if watch.tested_step is None else watch.tested_step + 1, due.previous)
         _test_stretch(stretch, args, watch)
         if watch.value is not None:
             return
@@ -190,14 +247,18 @@ def _test_stretch(stretch: Stretch, args: dict[str, Any], watch: _Watch) -> None
     form, steps = stretch.form, series.steps_of(stretch)
     watch.tested_step = steps.item(-1)
     watch.count = stretch.due.count + len(steps)
+    watch.last = replace(stretch, values=b"", mask=b"", rest=b"")
     watch.trouble = form.lack or ("its value is not a number" if form.columns or not form.dtype else "")
     if watch.trouble:
-        watch.missed += len(steps)
+        watch.missed, watch.problem = watch.missed + len(steps), watch.trouble
         return
     values = np.frombuffer(stretch.values, form.dtype).reshape(len(steps), math.prod(form.shape))
-    hits = beyond(args, values)
-    if stretch.mask:
-        hits &= ~np.frombuffer(stretch.mask, bool).reshape(values.shape)
-    for row in np.flatnonzero(hits.any(1))[:1]:
-        found = values[row][hits[row]]
-        watch.tested_step, watch.value = steps.item(row), (found.max() if "above" in args else found.min()).item()
+    shown = ~np.frombuffer(stretch.mask or bytes(values.size), bool).reshape(values.shape)
+    hits, end = beyond(args, values) & shown, len(steps)
+    for end in np.flatnonzero(hits.any(1))[:1].tolist():
+        found = values[end][hits[end]]
+        watch.tested_step, watch.value = steps.item(end), (found.max() if "above" in args else found.min()).item()
+    may_select_none = args["args"].get("where") and not args.get("narrow")  # Its cells were tested, and none met it.
+    if not may_select_none and (blank := ~shown[:end].any(1)).any():
+        watch.missed, watch.problem = watch.missed + int(blank.sum()), NO_CELL
+        watch.trouble = NO_CELL * (not shown[end - 1].any())

@@ -3,13 +3,18 @@
 from __future__ import annotations
 
 import asyncio
+import math
+from bisect import bisect_left
 from collections.abc import Awaitable, Callable
+from itertools import pairwise
 from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
 
+from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.run_state import RunState
 from livesteer.model.entries import ALARM, FORGET, GROUP, RECORD, Command, Outcome
+from livesteer.model.orders import Order
 from livesteer.past import spans
 from livesteer.wire import codec
 
@@ -25,22 +30,42 @@ class Placed(Struct):
     index: int
     command: Command
     step: int
+    time: float = math.nan
     ended_step: int | None = None  # the first that no longer counts
+    ended_by: int = 0  # the index of the entry that ended it
+
+    def end(self, index: int, step: int) -> None:
+        if not 0 < self.ended_by <= index:
+            self.ended_by, self.ended_step = index, step
+
+    def as_order(self) -> Order:
+        return Order(self.index, self.command, self.step, ended_step=self.ended_step)
 
 
 class Book:
-    def __init__(self, log: CommandLog, run_state: RunState) -> None:
+    def __init__(self, log: CommandLog, run_state: RunState, bearings: Bearings) -> None:
         self.commands: dict[int, Command] = {}
-        self.by_name: dict[str, Placed] = {}  # the newest of each name
-        self.firings: dict[int, int] = {}  # for an alarm's index, that of the entry which says that it has fired
-        self._log, self._run_state = log, run_state
+        self.by_name: dict[str, list[Placed]] = {}  # all that have had each name, the oldest first
+        self.firings: dict[int, list[int]] = {}  # for an alarm's index, the entries which say that it has fired
+        self._log, self._run_state, self._bearings = log, run_state, bearings
+        self._repeated = 0  # The entries up to this one may have been applied only by an earlier attempt.
         self._placed = 0  # how many of `log.with_orders` have had their outcomes read
         self._read = 0
         self._forks: tuple[int, ...] = ()
         self._lock = asyncio.Lock()
 
     def in_force(self, kind: str) -> list[Placed]:
-        return [it for it in self.by_name.values() if it.command.name == kind and it.ended_step is None]
+        standing = [next((it for it in named if not self.has_ended(it)), None) for named in self.by_name.values()]
+        return [it for it in standing if it and it.command.name == kind]
+
+    def has_ended(self, placed: Placed) -> bool:
+        """An attempt that repeats the log has the order in force until it comes to the entry that ended it."""
+        log, run_state = self._log, self._run_state
+        if placed.ended_step is None or placed.ended_by > self._repeated:
+            return placed.ended_step is not None
+        if run_state.is_current:
+            return placed.ended_by <= run_state.applied
+        return log.last_step is None or placed.ended_step <= log.last_step or self._bearings.attempt < log.attempt
 
     async def learn_of(self, index: int) -> None:
         """The ranks may have had an entry by another gateway."""
@@ -53,17 +78,19 @@ class Book:
         async with self._lock:
             unread = log.with_orders[self._read :]
             self.commands |= {it.index: _decode_command(it.body) for it in await _fetch(log.entries, unread)}
-            self.firings |= {self.commands[it].args["order"]: it for it in unread if self.commands[it].name == GROUP}
+            for index in [it for it in unread if self.commands[it].name == GROUP]:
+                self.firings.setdefault(self.commands[index].args["order"], []).append(index)
             self._read += len(unread)
             forks = log.attempt, *log.skipped  # Either may have changed an outcome.
             placed = self._placed if forks == self._forks else 0
             saved = [it for it in log.with_orders[placed : self._read] if it <= log.saved]
             outcomes = await _fetch(log.outcomes, saved)
             if not placed:
-                self.by_name = {}
+                self.by_name, self._repeated = {}, log.saved * (log.attempt > 1)
             self._take_unlogged()
             for outcome in outcomes:
                 self._place(outcome)
+            self._end_unlisted()
             self._placed, self._forks = placed + len(saved), forks
 
     def _place(self, outcome: Outcome) -> None:
@@ -71,17 +98,38 @@ class Book:
         if command.name == GROUP or outcome.status != "applied" or outcome.step is None:
             return
         if command.name != FORGET:
-            self.by_name[command.args["name"]] = Placed(outcome.index, command, outcome.step)
-        elif (placed := self.by_name.get(command.args["name"])) and placed.ended_step is None:
-            placed.ended_step = outcome.step
+            self._add(Placed(outcome.index, command, outcome.step, math.nan if outcome.time is None else outcome.time))
+        elif earlier := [it for it in self.by_name.get(command.args["name"], ()) if it.index < outcome.index]:
+            earlier[-1].end(outcome.index, outcome.step)
+
+    def _add(self, placed: Placed) -> None:
+        """An order ends any earlier one of its name, whose `forget` may have been skipped or lost."""
+        named = self.by_name.setdefault(placed.command.args["name"], [])
+        at = bisect_left(named, placed.index, key=lambda it: it.index)
+        if at == len(named) or named[at].index != placed.index:
+            named.insert(at, placed)
+            for before, after in pairwise(named[max(at - 1, 0) : at + 2]):
+                before.end(after.index, after.step)
 
     def _take_unlogged(self) -> None:
         """A log from an old backup lacks orders that the checkpoint has."""
-        for it in self._run_state.orders.live.values() if self._log.epoch else ():
-            known = self.by_name.get(it.name)
-            if it.kind in (RECORD, ALARM) and (known.index if known else 0) < it.index <= self._log.saved:
+        listed = self._bearings.orders if self._log.last_lost else None
+        for it in (*listed.live.values(), *listed.ended.values()) if listed else ():
+            if it.kind in (RECORD, ALARM) and it.index <= self._log.last_lost:
                 self.commands[it.index] = it.command
-                self.by_name[it.name] = Placed(it.index, it.command, it.step)
+                self._add(Placed(it.index, it.command, it.step))
+
+    def _end_unlisted(self) -> None:
+        """It also lacks the ends of some. The ranks alone know which of the checkpoint's orders are in force."""
+        log = self._log
+        if not (log.last_lost and (listed := self._bearings.orders).revision):
+            return
+        live = {it.index for it in listed.live.values()}
+        ends = {it.index: it.ended_step for it in listed.ended.values()}
+        for placed in [named[-1] for named in self.by_name.values()]:
+            if placed.index <= log.last_lost and placed.index not in live and not placed.ended_by:
+                resumed_at = max([step + 1 for *_, step in log.origins], default=placed.step)
+                placed.end(log.last_lost, ends.get(placed.index) or resumed_at)
 
 
 async def _fetch(read: Callable[[int, int], Awaitable[list[Any]]], indices: list[int]) -> list[Any]:

@@ -26,7 +26,8 @@ from livesteer.wire.past import Turn
 _HELD_BYTES_MAX = 256 << 20  # of the turns that are open, and again of those that wait to be finished
 _TURN_BYTES = _HELD_BYTES_MAX // 4096  # what one counts as at least
 _PATIENCE_S, _PATIENCE_S_MAX = 0.25, 4.0
-_LAST_TURNS_S = 5.0
+_LAST_TURNS_S = 5.0  # with no turn coming
+_RETURN_S = 2.0  # for a link that has just been lost
 _WINDOW_MIN, _WINDOW_MAX, _WINDOW_BYTES = 4, 256, 4 << 20  # of one recall
 
 
@@ -64,7 +65,9 @@ class Collector:
         self._taken: list[spans.Span] = []
         self._frontier = 0  # Each earlier turn is whole, or has been given up.
         self._heard = 0  # It is beyond every turn of which anything has come unasked.
-        self._sought = 1  # Each earlier turn is worth a recall, though it may not have been.
+        self._doubts = 1  # It is 0 once a recall has brought nothing, and grows whenever another is worth a try.
+        self._is_followed = False  # A turn has come unasked since the last doubt, which shows what is lacking.
+        self._may_lack = True  # Ranks have been out of reach since the last turn that came unasked.
         self._moved_at = self._clock()
 
     @property
@@ -77,11 +80,18 @@ class Collector:
         """How long the oldest turn that isn't whole has been waited for."""
         return self._clock() - self._moved_at if self._advance() < self._heard else 0.0
 
-    def roster_changed(self) -> None:
+    @property
+    def is_heard(self) -> bool:
+        """Whether the ranks have taken no turn after the last that is whole, but for those that are on their way."""
+        is_lacking = self._advance() < self._heard and (self._run_state.is_idle or self.stalled_s > 4 * _PATIENCE_S)
+        return self._run_state.is_whole and not (self._may_lack or is_lacking or self._copies.problem)
+
+    def roster_changed(self, has_new_ways: bool = False) -> None:
         """The last turns may have been lost on the way."""
         if self._run_state.attempt != self._attempt:
             self._begin(self._run_state.attempt)
-        self._sought = max(self._heard, self._advance()) + 1
+        self._may_lack |= has_new_ways
+        self._doubt()
 
     def take(self, message: tree.Answers) -> None:
         (recall, number), mark = message.asked, message.mark
@@ -89,10 +99,11 @@ class Collector:
             return
         if recall:
             self._recalled_bytes += 1 + sum(map(len, message.records))
-            self._sought = max(self._sought, number + 2) if number >= self._heard else self._sought
+            if number >= self._frontier:  # It may have come after its recall was given up.
+                self._doubts = self._doubts or 1
         elif number >= self._heard:
             self._moved_at = self._moved_at if self._frontier < self._heard else self._clock()
-            self._heard = number + 1
+            self._heard, self._is_followed, self._may_lack = number + 1, True, False
         if message.answered == message.asked and self._first_lacking(number) == number:
             self._add(message, mark)
 
@@ -109,10 +120,27 @@ class Collector:
                 while self.settled < goal:
                     await self._next_move()
 
-    async def take_last_turns(self) -> None:
-        """Before a new attempt makes the nodes forget them."""
-        deadline = self._clock() + _LAST_TURNS_S
-        while self._run_state.is_whole and self._advance() < self._sought and self._clock() < deadline:
+    async def take_last_turns(self, hear_nodes: Callable[[], Awaitable[object]]) -> None:
+        """Before the nodes forget them. It waits for as long as any come, and for nodes that may yet be heard.
+
+        `hear_nodes` returns once they have answered a question, and so have sent what they were asked for before.
+        """
+        run_state, settled, deadline = self._run_state, self.settled, self._clock() + _LAST_TURNS_S
+        self._doubt()
+        while self._clock() < deadline:
+            if settled != (settled := self.settled) and not self._is_followed:
+                deadline = self._clock() + _LAST_TURNS_S
+            if not run_state.is_whole:
+                if run_state.heard == run_state.everyone > 0 and run_state.dead and not run_state.published:
+                    return
+                if not run_state.settled:
+                    deadline = self._clock() + _LAST_TURNS_S
+                elif self._clock() > run_state.shrunk_at + _RETURN_S:
+                    return
+            elif self._has_all:
+                await hear_nodes()
+                if self._has_all:
+                    return
             await asyncio.sleep(_PATIENCE_S / 10)
 
     async def keep_finishing(self) -> None:
@@ -131,20 +159,20 @@ class Collector:
     async def keep_recalling(self) -> None:
         patience_s = _PATIENCE_S
         while True:
-            attempt, wanted = self._attempt, max(self._heard, self._sought)
+            attempt, wanted = self._attempt, self._heard
             await asyncio.sleep(patience_s)
             for key in [key for key in self._open if key[1] < self._frontier]:
                 self._open_bytes -= self._open.pop(key).size
-            is_lacking = attempt == self._attempt and self._advance() < wanted
+            is_lacking = attempt == self._attempt and (self._advance() < wanted or self._seeks)
             is_stuck = is_lacking and self._run_state.is_whole and not await self._catch_up(wanted, patience_s)
             patience_s = min(2 * patience_s, _PATIENCE_S_MAX) if is_stuck else _PATIENCE_S
 
     async def _catch_up(self, wanted: int, patience_s: float) -> bool:
         """False if a recall has brought nothing."""
         attempt, window = self._attempt, _WINDOW_MIN
-        while attempt == self._attempt and (first := self._advance()) < max(wanted, self._sought):
+        while attempt == self._attempt and ((first := self._advance()) < wanted or self._seeks):
             held = [it for it, _ in (*self._taken, *self._stored) if it > first]
-            end, sought = min([first + window, *held]), self._sought
+            end, doubts = min([first + window, *held]), self._doubts
             self._recalls, self._recalled_bytes = self._recalls + 1, 0
             for child in self._children.current:
                 child.link.send(tree.Recall(self._gateway, attempt, self._recalls, first, end - first))
@@ -155,11 +183,25 @@ class Collector:
                         while self.settled < (attempt, end):
                             await self._next_move()
             if attempt == self._attempt and self._advance() == first:
-                self._sought = 0 if self._sought == sought and self._run_state.is_whole else self._sought
+                self._doubts *= self._doubts != doubts or not self._run_state.is_whole
                 return False
             has_room = self._frontier >= end and self._recalled_bytes < _WINDOW_BYTES
             window = min(2 * window, _WINDOW_MAX) if has_room else max(window // 2, 1)
         return True
+
+    def _doubt(self) -> None:
+        self._doubts += 1
+        self._is_followed = False
+
+    @property
+    def _seeks(self) -> bool:
+        """Whether the nodes may hold turns of which nothing has come."""
+        return bool(self._doubts) and not self._is_followed
+
+    @property
+    def _has_all(self) -> bool:
+        """That the nodes can give."""
+        return not self._whole and (not self._doubts or (self._is_followed and self._advance() >= self._heard))
 
     async def _next_move(self) -> None:
         self._moved.clear()

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from msgspec import convert
+from msgspec.structs import replace
 
 from livesteer.gateway import track_orders
 from livesteer.gateway.caller import Caller
@@ -19,14 +20,17 @@ from livesteer.gateway.flight import Flight
 from livesteer.gateway.orders import name_of, room_us
 from livesteer.gateway.past.finishing import RESULT_BYTES_MAX
 from livesteer.gateway.run_state import RunState
+from livesteer.model import params
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import ALARM, DEFINE, ENTRY_BYTES_MAX, RECORD, TRACK, Command
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
 from livesteer.model.outlines import is_nested
+from livesteer.model.region import Region
+from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import VIEW_ERRORS, View, blame
 from livesteer.views import batch as batches
 from livesteer.views import unattended
-from livesteer.views.common import SMALL_REPLY_BYTES
+from livesteer.views.common import REGION, SMALL_REPLY_BYTES
 from livesteer.wire import api, codec
 
 LOGGED_MAX = 100_000  # records and alarms, with their firings and ends, in the whole of a run
@@ -94,7 +98,20 @@ def alarm(run_state: RunState, asked: api.NewAlarm, then: tuple[Command, ...]) -
     spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
     if view.in_ranks and (asked.view in _TABLES or not spec.traits.spatial):
         raise BadRequest(f"an alarm needs a view whose value is a number, such as max or probe, and not {asked.view}")
-    return _order(run_state, ALARM, asked, limit, 1, then)
+    command = _order(run_state, ALARM, asked, limit, 1, then)
+    if spec.traits.boxes and "region" in view.params and asked.args.get("region"):
+        bounds = Region.from_wire(
+            params.check(spec, {"region": REGION}, {"region": asked.args["region"]})["region"]
+        ).bounds
+        if _is_narrow(spec, bounds):
+            return replace(command, args=command.args | {"narrow": True})
+    return command
+
+
+def _is_narrow(spec: ObjectSpec, bounds: tuple[float, ...]) -> bool:
+    """Whether it may hold no cell's centre, where the mesh is at its coarsest."""
+    sides = zip(bounds, bounds[len(bounds) // 2 :], spec.domain, spec.domain[spec.dim :], spec.cells, strict=False)
+    return any([min(high, end) - max(low, start) < (end - start) / cells for low, high, start, end, cells in sides])
 
 
 def _order(
@@ -127,6 +144,8 @@ def _order(
         raise BadRequest(blame("the view raised in the gateway", error)) from None
     if view.plans_slowly and "question" not in args:  # Every rank would have to plan it.
         raise BadRequest(f"these {asked.view} have too many corners, or nested levels; make a {kind} for each region")
+    if kind == ALARM and plan.cover == 0:
+        raise BadRequest(f"that region has no cell to test; the domain of {spec.name} is {list(spec.domain)}")
     if plan.reply_bytes > RESULT_BYTES_MAX:
         raise BadRequest(batches.too_large(plan.reply_bytes, RESULT_BYTES_MAX))
     cost_s += _BYTE_S * max(plan.reply_bytes - SMALL_REPLY_BYTES, 0) / ranks

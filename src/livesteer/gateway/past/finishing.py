@@ -15,6 +15,7 @@ from livesteer.model.entries import ALARM, Command
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import VIEW_ERRORS, Plan, blame
+from livesteer.past.owed import Reach
 from livesteer.views import batch as batches
 from livesteer.views import unattended
 from livesteer.wire import codec
@@ -23,7 +24,8 @@ from livesteer.wire.past import Due, Turn
 RESULT_BYTES_MAX = 16 << 20
 _IN_ONE_PASS = 50  # of the event loop, so that no query waits behind a thousand gauges
 _PLANS_MAX = 4096
-_LEFT_OUT = "the budget was short"
+LEFT_OUT = "the budget was short"
+NO_CELL = "its view has no cell or point to test; give it a larger region"
 
 
 class _Planned(NamedTuple):
@@ -41,7 +43,7 @@ class Finisher:
         self.specs: dict[str, ObjectSpec] = {}  # of the objects that have been asked about
         self._book, self._run_state, self._on_alarm = book, run_state, on_alarm
         self._plans: dict[int, _Planned] = {}
-        self._last_step = 0
+        self.answered = Reach()  # the step of the last turn
 
     async def finish(self, turn: Answered) -> Turn:
         answers = batches.split([batches.join(turn.records)])
@@ -51,16 +53,16 @@ class Finisher:
             for order in np.frombuffer(indices, "<i8").tolist():
                 if order not in self._book.commands:
                     await self._book.learn_of(order)
-                result = due.results[order] = _LEFT_OUT if roll["left_out"] else self._result(order, answers)
+                result = due.results[order] = LEFT_OUT if roll["left_out"] else self._result(order, answers)
                 if isinstance(result, str):
                     self.lacks[order] = result
-                elif roll["is_short"] and due.previous > self._last_step:
-                    self.lacks[order] = _LEFT_OUT
+                elif roll["is_short"] and due.previous > self.answered.step:
+                    self.lacks[order] = LEFT_OUT
                 elif self.lacks:
                     self.lacks.pop(order, None)
                 if not (count := count + 1) % _IN_ONE_PASS:
                     await asyncio.sleep(0)
-        self._last_step = turn.mark.step
+        self.answered = Reach(turn.attempt, turn.mark.step, turn.mark.time)
         return Turn(turn.attempt, turn.number, turn.mark.step, turn.mark.time, turn.mark.index, dues)
 
     def _result(self, order: int, answers: dict[int, batches.Answer]) -> bytes | str:
@@ -74,6 +76,8 @@ class Finisher:
             if not isinstance(result, dict):
                 return "its view asks for a second round, and the step has passed by then"
             if command.name == ALARM:
+                if "narrow" in command.args and result.get("count") == 0:  # A sum over no cell is 0.
+                    return NO_CELL
                 self._on_alarm(command, result.get("value"))
             data = codec.encode(result)
             return data if len(data) <= RESULT_BYTES_MAX else batches.too_large(len(data), RESULT_BYTES_MAX)

@@ -1,25 +1,30 @@
-"""Serves records and alarms. Until the log has one, it does nothing."""
+"""Serves records and alarms. Until the run has had an order, it does nothing."""
 
 from __future__ import annotations
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from livesteer.gateway.past.alarms import Alarms
+from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.book import Book, Placed
 from livesteer.gateway.past.collector import Collector
-from livesteer.gateway.past.finishing import Finisher
+from livesteer.gateway.past.finishing import LEFT_OUT, Finisher
 from livesteer.gateway.recorder import Recorder
 from livesteer.model.cluster import Cluster
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import ALARM, RECORD
 from livesteer.model.errors import BadRequest, Unavailable
+from livesteer.model.orders import Order
 from livesteer.model.params import offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.past import series
+from livesteer.past.owed import Owed, Reach
 from livesteer.past.peers import Copies
 from livesteer.tree.children import Children
 from livesteer.wire import api, codec
@@ -29,48 +34,80 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _TEND_S = 1.0
+_LOOK_S = 0.25
 _DRAIN_S = 1.0  # A read waits this long for steps that are on their way.
 _STALLED_S = 2.0
+_LAST_TURNS_S_MAX = 25.0
 _NAMED_MAX = 5  # records in one problem
 
 
 class Past:
     def __init__(
-        self, cluster: Cluster, index: int, log: CommandLog, folder: Path, children: Children, recorder: Recorder
+        self,
+        cluster: Cluster,
+        index: int,
+        log: CommandLog,
+        folder: Path,
+        children: Children,
+        recorder: Recorder,
+        hear_nodes: Callable[[], Awaitable[object]],
     ) -> None:
         self._log, self._run_state = log, recorder.run_state
-        self._book = Book(log, self._run_state)
+        self._hear_nodes = hear_nodes
         self.copies = Copies(cluster, index, folder, is_from_start=not log.with_orders)
+        self.bearings = Bearings(log, self._run_state, self.copies)
+        self._book = Book(log, self._run_state, self.bearings)
         self.put, self.get = self.copies.put, self.copies.get
         self._finisher = Finisher(self._book, self._run_state, lambda *seen: self._alarms.notice(*seen))
         self.collector = Collector(index, children, self._run_state, self.copies, self._finisher.finish)
-        self._alarms: Alarms = Alarms(log, self._book, self.copies, self.collector, recorder)
+        self._alarms: Alarms = Alarms(log, self._book, self.copies, self.collector, recorder, self.bearings)
+        self.copies.is_urgent = lambda: bool(self._alarms.armed())
+        self._collected = 0, 0  # The last turns have been taken from this attempt, while these ranks were heard.
         self._reading = asyncio.Semaphore(4)  # Each may load megabytes before its front can count them.
         self._tasks: list[asyncio.Task[None]] = []
 
     def follow(self) -> None:
         """Call it when the log or the roster has changed."""
-        if not self._tasks and (self._log.with_orders or self._run_state.orders.revision):
+        if not self._tasks and (self._log.with_orders or self._log.origins or self._run_state.orders.revision):
             self._tasks = [
                 keep_running("finishing records", self.collector.keep_finishing),
                 keep_running("recalling records", self._recall),
                 keep_running("testing alarms", self._alarms.keep_watching),
                 keep_running("copying records", self._tend),
+                keep_running("noting the run's steps", self._keep_bearings),
             ]
 
     async def close(self) -> None:
         await self.collector.drain(_DRAIN_S)
         for task in self._tasks:
             task.cancel()
+        if self._tasks:
+            with suppress(Unavailable, TimeoutError):
+                await asyncio.wait_for(self.bearings.note(self.collector.is_heard, True), _DRAIN_S)
         await self.copies.close()
 
     async def take_last_turns(self) -> None:
-        if self._log.with_orders:
-            await self.collector.take_last_turns()
+        """Raises Unavailable if they are still coming after a while."""
+        try:
+            if self._log.with_orders or self._book.by_name:
+                await asyncio.wait_for(self.collector.take_last_turns(self._hear_nodes), _LAST_TURNS_S_MAX)
+        except TimeoutError:
+            raise Unavailable("the gateway is still fetching the last attempt's records from the nodes") from None
+        if self._tasks:
+            with suppress(Unavailable):
+                await self.bearings.note(self.collector.is_heard, True)
+
+    def unsaved(self) -> dict[str, str]:
+        """As `Status.unsaved`."""
+        run_state = self._run_state
+        if self.copies.problem and self.copies.unwritten:
+            return {"the records": self.copies.problem}
+        is_due = self._book.by_name and run_state.published and self._collected != (run_state.attempt, run_state.heard)
+        return {"the records": ""} if is_due else {}
 
     def has_happened(self, attempt: int, step: int) -> bool:
         """Whether that step leads to the newest attempt. A resume or a branch may have gone back behind it."""
-        return step <= dict(series.lineage_of(self._log.origins, self._log.attempt)).get(attempt, -math.inf)
+        return step <= dict(self.bearings.lineage).get(attempt, -math.inf)
 
     def problems(self) -> list[str]:
         run_state = self._run_state
@@ -79,7 +116,7 @@ class Past:
         alarms: dict[str, list[str]] = {}
         for alarm in self._alarms.armed():
             own = self._alarms.trouble(alarm) or self._finisher.lacks.get(alarm.index, "")
-            if why := self.copies.problem or general or own:
+            if why := self.copies.failure or general or own:
                 alarms.setdefault(why, []).append(repr(alarm.command.args["name"]))
         records: dict[str, list[str]] = {}
         for record in self._book.in_force(RECORD) if self._finisher.lacks else ():
@@ -92,14 +129,16 @@ class Past:
         ]
 
     async def answer(self, request: api.ReadSeries | api.ReadRecorded | api.ListAlarms) -> api.Response:
-        await self._log.refresh()
+        await self._catch_up()
+        reach = self.bearings.reach(self.collector.is_heard, self._finisher.answered)
         await self.collector.drain(min(_DRAIN_S, request.timeout_s / 2))
         await self._book.follow_log()
         if isinstance(request, api.ListAlarms):
-            return api.AlarmList(request.id, await self._alarms.describe())
-        if not (placed := self._book.by_name.get(request.name)):
-            raise BadRequest(f"there is no record named {brief(request.name)}; {offer('records', self._book.by_name)}")
-        subject, args = self._subject(placed), placed.command.args
+            log = self._log
+            has_ended = log.sealed or (reach.has_ended and reach.attempt > log.last_old_attempt * bool(log.branch))
+            return api.AlarmList(request.id, await self._alarms.describe(partial(self._subject, reach), has_ended))
+        placed, earlier = self._find(request)
+        subject, args = self._subject(reach, placed), placed.command.args
         question = api.Question(args["object"], args["view"], args["args"])
         async with self._reading:
             if isinstance(request, api.ReadRecorded):
@@ -107,14 +146,46 @@ class Past:
                 return api.Recorded(request.id, reply, question, await self._spec_of(question.object))
             found, newest = await self.copies.read(lambda store: series.read_series(store, subject, request))
         found.newest = api.Recorded(0, newest, question, await self._spec_of(question.object)) if newest else None
+        found.earlier = earlier
         return found
 
-    def _subject(self, placed: Placed) -> series.Subject:
-        log, args = self._log, placed.command.args
-        last = log.last_step if placed.ended_step is None else placed.ended_step - 1
-        is_known = "every_time" not in args and (log.sealed or self._run_state.step > (last or 0))
-        lineage = series.lineage_of(log.origins, log.attempt)
-        return series.Subject(args["name"], placed.index, placed.step, lineage, last if is_known else None)
+    async def orders(self) -> tuple[list[Order], list[Order]]:
+        """Those in force, and the records and alarms that have been forgotten. It needs no rank."""
+        await self._catch_up()
+        await self._book.follow_log()
+        book, listed = self._book, self.bearings.orders
+        logged = sorted([it for named in book.by_name.values() for it in named], key=lambda it: it.index)
+        live = list(listed.live.values()) if listed.revision else [it.as_order() for it in logged if not it.ended_by]
+        return live, [it.as_order() for it in logged if book.has_ended(it)]
+
+    async def _catch_up(self) -> None:
+        await self._log.refresh()
+        if not self._run_state.is_whole and self.copies.exists:
+            await self.bearings.load()
+
+    def _find(self, request: api.ReadSeries | api.ReadRecorded) -> tuple[Placed, list[int]]:
+        """The one that is asked for, or else the newest of that name that had begun by then. With those before it."""
+        if not (named := self._book.by_name.get(request.name)):
+            raise BadRequest(f"there is no record named {brief(request.name)}; {offer('records', self._book.by_name)}")
+        indices = [it.index for it in named]
+        if request.order is not None and request.order not in indices:
+            raise BadRequest(f"the records named {request.name!r} are the orders {indices[-8:]}, not {request.order}")
+        step, time = (
+            (request.until_step, None) if isinstance(request, api.ReadSeries) else (request.at_step, request.at_time)
+        )
+        begun = [it for it in named if (step is None or it.step <= step) and (time is None or not it.time > time)]
+        at = indices.index(request.order or (begun or named[:1])[-1].index)
+        return named[at], indices[:at]
+
+    def _subject(self, reach: Reach, placed: Placed) -> series.Subject:
+        args, last, time = placed.command.args, reach.step, reach.time
+        ends = [self._alarms.firing(placed).get("step"), placed.ended_step and placed.ended_step - 1]
+        if (end := min([it for it in ends if it is not None], default=last)) < last:
+            last, time = end, math.nan
+        is_short = reach.has_stopped or self._finisher.lacks.get(placed.index) == LEFT_OUT or bool(placed.ended_by)
+        often = args.get("every", 1), args.get("every_time", 0.0)
+        owed = Owed(last, *often, placed.time, time, reach.is_heard, is_short)
+        return series.Subject(args["name"], placed.index, placed.step, self.bearings.lineage, owed)
 
     async def _spec_of(self, name: str) -> ObjectSpec:
         """A reply needs its object's declaration, which may have outlived the object and the ranks."""
@@ -129,6 +200,17 @@ class Past:
             await self.copies.here(bool)
             await asyncio.wait_for(self.copies.catch_up(), _TEND_S)
         await self.collector.keep_recalling()
+
+    async def _keep_bearings(self) -> None:
+        run_state = self._run_state
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            with suppress(Unavailable):
+                if not (run_state.vitals.ended or run_state.dead):
+                    await self.bearings.note(self.collector.is_heard, False)
+                elif (heard := (run_state.attempt, run_state.heard)) != self._collected:
+                    await self.take_last_turns()
+                    self._collected = heard
 
     async def _tend(self) -> None:
         noted: dict[str, ObjectSpec] = {}

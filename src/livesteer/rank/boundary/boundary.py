@@ -468,7 +468,7 @@ class Boundary:
                     self._voter.close_batches()
                     self._answer(step, time)
                 if changed:
-                    self._duties.rest()
+                    self._lane.stand((int(step), time, self._ledger.applied, self._ordinal))
                     self._objects.check()
                     self._show_objects()
                     self._keep_frame(step, time)

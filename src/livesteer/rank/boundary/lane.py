@@ -57,6 +57,12 @@ class Lane:
             self._let_go()
         return news
 
+    def stand(self, mark: tuple[int, float, int, int]) -> None:
+        self._mark = mark
+        self._duties.stand(mark, self._pieces_of)
+        if self._holding:
+            self._let_go()
+
     def _pieces_of(self, key: str) -> Any:
         """The pieces of the object with this query key, or None if it isn't here."""
         step, time, _, _ = self._mark

@@ -694,7 +694,7 @@ class Commands:
 
     def _run_firings(self) -> None:
         for index, group in self._firings.take(self.step):
-            if self._fire(index, group) is None:
+            if self.orders.armed(group) and self._fire(index, group) is None:
                 self.orders.acted += (index,)
                 self._run_action(index, replace(group, parts=(group,)))
 

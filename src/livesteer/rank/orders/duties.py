@@ -48,7 +48,10 @@ class Duty:
         """The rank has found room in its node's shared memory."""
 
     def rest(self) -> None:
-        """No boundary is to come soon, since the run ends or pauses."""
+        """No boundary is to come soon, since the run ends."""
+
+    def stand(self, mark: Mark, pieces_of: PiecesOf) -> None:
+        """The run is paused at this step, which is yet to be published. It is called again after each command."""
 
     def save(self, step: int, together: bool) -> bytes:
         """For a checkpoint after that boundary. It may be collective only if the ranks are `together`."""

@@ -57,15 +57,16 @@ class Duties:
         for it in self._all:
             it.join(node)
 
-    def rest(self) -> None:
+    def stand(self, mark: Mark, pieces_of: PiecesOf) -> None:
         for it in self._all:
-            it.rest()
+            it.stand(mark, pieces_of)
 
     def end(self, step: int) -> None:
         """After the last step, and again on closing. A checkpoint then needs no other rank. Collective."""
         if self._last_saved is None or self._revision != self._orders.revision:
             self.follow()
-            self.rest()
+            for it in self._all:
+                it.rest()
             self._last_saved = self._save(step, True)
 
     def save(self, step: int, together: bool) -> dict[str, bytes]:

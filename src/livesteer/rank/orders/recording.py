@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
+from livesteer.model.beats import always_takes_turn, intervals_in
 from livesteer.model.entries import ALARM, RECORD
 from livesteer.model.orders import Order, Orders
 from livesteer.model.view import VIEW_ERRORS, Plan, load_view
@@ -28,9 +29,7 @@ from livesteer.views import unattended
 from livesteer.wire import codec, tree
 
 _WAKE_S, _WAKE_STEPS = 0.06, 12  # Waking the agent costs more than a turn does, so short steps share a wake.
-_SOON_STEPS = 16
 _ROLL = batches.pack(unattended.ROLL, "", unattended.ROLL_PATH, Plan({}))
-_ROUNDING = 1e-9  # of an interval of model time. A step that falls short of its end by less has reached it.
 
 
 class _Beat(Struct, array_like=True):
@@ -104,7 +103,7 @@ class Recording(Duty):
             members = self._members[key]
             if pieces_of:
                 questions.append(self._ask(members, pieces_of))
-            if pieces_of or beat.count < 2 or beat.every_time or beat.every > _SOON_STEPS:
+            if pieces_of or beat.count < 2 or always_takes_turn(beat.every, beat.every_time):
                 takes_turn = True
             if beat.count:
                 beat.spacing = min(beat.spacing or step - beat.previous, step - beat.previous)
@@ -173,5 +172,5 @@ def _time_has_come(beat: _Beat, time: float) -> bool:
         return False
     if not beat.count:
         beat.first_time = time
-    before, beat.intervals = beat.intervals, ((time - beat.first_time) / beat.every_time + _ROUNDING) // 1
+    before, beat.intervals = beat.intervals, intervals_in(time - beat.first_time, beat.every_time)
     return not beat.count or beat.intervals != before

@@ -6,6 +6,7 @@ Where each sample goes in the tiles is worked out only when this rank's part of 
 from __future__ import annotations
 
 import math
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -103,15 +104,18 @@ class Sampler:
                 else:
                     self._won, self._routes = _winners(self._comm, self._claims if slots else None), None
             if not is_timed:
-                self._fail(BadRequest(f"the model time went from {before} to {time}"))
+                untimed = self._tracks[0].account.is_paused and math.isnan(time)
+                why = "a paused step has no model time, unless the solver calls apply(step, time)"
+                self._fail(BadRequest(why if untimed else f"the model time went from {before} to {time}"))
             elif slots:
-                self._fold(slots, time, time - (time if before is None else before))
+                self._fold(slots, time)
             else:
                 self._routes = b""
             if self._one_pass:
                 self._one_pass.stacks = ()
         for track in self._tracks:
             account = track.account
+            account.counted_to = None if pieces_of else track.counted_to(time if is_timed else before)
             account.step, account.index, account.time = step, index, time if is_timed else before
 
     def age_tiles(self) -> None:
@@ -152,17 +156,15 @@ class Sampler:
         self._claims, self._columns = claims[0], np.concatenate([*columns, _SPARE_SLOTS], dtype=np.float64)
         return claims[0].listed if claims[0] else b"", len(columns[0])
 
-    def _fold(self, slots: int, time: float, elapsed: float) -> None:
+    def _fold(self, slots: int, time: float) -> None:
         if (are_new := self._routes is None) and self._grid:
             self._routes = _native.route(self._window(), *self._shape, self._min_level, self._finest)
         elif are_new and self._claims:
             samples = self._claims.located.samples()[self._won].astype(np.int64)
             self._routes = _native.route_points(samples, self._won, self._shape[1])
-        groups = [(slice(0, None), elapsed)]
-        if self._tracks[-1].account.time is None:  # At a track's first step no time has passed for it.
-            older = sum([it.account.time is not None for it in self._plans])
-            groups = [(slice(0, older), elapsed), (slice(older, None), 0.0)]
-        for which, passed in groups:
+        which = slice(0, 0)
+        for since, tracks in groupby([it.counted_to(time) for it in self._plans]):
+            which, passed = slice(which.stop, which.stop + len(list(tracks))), time - (time if since is None else since)
             if self._one_pass:
                 self._one_pass.fold(self._natives, which, self._routes, are_new, (time, passed))
             else:

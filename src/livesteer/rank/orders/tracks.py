@@ -59,7 +59,7 @@ class Tracks(Duty):
     def follow(self) -> bool:
         self._kept = {it.index: self._kept.get(it.index) or Track(it) for it in windows.kept_by_ranks(self.orders)}
         self.orders.let_go(
-            [it.name for it in self.orders.ended.values() if it.kind == TRACK and it.index not in self._kept]
+            [key for key, it in self.orders.ended.items() if it.kind == TRACK and it.index not in self._kept]
         )
         if (live := [self._kept[it.index] for it in self.orders.of(TRACK)]) != self._live:
             self._live, self._samplers = live, samplers_of(live, self.objects, self.comm)
@@ -102,6 +102,21 @@ class Tracks(Duty):
         for index in self._kept:
             with contextlib.suppress(BadRequest):  # A reply will name this rank as missing.
                 self.leave_snapshot(index, snapshot.AT_REST)
+
+    def stand(self, mark: Mark, pieces_of: PiecesOf) -> None:
+        """The snapshots have the paused step as queries see it. The tracks take it only once it is published."""
+        accounts = [replace(it.account) for it in self._live]
+        with contextlib.ExitStack() as trials:
+            for track in self._live:
+                trials.enter_context(track.tiles.on_trial())
+                track.account.is_paused = True
+            for sampler in self._samplers:
+                sampler.serve(*mark[:3], pieces_of)
+            self.rest()
+        for track, account in zip(self._live, accounts, strict=True):
+            track.account = account
+        for sampler in self._samplers:
+            sampler.age_tiles()
 
     def save(self, step: int, together: bool) -> bytes:
         if not (accounts := {it: self._account_at(step, it) for it in self._kept.values()}):

@@ -1,0 +1,129 @@
+"""Where the run has got to, and what it has declared. The store keeps all that, for when no rank is left to ask.
+
+The past follows the newest attempt that is known to have taken a step. One that failed sooner has undone nothing.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import math
+from collections import deque
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from livesteer.gateway.run_state import RunState
+from livesteer.model.entries import DEFINE
+from livesteer.model.orders import Orders
+from livesteer.model.spec import ObjectSpec
+from livesteer.past.owed import Reach
+from livesteer.past.peers import Copies
+from livesteer.past.series import Lineage, lineage_of
+from livesteer.past.store import Store
+from livesteer.wire import codec
+from livesteer.wire.past import Note, Parcel, Version
+
+if TYPE_CHECKING:
+    from livesteer.log import CommandLog
+
+_REACHED, _ORDERS, _OBJECTS = "reached", "orders", "objects"
+_ON_THE_WAY_S = 2.0  # A step's answers may take so long to follow the news of it, since short steps share a message.
+_NOTE_S = 5.0
+
+
+class Bearings:
+    def __init__(self, log: CommandLog, run_state: RunState, copies: Copies) -> None:
+        self.objects: list[ObjectSpec] = []  # as the store has them
+        self._log, self._run_state, self._copies = log, run_state, copies
+        self._clock = asyncio.get_running_loop().time
+        self._reach, self._orders = Reach(), Orders()  # as the store has them
+        self._loaded: dict[str, Version] = {}
+        self._sightings: deque[tuple[float, Reach]] = deque()  # The first is the newest whose answers have had time.
+        self._noted_at = -math.inf
+        self._noted_specs: dict[str, ObjectSpec] | None = None
+
+    @property
+    def attempt(self) -> int:
+        log, held = self._log, self._copies.holdings
+        began_at = next((step for attempt, _, step in log.origins[-1:] if attempt == log.attempt), None)
+        if began_at is None or (log.last_step is not None and log.last_step > began_at):
+            return log.attempt
+        known = [self._run_state.attempt * self._has_stepped, *held.turns, *[it[0] for it in held.notes.values()]]
+        return min(max(known), log.attempt) or log.attempt
+
+    @property
+    def lineage(self) -> Lineage:
+        return lineage_of(self._log.origins, self.attempt)
+
+    @property
+    def orders(self) -> Orders:
+        """The ranks' own list. Its `revision` is 0 if none is known."""
+        if self._has_stepped and self._run_state.attempt >= self.attempt:
+            return self._run_state.orders
+        return self._orders if self._loaded.get(_ORDERS, (0, 0))[0] == self.attempt else Orders()
+
+    def reach(self, is_heard: bool, answered: Reach) -> Reach:
+        """`answered` is the step of the newest whole turn."""
+        log, attempt, now = self._log, self.attempt, self._now(is_heard)
+        is_going = now.attempt == attempt and not now.has_stopped and self._run_state.is_whole
+        if is_going:
+            known = [answered, *[it for at, it in self._sightings if at < self._clock() - _ON_THE_WAY_S]]
+        else:
+            known = [self._reach, now, answered, Reach(log.attempt, log.last_step or -1, has_ended=True)]
+        furthest = max(
+            [it for it in known if it.attempt == attempt],
+            key=lambda it: (it.step, it.has_ended),
+            default=Reach(attempt),
+        )
+        if is_going:
+            return replace(now, step=furthest.step, time=furthest.time)
+        return replace(furthest, has_stopped=True)
+
+    async def load(self) -> None:
+        """Bring what is known from the store up to date."""
+
+        def work(store: Store) -> list[Note | None]:
+            held = store.holdings().notes
+            return [store.note(it) for it in (_REACHED, _ORDERS, _OBJECTS) if held.get(it) != self._loaded.get(it)]
+
+        for note in filter(None, await self._copies.read(work)):
+            self._loaded[note.name] = note.version
+            if note.name == _REACHED:
+                self._reach = codec.decoder(Reach).decode(note.data)
+            elif note.name == _ORDERS:
+                self._orders = codec.decoder(Orders).decode(note.data)
+            else:
+                self.objects = codec.decoder(list[ObjectSpec]).decode(note.data)
+
+    async def note(self, is_heard: bool, at_once: bool) -> None:
+        """Call it a few times a second. It writes to this gateway's store, from which the others copy."""
+        run_state, held, now = self._run_state, self._copies.holdings.notes, self._clock()
+        if not (reach := self._now(is_heard)).attempt:
+            return
+        self._sightings.append((now, reach))
+        while len(self._sightings) > 1 and self._sightings[1][0] < now - _ON_THE_WAY_S:
+            self._sightings.popleft()
+        version, specs, orders = (reach.attempt, 2 * reach.step + reach.has_stopped), run_state.specs, run_state.orders
+        is_due = now > self._noted_at + _NOTE_S and any(it.kind != DEFINE for it in orders.live.values())
+        notes = []
+        if held.get(_ORDERS, (0, 0)) < (reach.attempt, orders.revision):
+            notes.append(Note(_ORDERS, (reach.attempt, orders.revision), codec.encode(orders)))
+        if notes or is_due or at_once:
+            self._noted_at = now
+            notes.append(Note(_REACHED, version, codec.encode(reach)))
+            if specs is not self._noted_specs:
+                notes.append(Note(_OBJECTS, version, codec.encode(list(specs.values()))))
+            await self._copies.here(lambda store: store.take(Parcel(notes=notes)))
+            self._noted_specs = specs
+
+    @property
+    def _has_stepped(self) -> bool:
+        return self._run_state.published and self._run_state.step >= 0
+
+    def _now(self, is_heard: bool) -> Reach:
+        """Orders take a paused step only once the run goes on."""
+        run_state, vitals = self._run_state, self._run_state.vitals
+        if not self._has_stepped:
+            return Reach()
+        step, time = (run_state.step - 1, math.nan) if vitals.paused else (run_state.step, run_state.time)
+        return Reach(run_state.attempt, step, time, vitals.ended or run_state.dead, vitals.ended, is_heard)

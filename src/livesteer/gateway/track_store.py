@@ -1,0 +1,148 @@
+"""Copies of tracks as notes in the gateways' store, by the index of the order that made each. This is a stored format.
+
+    sheet/INDEX/NAME     all but the tiles, and which slot has those
+    part/INDEX/SLOT/N    some of the tiles, under the same version
+
+The parts go first, into a slot that the standing copy doesn't use. So a copy that is cut short spoils nothing. A note
+with no data has been dropped. Format 4 had one note for each name, `track/NAME`, which is still read.
+"""
+
+from __future__ import annotations
+
+import zlib
+from functools import partial
+
+import numpy as np
+from msgspec import Struct
+
+from livesteer.gateway.past.service import Past
+from livesteer.model.entries import TRACK
+from livesteer.model.errors import Unavailable
+from livesteer.model.orders import Order
+from livesteer.past.store import Store
+from livesteer.tracks.sheet import Sheet
+from livesteer.tracks.snapshot import Account
+from livesteer.tracks.tiles import Tiles
+from livesteer.wire import codec
+from livesteer.wire.past import Note, Parcel, Version
+
+COPIES_MAX = 64
+
+_PART_TILES = 2048  # 8 MiB
+_SHEET, _PART = "sheet/", "part/"
+_TRIES = 3
+
+
+class _Head(Struct):
+    order: Order
+    attempt: int
+    account: Account
+    ended: bool
+    slot: int
+    parts: int
+
+
+def version_of(attempt: int, step: int, is_final: bool) -> Version:
+    return attempt, 2 * step + is_final
+
+
+class TrackStore:
+    def __init__(self, gateway: int, past: Past) -> None:
+        self._gateway, self._past, self._copies = gateway, past, past.copies
+
+    @property
+    def attempt(self) -> int:
+        """The newest that has taken a step."""
+        return self._past.bearings.attempt
+
+    async def version(self, order: Order) -> Version:
+        """Of the copy that a majority of the gateways hold."""
+        note = await self._past.get(_name_of(order))
+        return note.version if note else (0, 0)
+
+    async def forgotten(self) -> list[Order]:
+        heads = await self._copies.read(_heads)
+        return [it.order for it in heads if it.order.ended_step is not None and self._has_happened(it)]
+
+    async def read(self, name: str, index: int | None) -> Sheet | None:
+        """With no index it is the newest track of that name, and an earlier one's copy never stands in for that."""
+        if index is None:
+            await self._past.bearings.load()
+            listed = self._past.bearings.orders
+            newest = listed.live.get(name) or listed.ended.get(name)
+            index = newest.index if newest and newest.kind == TRACK else None
+        for _ in range(_TRIES):  # Another gateway may be replacing it.
+            heads = [it for it in await self._copies.read(_heads) if it.order.name == name and self._has_happened(it)]
+            if not (heads := [it for it in heads if index in (None, it.order.index)]):
+                return await self._read_format_4(name, index)
+            head = max(heads, key=lambda it: it.order.index)
+            if (parts := await self._copies.here(partial(_parts, head))) is not None:
+                tiles = Tiles(head.order.args["how"], head.order.args["shape"])
+                for part in parts:
+                    await self._copies.here(partial(_unpack, tiles, part))
+                return Sheet(head.order, head.attempt, head.account, tiles, [], head.ended)
+        raise Unavailable(f"the gateways' copy of the track {name!r} lacks a part; ask again")
+
+    async def write(self, sheet: Sheet, version: Version) -> None:
+        order, numbers = sheet.order, np.flatnonzero(sheet.tiles.states)
+        before, slot = await self._past.get(_name_of(order)), 2 * self._gateway
+        if before and before.version >= version:
+            return
+        slot += bool(before and before.data and _decode_head(before.data).slot == slot)
+        starts = range(0, len(numbers), _PART_TILES)
+        for number, start in enumerate(starts):
+            data = await self._copies.here(partial(_pack, sheet.tiles, numbers[start : start + _PART_TILES]))
+            await self._past.put(f"{_PART}{order.index}/{slot}/{number}", version, data)
+        head = _Head(order, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
+        await self._past.put(_name_of(order), version, codec.encode(head))
+        await self._copies.here(_drop_unwanted)
+
+    def _has_happened(self, copy: _Head | Sheet) -> bool:
+        return self._past.has_happened(copy.attempt, copy.account.step)
+
+    async def _read_format_4(self, name: str, index: int | None) -> Sheet | None:
+        note = await self._past.get(f"track/{name}")
+        sheet = await self._copies.here(lambda _: Sheet.unpack(note.data)) if note and note.data else None
+        return sheet if sheet and index in (None, sheet.order.index) and self._has_happened(sheet) else None
+
+
+_decode_head = codec.decoder(_Head).decode
+
+
+def _name_of(order: Order) -> str:
+    return f"{_SHEET}{order.index}/{order.name}"
+
+
+def _heads(store: Store) -> list[_Head]:
+    notes = [store.note(name) for name in store.filled_notes(_SHEET)]
+    return [_decode_head(it.data) for it in notes if it]
+
+
+def _parts(head: _Head, store: Store) -> list[bytes] | None:
+    if not (own := store.note(_name_of(head.order))) or not own.data or _decode_head(own.data) != head:
+        return None
+    notes = [store.note(f"{_PART}{head.order.index}/{head.slot}/{it}") for it in range(head.parts)]
+    parts = [it.data for it in notes if it and it.version == own.version and it.data]
+    return parts if len(parts) == head.parts else None
+
+
+def _pack(tiles: Tiles, numbers: np.ndarray, _: Store) -> bytes:
+    return zlib.compress(b"".join(tiles.part(numbers)), 1)
+
+
+def _unpack(tiles: Tiles, part: bytes, _: Store) -> None:
+    tiles.merge(zlib.decompress(part))
+
+
+def _drop_unwanted(store: Store) -> None:
+    """The oldest copies beyond the limit, and the parts of those that have been replaced."""
+    versions = store.holdings().notes
+    names = sorted(store.filled_notes(_SHEET), key=lambda it: (versions[it], it), reverse=True)
+    kept = {name.split("/")[1]: versions[name] for name in names[:COPIES_MAX]}
+    begun = {name.split("/")[1]: version for name, version in versions.items() if name.startswith(_SHEET)}
+    unwanted = names[COPIES_MAX:]
+    for name in store.filled_notes(_PART):
+        head = begun.get(index := name.split("/")[1], (0, 0))
+        if versions[name] < head or (versions[name] == head and index not in kept):
+            unwanted.append(name)
+    store.take(Parcel(notes=[Note(it, (versions[it][0], versions[it][1] + 1), b"") for it in unwanted]))

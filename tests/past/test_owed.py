@@ -1,0 +1,126 @@
+"""Steps that are owed and not held are named: by series, by alarms and by tracks."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from livesteer import BadRequest, Incomplete
+from livesteer.past import peers
+from livesteer.rank.steering import Steering
+from tests.past.ponds import DEPTH, POND, SHUT, Pond, end, leave_only_gateways, pour, reach, water
+from tests.past.test_records import PROBE, SHAPE, alarms, arm, do, read, start
+from tests.simulator import test_tracks as tracks
+from tests.simulator.world import World
+
+OFTEN = {"each": {}, "some": {"every": 4}, "rare": {"every": 70}, "timed": {"every_time": 0.4}, "once": {"every": 999}}
+
+
+@pytest.mark.parametrize("ending", ["none", "clean", "killed"])
+def test_the_last_steps_are_a_gap_if_an_agent_is_down(ending):
+    with World(SHAPE) as world:
+        user = start(world)
+        firsts = {name: do(user, "record", name, *PROBE, **often).step for name, often in OFTEN.items()}
+        arm(user, 10**6)
+        world.run(1)
+        world.kill("agent1")
+        firsts["late"] = do(user, "record", "late", *PROBE).step
+        world.run(5)
+        {"none": bool, "clean": lambda: end(world), "killed": world.job.kill}[ending]()
+        world.run(4)
+        for _ in range(1 + (ending != "none")):
+            last = world.job.step - (0 if ending == "clean" else 20)
+            for name, first in firsts.items():
+                series, apart = read(user, name), {"some": 4, "timed": 4, "rare": 70, "once": 999}.get(name, 1)
+                named = {step for low, high in series.gaps for step in range(low, high + 1)}
+                assert set(range(first, last + 1, apart)) - set(series.steps.tolist()) <= named
+                assert bool(series.gaps) == (name != "once") and max(named, default=0) <= world.job.step
+            [alarm], [(low, _)] = alarms(user), read(user, "wet").gaps
+            assert last - low < alarm.steps_missed <= world.job.step + 1 - low and str(low) in alarm.problem
+            leave_only_gateways(world)
+
+
+@pytest.mark.parametrize("stride", [1, 5])
+def test_a_run_with_no_fault_owes_nothing(stride):
+    with World(replace(SHAPE, stride=stride)) as world:
+        user = start(world)
+        for name, often in (OFTEN | {"slow": {"every_time": 3.3}, "gone": {"every_time": 1.7}}).items():
+            do(user, "record", name, *PROBE, **often)
+        arm(user, world.job.step + 10, "fired")
+        arm(user, 10**6, "never")
+        for change in (
+            lambda: world.run(3),
+            lambda: do(user, "forget", "gone"),
+            lambda: (do(user, "pause"), world.run(3)),
+            lambda: do(user, "proceed"),
+            lambda: end(world),
+            lambda: (world.run(2), leave_only_gateways(world)),
+        ):
+            change()
+            assert not [name for name in (*OFTEN, "slow", "gone", "fired") if read(user, name).gaps]
+            assert [it.steps_missed for it in alarms(user)] == [0, 0]
+
+
+def test_an_alarm_with_no_cell_is_refused_or_misses_its_steps():
+    with World(SHAPE) as world:
+        user = start(world)
+        with pytest.raises(BadRequest, match="no cell to test"):
+            do(user, "alarm", "far", "row", "max", {"field": "level", "region": (90, 90, 91, 91)}, above=0)
+        speck = {"field": "level", "region": (3.001, 0.001, 3.002, 0.002)}
+        for name, view, args in (("a", "max", {}), ("b", "sum", {}), ("c", "max", {"where": "level > -1"})):
+            try:
+                do(user, "alarm", name, "row", view, speck | args, above=0)
+            except BadRequest as error:
+                assert "no cell to test" in str(error)
+        world.run(2)
+        assert alarms(user) and all([it.steps_missed > 30 and "no cell" in it.problem for it in alarms(user)])
+        assert "no cell" in str(user.call(lambda run: run.status()).problems)
+
+
+@pytest.mark.parametrize("gateways", [1, 3])
+@pytest.mark.parametrize("memory", [1 << 30, 40_000])
+def test_on_a_nearly_full_disk_an_alarm_acts_and_the_past_can_be_read(monkeypatch, gateways, memory):
+    monkeypatch.setattr(peers, "UNWRITTEN_BYTES_MAX", memory)
+    with World(replace(POND, gateways=gateways)) as world:
+        user = start(world)
+        do(user, "record", "quay", *DEPTH)
+        do(user, "alarm", "high", *DEPTH, above=100, then=SHUT)
+        shown = read(user).steps.tolist()
+        world.run(2)
+        monkeypatch.setattr("livesteer.past.store.FREE_BYTES_MIN", 1 << 62)
+        reach(world, (opened := pour(user, inflow=1).step) + 150)
+        assert [(it.step, it.steps_missed) for it in alarms(user)] == [(opened + 101, 0)] and water(world.job) < 107
+        if gateways == 1:
+            series = read(user)
+            assert series.steps.tolist()[: len(shown)] == shown and series.gaps[-1][0] == series.steps[-1] + 1
+
+
+@pytest.mark.parametrize("toy", [Pond, tracks.NestedSea])
+def test_a_paused_track_has_the_paused_step_and_counts_it_once(toy, monkeypatch):
+    apply = Steering.apply
+    monkeypatch.setattr(Steering, "apply", lambda it, step, **named: apply(it, step, step / 10, **named))
+    with World(replace(POND, toy=toy)) as world:
+        user = tracks.begin(world, ["wet", "peak"])
+        paused = do(user, "pause").step
+        for name in ("wet", "peak", "arrival"):
+            index = do(user, "track", "sea", name + "2", "h").index if name != "arrival" else 0
+            if name == "arrival":
+                user.call(lambda run: tracks.define(run, ["arrival"]))
+            tracks.check(reply := tracks.read(user, name))
+            assert reply.step == paused and reply.index >= index
+        do(user, "proceed")
+        world.run(1)
+        for name in ("wet", "peak", "arrival"):
+            tracks.check(tracks.read(user, name))
+
+
+def test_a_track_that_lacks_steps_is_incomplete_and_so_is_its_file():
+    with World(replace(POND, toy=type("Faulty", (Pond,), {"deleted": range(20, 24)}))) as world:
+        user = tracks.begin(world, ["peak"])
+        reach(world, 30)
+        with pytest.raises(Incomplete, match="lacks 4 of the track's steps: sea had been deleted"):
+            tracks.read(user, "peak")
+        reply = tracks.read(user, "peak", allow_partial=True)
+        assert not reply.complete and not reply.to_xarray().attrs["complete"] and np.nanmax(reply.value) == 8

@@ -1,0 +1,98 @@
+"""Alarms and commands in a branch that is still repeating its parent's commands."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+import pytest
+
+import livesteer
+from livesteer.rank.log import ledger
+from tests.past.ponds import DEPTH, POND, SHUT, branch, pour, reach, resume, water
+from tests.past.test_records import alarms, do, start
+from tests.simulator.world import World
+
+
+def outcome(user, index):
+    return user.call(lambda run: run.outcome(index, timeout=1))
+
+
+def parent_that_shuts_by_hand(world, forgets=False):
+    user = start(world)
+    do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+    opened, shut = pour(user, inflow=1), pour(user, inflow=0)
+    reach(world, shut.step + 120)
+    for gate in range(5):
+        later = pour(user, gate=gate)
+    if forgets:
+        later = do(user, "forget", "high")
+    branch(world, [shut.index])
+    return opened, later
+
+
+@pytest.mark.parametrize(
+    ("shape", "forgets"), [(POND, False), (replace(POND, gateways=3), True), (replace(POND, reduces=False), True)]
+)
+def test_an_alarm_acts_at_once_and_every_resume_and_replay_repeats_that(shape, forgets, monkeypatch):
+    with World(shape) as world:
+        opened, later = parent_that_shuts_by_hand(world, forgets)
+        monkeypatch.setattr(ledger, "BACKLOG_MAX", 3)  # More than that are left to repeat.
+        user = resume(world, None)
+        reach(world, opened.step + 60)
+        [alarm], depth = alarms(user), water(world.job)
+        acted = outcome(user, alarm.index)
+        assert alarm.step == opened.step + 31 < acted.step <= alarm.step + 8 and depth == acted.step - opened.step
+        before, after = ([it for it in world.job.checkpoints if it.step < alarm.step][-1], world.job.checkpoints[-1])
+        world.job.kill()
+        assert water(world.replay(later.step + 5)) == depth
+        for checkpoint, until in ((before, acted.step + 5), (after, later.step + 20), (before, later.step + 20)):
+            user = resume(world, checkpoint, 3)
+            reach(world, until)
+            assert water(world.job) == depth
+            [listed] = [it.outcome for it in user.call(lambda run: run.history()) if it.index >= alarm.index]
+            assert {(it.status, it.step) for it in (listed, outcome(user, alarm.index))} == {("applied", acted.step)}
+            world.job.kill()
+            world.run(1.5)
+        assert water(world.replay(later.step + 30)) == water(world.replay(later.step + 30, after)) == depth
+
+
+@pytest.mark.parametrize(("first", "then"), [(1, 0.25), (0.5, 1), (0, 1)])
+@pytest.mark.parametrize("names_the_firing", [False, True])
+def test_an_alarm_is_tested_anew_once_its_cause_is_skipped(first, then, names_the_firing):
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+        opened, change = pour(user, inflow=first), pour(user, inflow=then)
+        reach(world, change.step + 140)
+        branch(world, [change.index, *[(old := alarms(user)[0]).index] * names_the_firing])
+        user = resume(world, None)
+        reach(world, change.step + 140)
+        [alarm] = alarms(user)
+        assert outcome(user, old.index).status == "skipped"
+        assert alarm.step == (opened.step + 30 / first + 1 if first else None)
+        assert 30 < water(world.job) < 36 if first else not alarm.fired
+
+
+def test_a_firing_that_is_skipped_alone_stays_skipped_and_one_before_the_skip_is_repeated():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "first", *DEPTH, above=5, then=[("pond", "set", {"inflow": 2.0})])
+        do(user, "alarm", "high", *DEPTH, above=50, then=SHUT)
+        reach(world, (last := pour(user, inflow=1).step + 60))
+        branch(world, [(before := alarms(user))[1].index])
+        user = resume(world, None)
+        reach(world, last)
+        assert alarms(user) == before and water(world.job) > 100
+
+
+def test_a_persons_command_applies_soon_or_is_refused():
+    with World(POND) as world:
+        _, later = parent_that_shuts_by_hand(world)
+        user = resume(world, None)
+        with pytest.raises(livesteer.Resumed, match=f"until step {later.step}"):
+            pour(user, gate=7)
+        user.call(lambda run: run.schedule("pond", "set", {"gate": 9.0}, at_step=later.step + 30))
+        reach(world, later.step - 10)
+        assert pour(user, gate=8).step <= later.step + 2
+        reach(world, later.step + 32)
+        assert world.job.ranks[0].pond["gate"] == 9
