@@ -11,7 +11,19 @@ from livesteer import Unavailable
 from livesteer.gateway import track_store
 from livesteer.past.peers import Copies
 from livesteer.tracks import windows
-from tests.past.ponds import DEPTH, POND, Failing, end, gateways, leave_only_gateways, reach, restore, resume
+from tests.past.ponds import (
+    DEPTH,
+    POND,
+    SHUT,
+    Failing,
+    end,
+    gateways,
+    leave_only_gateways,
+    pour,
+    reach,
+    restore,
+    resume,
+)
 from tests.past.test_records import PROBE, SHAPE, THREE, alarms, arm, check_exact, do, read, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
@@ -140,3 +152,30 @@ def test_after_a_restore_the_checkpoint_says_which_orders_are_in_force():
         for _ in range(2):
             assert not alarms(user) and read(user).steps.tolist() == list(range(first, world.job.step + 1))
             collect(world, user)
+
+
+def test_a_restore_shows_no_value_that_an_attempt_since_the_backup_has_undone():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "record", "quay", *DEPTH)
+        world.run(1)
+        checkpoint, wrong = world.job.checkpoints[-1], pour(user, inflow=1)
+        world.run(2)
+        backup, last = len(world.disk.records), world.job.step
+        world.job.kill()
+        world.launch(checkpoint, skip=(wrong.index,))
+        reach(world, last + 20)
+        restore(world, backup)
+        assert set(read(resume(world, world.job.checkpoints[-1])).values) == {0}
+
+
+def test_an_alarm_that_only_the_checkpoint_has_fires_once():
+    with World(POND) as world:
+        user = start(world)
+        backup = len(world.disk.records) + bool(pour(user, gate=1))
+        do(user, "alarm", "high", *DEPTH, above=5, then=SHUT)
+        world.run(1)
+        restore(world, backup)
+        opened = pour(user := resume(world, world.job.checkpoints[-1]), inflow=1)
+        world.run(2)
+        assert user.call(lambda run: run.status()).logged == alarms(user)[0].index == opened.index + 1

@@ -78,6 +78,7 @@ async def begin_attempt(
     except BadRequest:
         (draft.head, draft.saved), draft.control, draft.gap, draft.actions = before, control, None, {}
         raise
+    draft.kinds |= {RECORD, ALARM}.intersection(progress.kinds if progress else ())  # A restored log may lack them.
     holds = _holds(draft, reached)
     draft.control = replace(draft.control, nonces=(*control.nonces, nonce)[-NONCES_MAX:], holds=holds)
     return draft.control.attempt
@@ -103,13 +104,13 @@ async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[i
 
 def _caused_by(draft: Draft, past: Past, entries: Iterable[Entry]) -> frozenset[int]:
     """Those of `entries` that are alarms' firings, at a step that the commands which are to be skipped had changed."""
-    first = math.inf
-    for entry, outcome in past.skipping:
+    with_orders, first = set(draft.state.with_orders), math.inf
+    commands = {it.index: codec.decoder(Command).decode(it.body) for it in entries if it.index in with_orders}
+    for entry, outcome in past.skipping if commands else ():
         command = codec.decoder(Command).decode(entry.body)
         is_idle = entry.index in draft.state.scheduled or (not command.key and command.name in _CHANGING_NOTHING)
         if not is_idle and (ran := draft.state.actions.get(entry.index, outcome)) and ran.status in RAN:
             first = min(first, ran.step or 0)
-    commands = {it.index: codec.decoder(Command).decode(it.body) for it in entries}
     return frozenset(
         [at for at, it in commands.items() if not it.key and "alarm" in it.args and it.args["step"] >= first]
     )

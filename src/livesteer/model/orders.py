@@ -18,6 +18,7 @@ NAME_CHARS_MAX = 100
 LIVE_MAX = {DEFINE: 256, TRACK: 32, RECORD: 2048, ALARM: 256}
 LIVE_BYTES_MAX = 4 << 20  # of all their commands
 ENDED_MAX = 64
+_ORIGINS_MAX = 1024
 NOUNS = {DEFINE: "definition", TRACK: "track", RECORD: "record", ALARM: "alarm"}
 
 
@@ -60,6 +61,8 @@ class Orders(Struct, omit_defaults=True):
     published: int = 0  # counts the steps that were published while ranks had any to serve, over all attempts
     revision: int = 0  # counts the changes
     acted: tuple[int, ...] = ()  # These firings have run ahead of their entries, whose turns are still to come.
+    # As the log's `origins`, of the attempts that led to this one. A log from an older backup lacks them.
+    origins: tuple[tuple[int, int, int], ...] = ()
 
     def of(self, kind: str) -> list[Order]:
         return [it for it in self.live.values() if it.command.name == kind]
@@ -67,6 +70,9 @@ class Orders(Struct, omit_defaults=True):
     @property
     def cost_us(self) -> int:
         return sum([it.command.cost_us for it in self.live.values() if not it.state])  # A fired alarm is free.
+
+    def begin_attempt(self, attempt: int, parent: int, step: int) -> None:
+        self.origins = (*self.origins, (attempt, parent, step))[-_ORIGINS_MAX:]
 
     def armed(self, firing: Command) -> Order | None:
         """The alarm that has caused this group, unless it has fired before or has been forgotten."""

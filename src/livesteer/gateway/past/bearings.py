@@ -53,7 +53,7 @@ class Bearings:
 
     @property
     def lineage(self) -> Lineage:
-        return lineage_of(self._log.origins, self.attempt)
+        return lineage_of((*self.orders.origins, *self._log.origins), self.attempt)
 
     @property
     def orders(self) -> Orders:

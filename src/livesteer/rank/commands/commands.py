@@ -120,6 +120,8 @@ class Commands:
         self.targets = self._applier.targets
         self.values_elsewhere = self._applier.values_elsewhere
         self.orders: Orders = codec.decoder(Orders).decode(resumed.orders) if resumed.orders else Orders()
+        if self._attempt > 1:
+            self.orders.begin_attempt(self._attempt, max(resumed.attempt, 1), resumed.step)
         self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
