@@ -99,7 +99,7 @@ class Console:
 
     def send(self, fate: str) -> None:
         self.page.click("#send")
-        self.shows("#fate", fate)
+        expect(self.page.locator("#fate, #answered")).to_contain_text([fate])
 
     def save(self, within: str, kind: str) -> Path:
         with self.page.expect_download() as download:

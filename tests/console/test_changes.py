@@ -27,9 +27,10 @@ def test_a_live_plot_takes_a_command_in_a_pause_and_the_address_keeps_a_profile(
         step = run.pause().wait().step
         console.drawn().click(SEA)
         console.shows(LAST, re.compile(r"level at .*\d m"))
-        run["water"].set("level", 7).wait()
+        time = run["water"].set("level", 7).wait().time
     console.shows(f"{LAST} output", re.compile("^7 m"))
-    assert console.table(LAST) == [{"step": str(step), "level (m)": "7"}]
+    [row] = console.table(LAST)
+    assert float(row.pop("time (s)")) == time and row == {"step": str(step), "level (m)": "7"}
 
     console.press("Profile")
     for corner in (SEA, (5000, 500), (5000, 500)):

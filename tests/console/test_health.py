@@ -93,7 +93,7 @@ def test_a_dead_run_can_be_asked_about_its_last_kept_step(start_cluster, command
     with cluster.connect(timeout=60) as run:
         kept = run["pond"].max("depth", last_kept=True).step
         assert kept < run.status().step
-    console.shows("#fate", f"Step {kept},")
+    console.shows("#answered", f"Step {kept},")
 
 
 def test_a_records_plot_outlasts_a_death_and_follows_the_resume(cluster, command, console, page):

@@ -55,13 +55,13 @@ def test_an_outcome_leaves_an_answer_its_step_and_its_missing_node(start_cluster
     cluster.hold("agent1")
     console.form("water", "sum", field="inflow")
     console.send("Missing node1")
-    caption = page.inner_text("#fate")
+    caption = page.inner_text("#answered")
     is_holding = False
     for deliver in held:
         deliver()
     console.shows("#steer", "#1 applied")
-    expect(page.locator("#fate")).to_have_text(caption, timeout=1000)
-    expect(page.locator("#fate")).to_have_class("bad")
+    expect(page.locator("#answered")).to_have_text(caption, timeout=1000)
+    expect(page.locator("#answered")).to_have_class("bad")
     console.shows("#earlier", "water.add: #1 applied at step")
 
 

@@ -35,9 +35,9 @@ def column(rows, heading):
 def stand(console):
     """Pauses the run, and returns its step once the page's map could be of no other."""
     console.press("Pause")
-    console.shows("#fate", "pause applied")
+    console.shows("#run-fate", "pause applied")
     console.shows("#state", "paused")
-    return int(re.search(r"at step (\d+)", console.page.inner_text("#fate"))[1])
+    return int(re.search(r"at step (\d+)", console.page.inner_text("#run-fate"))[1])
 
 
 def test_a_late_watcher_sees_the_whole_past_while_gateways_are_killed(flood, page):
@@ -83,7 +83,7 @@ def test_a_late_watcher_sees_the_whole_past_while_gateways_are_killed(flood, pag
             ("when", "time of greatest depth (s)", worst.when),
         ):
             page.select_option("#field", f"{layer}/worst")
-            console.shows("#shown", f"Step {last},")
+            console.shows("#shown", f"Step {last + 1},")
             assert column(console.table("#saving"), heading) == values.ravel().tolist()
 
 
@@ -190,7 +190,7 @@ def test_an_alarm_set_in_a_pause_fires_and_sends_its_command_though_the_gateway_
     console.send("alarm applied")
     console.shows("#kept", "armed")
     console.press("Proceed")
-    console.shows("#fate", "proceed applied")
+    console.shows("#run-fate", "proceed applied")
     cluster.restart("gateway0")
     console.shows("#alarms", f"fired at step {limit + 1}, with {limit + 1}, and sent #5")
     console.shows("#alarms", MARKUP[:20])
@@ -244,7 +244,7 @@ def test_a_watcher_uses_expressions_discharge_totals_and_tiles(flood, page):
         console.press("Discharge")
         for corner in [(2000, 1000), (2000, 7000), (2000, 7000)]:
             console.click(corner)
-        console.shows("#fate", f"Step {step},")
+        console.shows("#answered", f"Step {step},")
         ends = [json.loads(f"[{page.input_value(f'[name={it}]')}]") for it in ("start", "end")]
         flux = run["water"].flux("depth * u", "depth * v", *ends)
         [row] = console.table("#answer")

@@ -4,11 +4,11 @@ import { Camera } from "./camera.js";
 import { paintChart } from "./chart.js";
 import { ACCENT, NOT_FINITE, Scale } from "./colours.js";
 import { byId, describe, make, sheet, surface } from "./dom.js";
-import { brief, count, moment, number, shortfall, withUnit } from "./format.js";
+import { brief, count, moment, number, sentences, shortfall, withUnit } from "./format.js";
 import { paintAxes, paintColourBar } from "./paint.js";
 import { Plane } from "./plane.js";
 import { factsOf, isLine, isWindow, profileOf, tableOf } from "./results.js";
-import { saveButtons, stamped, totalIfCut } from "./save.js";
+import { noted, saveButtons, stamped, totalIfCut } from "./save.js";
 
 const ROWS_MAX = 100;
 const WINDOW_MARGIN = { left: 62, top: 6, right: 84, bottom: 34 };
@@ -27,7 +27,9 @@ export class Answer {
     this.map.redraw();
   }
 
-  show(spec, view, args, reply) {
+  /** Its step, what it lacks and the `note` on it are part of it, and go only when it does. */
+  show(spec, view, args, reply, note = "") {
+    const label = sentences(moment(reply, spec), shortfall(reply.missing), note);
     const answer = (this.#shown = { spec, view, args, reply, result: reply.result });
     const [table, list] = [tableOf(answer), make("dl")];
     const facts = [...factsOf(answer), ...summary(answer)];
@@ -41,22 +43,23 @@ export class Answer {
     const cut = table ? totalIfCut(table, reply) : [];
     const buttons = saveButtons({
       name: () => [spec.name, view, args.field, "step", reply.step].filter((it) => it !== undefined).join(" "),
-      table: () => stamped(table ?? factTable(facts), reply, withUnit("time", spec.time_unit), cut),
+      table: () => noted(stamped(table ?? factTable(facts), reply, withUnit("time", spec.time_unit), cut), note),
       picture: () => {
         const large = paint && sheet();
         paint?.(large, answer);
-        return { rows: [[title(answer)], ...words, ...rows], canvas: large };
+        return { rows: [[title(answer)], [label], ...words, ...rows], canvas: large };
       },
     });
-    const note = rows.length && table.length > ROWS_MAX ? `${ROWS_MAX} of ${count(table.length, "row")}` : "";
+    const share = rows.length && table.length > ROWS_MAX ? `${ROWS_MAX} of ${count(table.length, "row")}` : "";
     describe(list, words);
     byId("answer").replaceChildren(
+      make("p", { id: "answered", className: reply.missing.length ? "bad" : note ? "warn" : "quiet" }, label),
       list,
       ...(canvas ? [canvas] : rows.length ? [grid(rows)] : []),
       make(
         "div",
         { className: "pair quiet" },
-        make("span", {}, note),
+        make("span", {}, share),
         make("span", { className: "end" }, "Save as"),
         ...buttons,
       ),
@@ -77,9 +80,9 @@ export class Answer {
   }
 }
 
-function title({ spec, view, args, reply }) {
+function title({ spec, view, args }) {
   const asked = Object.entries(args).map(([name, value]) => `${name}=${brief(value)}`);
-  return `${spec.name}.${view}(${asked.join(", ")}). ${moment(reply, spec)}. ${shortfall(reply.missing)}`;
+  return `${spec.name}.${view}(${asked.join(", ")})`;
 }
 
 /** What a picture or a long list says at a glance. */

@@ -25,12 +25,15 @@ export function shown({ spec, plane, window, main, patches, pointSets, notes: mo
   return notes.join(" · ");
 }
 
+export function keyElement({ text, colour }) {
+  const square = make("i", { hidden: !colour });
+  square.style.background = colour;
+  return make("span", {}, square, text);
+}
+
+/** Its items are {text, colour?}. */
 export function key({ main, patches, isOfFirstTimes }, outlines, scale) {
-  const swatch = (colour, text) => {
-    const square = make("i");
-    square.style.background = colour;
-    return make("span", {}, square, text);
-  };
+  const swatch = (colour, text) => ({ text, colour });
   const items = isOfFirstTimes ? [swatch(`rgb(${GROUND})`, "not yet")] : [];
   if (scale?.shades[0] === DRY) {
     const limit = quantity(scale.low + (scale.high - scale.low) / 256, main.reply.result.unit, 2);
@@ -41,8 +44,9 @@ export function key({ main, patches, isOfFirstTimes }, outlines, scale) {
   }
   const [name, colourOf] = outlines === "rank" ? ["rank", ofRank] : ["level", ofLevel];
   const keys = [...new Set(patches?.list.map((patch) => patch[name]))].sort((a, b) => a - b);
-  if (keys.length > SWATCHES_MAX) items.push(count(keys.length, name));
-  else if (keys.length) items.push(`patch ${name}`, ...keys.map((each) => swatch(colourOf(each), String(each))));
+  if (keys.length > SWATCHES_MAX) items.push({ text: count(keys.length, name) });
+  else if (keys.length)
+    items.push({ text: `patch ${name}` }, ...keys.map((each) => swatch(colourOf(each), String(each))));
   return items;
 }
 

@@ -20,7 +20,8 @@ export function describe(list, pairs) {
 }
 
 export function say(element, text, tone = "") {
-  Object.assign(element, { textContent: text, className: tone, hidden: !text });
+  if (element.textContent !== text) element.textContent = text;
+  Object.assign(element, { className: tone, hidden: !text });
 }
 
 /** A canvas for a picture that is saved, and not shown. */

@@ -8,7 +8,7 @@ export class Fates {
   #current = null; // the command that the words beside the button are about: {name, text, tone, isLast, line}
   #earlier = [];
 
-  /** Words of the form's own, such as an answer's step or what is wrong with an input. */
+  /** Words of the form's own, such as what is wrong with an input. */
   say(text, tone) {
     const command = this.#current;
     this.#current = null;

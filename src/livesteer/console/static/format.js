@@ -19,6 +19,12 @@ export const percent = (share) => `${(100 * share).toFixed(1)}%`;
 export const count = (n, noun, plural = `${noun}s`) => `${n.toLocaleString("en")} ${n === 1 ? noun : plural}`;
 export const clip = (text, most) => (text.length > most ? `${text.slice(0, most - 1)}…` : text);
 
+/** Those of these texts that aren't blank, each with a full stop. */
+export function sentences(...texts) {
+  const given = texts.filter(Boolean).map((text) => text.trim().replace(/\.?$/, "."));
+  return given.join(" ");
+}
+
 /** The digits that tell apart numbers as large as `size` that are `step` apart. */
 export const digitsFor = (size, step) => Math.min(15, Math.max(1, Math.ceil(Math.log10(Math.abs(size) / step)) + 1));
 
@@ -86,11 +92,13 @@ function polygonWords(coordinates) {
   return points.length ? `polygon within x ${x.join(" to ")}, y ${y.join(" to ")}` : "polygon";
 }
 
-/** Which nodes a partial reply lacks, or "" if it is whole. */
+/** Which nodes or steps a partial reply lacks, or "" if it is whole. */
 export function shortfall(missing) {
   const named = missing
     .slice(0, 3)
-    .map((gap) => `${gap.node ?? "unknown node"} (${rankList(gap.ranks)}): ${gap.reason}`);
+    .map(({ node, ranks, reason }) =>
+      node || ranks.length ? `${node ?? "unknown node"} (${rankList(ranks)}): ${reason}` : reason,
+    );
   if (missing.length > 3) named.push(`${missing.length - 3} more`);
   return named.length ? `Missing ${named.join("; ")}` : "";
 }

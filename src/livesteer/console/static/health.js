@@ -1,6 +1,6 @@
 // The run's progress in the header, and the health of the steering tree beside the map.
 
-import { byId, describe, make } from "./dom.js";
+import { byId, describe, make, say } from "./dom.js";
 import { clip, count, number, percent, quantity, rankList } from "./format.js";
 
 const TONES = { ok: "", silent: "warn" };
@@ -31,6 +31,11 @@ export function showConnected({ connections, users, uncounted }) {
 export function showStatus(status, objects) {
   const { step, time, step_s, attempt, overhead, budget } = status;
   showState(status.state);
+  say(
+    byId("trouble"),
+    ["running", "paused"].includes(status.state) ? clip(unwell(status).join("; "), 60) : "",
+    "badge",
+  );
   const progress =
     step === null
       ? []
@@ -51,6 +56,7 @@ export function showStatus(status, objects) {
   byId("health").replaceChildren(
     make("h2", {}, "Health", make("span", { className: whole && !dead ? "quiet" : "bad" }, reach)),
     ...(dead ? [make("p", { className: "bad" }, deaths(status))] : []),
+    ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
     make(
       "p",
       { className: overhead > budget ? "warn" : "" },
@@ -64,7 +70,6 @@ export function showStatus(status, objects) {
     tree(status),
     ...timings(status).map((text) => make("p", { className: "quiet" }, text)),
     ...slowParts(status).map((text) => make("p", { className: "warn" }, clip(`Slow: ${text}`, 300))),
-    ...troubles(status).map((text) => make("p", { className: "bad" }, text)),
   );
 }
 
@@ -111,15 +116,21 @@ function deaths({ nodes, dead_ranks, first_dead }) {
   return [first, (!first || dead_ranks.length > 1) && `Dead: ${rankList(dead_ranks)}.`].filter(Boolean).join(" ");
 }
 
-function troubles({ gateways, stations, nodes, holding_up, problems, dead_ranks, slow }) {
+/** The parts of the steering tree that don't answer, by their states. */
+function unwell({ gateways, stations, nodes }) {
   const members = [...Object.entries({ ...gateways, ...stations }), ...nodes.map((node) => [node.name, node.state])];
-  const unwell = Map.groupBy(
+  const groups = Map.groupBy(
     members.filter(([, state]) => state !== "ok"),
     ([, state]) => state,
   );
+  return [...groups].map(([state, group]) => `${state}: ${group.map(([name]) => name).join(", ")}`);
+}
+
+function troubles(status) {
+  const { holding_up, problems, dead_ranks, slow } = status;
   return [
     ...(holding_up.length && !dead_ranks.length ? [`Holding up the step: ${holding_up.join(", ")}`] : []),
-    ...[...unwell].map(([state, group]) => `${state}: ${group.map(([name]) => name).join(", ")}`),
+    ...unwell(status),
     ...problems.filter((text) => !Object.values(slow).includes(text)),
   ].map((text) => clip(text, 300));
 }

@@ -100,11 +100,18 @@ function isFollowed({ own: { index, command, outcome } }, rows) {
   return !rows.some(({ own, action }) => isLater((action ?? own).outcome ?? {}, own.index) && ends(own.command));
 }
 
+const isFiring = ({ key, name, args }) => !key && name === "all" && "alarm" in args;
+
 function entry({ own: { index, command, outcome }, action }, timeUnit) {
   const { text, clock, tone, detail } = fate(action?.outcome ?? outcome, timeUnit);
   const [heading, first = "", ...lines] = inWords(command, timeUnit);
   const title = `#${index}, logged ${new Date(1000 * command.logged_at).toLocaleString()}`;
-  const who = make("span", {}, make("b", {}, command.user), ` ${heading}`);
+  const who = make(
+    "span",
+    {},
+    make("b", {}, isFiring(command) ? `Alarm “${command.args.alarm}”` : command.user),
+    ` ${heading}`,
+  );
   const row = make("li", { title }, make("div", {}, who, make("span", { className: `end ${tone}` }, text)));
   row.append(make("div", { className: "quiet" }, first, make("span", { className: "end" }, clock)));
   row.append(...lines.map((line) => make("div", { className: "quiet" }, line)));
@@ -113,7 +120,7 @@ function entry({ own: { index, command, outcome }, action }, timeUnit) {
 }
 
 /** What a command is, and then a line for its arguments or for each of its parts. */
-function inWords({ key, name, args, blob, more_blobs, parts }, timeUnit) {
+function inWords({ key, name, args, blob, more_blobs, parts, user }, timeUnit) {
   if (key) {
     const uploads = [...(blob ? [blob] : []), ...more_blobs].map(
       ({ param, shape }) => `${param}=${shape.join("×")} values`,
@@ -131,6 +138,7 @@ function inWords({ key, name, args, blob, more_blobs, parts }, timeUnit) {
     ];
   }
   const lines = parts.flatMap((part) => (part.key ? [inWords(part).join(" ")] : inWords(part).slice(1)));
+  if (isFiring({ key, name, args })) return [`fired at step ${args.step}`, `set by ${user}`, ...lines];
   if (name === "all") return [`${count(parts.length, "command")} together`, ...lines];
   if (ORDERS.includes(name)) return [`${name} “${args.name}”`, orderWords({ kind: name, args }, timeUnit), ...lines];
   if (name !== "schedule") return [name, argumentWords(args), ...lines];

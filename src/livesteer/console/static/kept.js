@@ -4,7 +4,7 @@
 
 import { byId, make, say } from "./dom.js";
 import { clip, count, number } from "./format.js";
-import { hasSeries, isRecordedMap, orderWords } from "./orders.js";
+import { hasSeries, isRecordedMap, orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { poll } from "./poll.js";
 import { followable } from "./runforms.js";
@@ -42,6 +42,7 @@ export class Kept {
     const orders = this.#orders.filter(({ kind }) => kind === "alarm");
     const { alarms } = orders.length ? await this.link.ask("ListAlarms") : { alarms: [] };
     this.#alarms = new Map(orders.map(({ index, name }) => [index, alarms.find((alarm) => alarm.name === name)]));
+    this.plots.setFired([...this.#alarms].filter(([, alarm]) => alarm?.fired).map(([index]) => index));
     say(byId("kept-problem"), "");
     this.#show();
   }
@@ -85,7 +86,8 @@ export class Kept {
       const { field, axis = "z" } = args.args;
       this.map.show({ object: args.object, field, axis, record: name, step: order.step });
     } else if (hasSeries(order)) this.plots.addRecord(order);
-    else this.steer.showRecorded(name, this.map.timeline.step);
+    else
+      this.steer.showRecorded(order, this.map.timeline.step, outdatedWords(this.#orders, { name: args.object }, order));
   }
 
   #objectFor(what) {

@@ -22,7 +22,10 @@ export class Failure extends Error {
 
 const lost = () => new Failure({ code: "unavailable", message: "the gateway can't be reached" });
 
-/** Events: "up" once logged in, "down", "resumed" at a new attempt, and "refused" with the reason as its detail. */
+/**
+ * Events: "up" once logged in, "down", "silence" as that begins or ends, "resumed" at a new attempt, and
+ * "refused" with the reason as its detail.
+ */
 export class Link extends EventTarget {
   session = null;
   isSignedOut = false; // until the user gives a link or token that is accepted
@@ -31,6 +34,7 @@ export class Link extends EventTarget {
   #login = new Login({ ended: () => this.#refuse(SIGNED_OUT), offered: (...offer) => this.onOffer(...offer) });
   #socket = null;
   #up = false;
+  #isSilent = false;
   #waiting = new Map();
   #subscriptions = new Map();
   #nextId = 1;
@@ -74,6 +78,21 @@ export class Link extends EventTarget {
 
   get up() {
     return this.#up;
+  }
+
+  /** Why nothing on the page is updating, or "". */
+  get outage() {
+    return !this.#up ? lost().message : this.#isSilent ? "the gateway is not answering" : "";
+  }
+
+  noteSilence(isSilent) {
+    if (isSilent === this.#isSilent) return;
+    this.#isSilent = isSilent;
+    this.dispatchEvent(new Event("silence"));
+  }
+
+  onOutage(listener) {
+    for (const type of ["up", "down", "silence"]) this.addEventListener(type, listener);
   }
 
   ask(type, fields = {}) {
@@ -141,6 +160,7 @@ export class Link extends EventTarget {
   noteStatus(status) {
     const isResumed = this.status && status.attempt > this.status.attempt;
     this.status = status;
+    this.noteSilence(false);
     if (isResumed) this.dispatchEvent(new Event("resumed"));
   }
 

@@ -33,7 +33,7 @@ let countedAt = -Infinity;
 offerGis(link, map);
 plots.onRecord = (object, view, texts) => steer.open(object, `record/${view}`, texts);
 
-const showSilence = () => link.up && showState("not answering");
+const showSilence = () => link.up && (showState("not answering"), link.noteSilence(true));
 const status = poll(link, 700, readStatus, showSilence);
 
 async function readStatus() {

@@ -5,7 +5,7 @@ import { Camera } from "./camera.js";
 import * as caption from "./caption.js";
 import { PALETTES, Scale } from "./colours.js";
 import { byId, offer, say, surface } from "./dom.js";
-import { digitsFor, quantity, shortfall, withUnit } from "./format.js";
+import { digitsFor, quantity, sentences, shortfall, withUnit } from "./format.js";
 import { Gestures } from "./gestures.js";
 import { Layers } from "./layers.js";
 import { newestDefinition } from "./orders.js";
@@ -13,7 +13,7 @@ import { paintAxes, paintColourBar, paintScene, paintShapes } from "./paint.js";
 import { Plane, dimOf, placeOf, refinement } from "./plane.js";
 import { poll } from "./poll.js";
 import { tableOf } from "./results.js";
-import { saveButtons, stamped, totalIfCut } from "./save.js";
+import { noted, saveButtons, stamped, totalIfCut } from "./save.js";
 import { fetchScene, holds, unseenError } from "./scene.js";
 import { recordedScene, trackedScene } from "./stored.js";
 import { Timeline } from "./timeline.js";
@@ -26,7 +26,7 @@ const FRAME_MS = 80;
 const OVERLAYS_MAX = 4;
 const SLENDER = 4; // A flat domain that is so many times as long as it is wide may be stretched, as any slice may.
 
-const problemOf = ({ missing, problem = "" }) => `${shortfall(missing)} ${problem}`.trim();
+const problemOf = ({ missing, problem = "" }) => sentences(shortfall(missing), problem);
 const gridOf = ({ domain, cells, levels, ratio }) => [domain, cells, levels, ratio].join("/");
 
 /** The colour scale's low and high ends, where NaN follows the data. What is wrong with them is shown, and not used. */
@@ -58,7 +58,7 @@ export class MapView {
   onPick = () => {};
   onScene = () => {};
   #objects = [];
-  #orders = [];
+  #orders = null; // until the run's objects are known
   #plane = new Plane();
   #scene = null;
   #colours = {};
@@ -68,6 +68,7 @@ export class MapView {
   #lacksBackdrop = false; // A held map gets the whole domain too, so that it can be panned.
   #idle = false; // the last two scenes were of one step
   #due = false;
+  #failure = ""; // of the last fetch
 
   constructor(link) {
     this.link = link;
@@ -75,9 +76,10 @@ export class MapView {
     this.poller = poll(
       link,
       REST_MS,
-      (feed) => this.#fetch(feed),
-      (error) => say(byId("map-problem"), `Not updating: ${error.message}`),
+      (feed) => this.#fetch(feed).then((restMs) => (this.#noteFailure(""), restMs)),
+      (error) => this.#noteFailure(error.message),
     );
+    link.onOutage(() => this.redraw());
     const moved = () => (this.poller.wake(), this.redraw());
     this.gestures = new Gestures(this.canvas, this.camera, {
       moved,
@@ -121,6 +123,10 @@ export class MapView {
     return Boolean(this.layers.choice.track) || this.timeline.step !== null;
   }
 
+  get isLive() {
+    return !this.isStored && !this.#held;
+  }
+
   get plane() {
     return this.#scene?.isStored ? this.#scene.plane : this.#plane;
   }
@@ -131,7 +137,7 @@ export class MapView {
 
   /** The reply of the recorded map that is shown, if one is. */
   get past() {
-    return this.timeline.step === null ? null : this.#scene?.main.reply;
+    return this.#scene?.key ? this.#scene.main.reply : null;
   }
 
   /** What is shown, as the address holds it. */
@@ -183,7 +189,7 @@ export class MapView {
     const old = this.spec;
     const spec = (this.spec = this.#objects.find(({ name }) => name === byId("object").value));
     const isOtherLayer = this.layers.offer(spec, this.#orders);
-    say(byId("map-problem"), spec ? "" : "This simulation has no mesh or point set to draw.");
+    this.redraw();
     byId("slicing").hidden = !spec || dimOf(spec) < 3;
     byId("outlining").hidden = !spec?.traits.boxes;
     byId("profile").hidden = byId("open-gis").hidden = !spec?.traits.windows;
@@ -245,6 +251,23 @@ export class MapView {
   #dropScene() {
     this.#scene = null;
     byId("shown").textContent = byId("readout").value = "";
+    byId("key").replaceChildren();
+  }
+
+  #noteFailure(failure) {
+    if (failure !== this.#failure) this.redraw();
+    this.#failure = failure;
+  }
+
+  /** The picture's own warning stays for as long as the picture, whatever else there is to say. */
+  get #problem() {
+    if (!this.spec) return this.#orders ? "This simulation has no mesh or point set to draw." : "";
+    const failure = this.link.outage || this.#failure;
+    return sentences(this.#scene && problemOf(this.#scene), failure && `Not updating: ${failure}`);
+  }
+
+  get #key() {
+    return caption.key(this.#scene, byId("outlines").value, this.scale);
   }
 
   #refetch() {
@@ -300,7 +323,7 @@ export class MapView {
         ? trackedScene(link, spec, track, isWhen)
         : recordedScene(link, spec, timeline.record, timeline.wanted));
       if (revision !== this.#revision || this.#held || !this.isStored) return 0;
-      if (isOutdated) scene.notes.push(`by an earlier definition of ${definition.name}`);
+      if (isOutdated) scene.notes.push((scene.caution = `by an earlier definition of ${definition.name}`));
       this.#take({ ...scene, key });
     }
     if (!timeline.isPlaying) return TRACK_REST_MS;
@@ -310,7 +333,6 @@ export class MapView {
 
   #take(scene) {
     this.#scene = scene;
-    say(byId("map-problem"), problemOf(scene));
     this.#recolour();
     this.onScene();
   }
@@ -321,7 +343,7 @@ export class MapView {
     const scale = main.values && new Scale(byId("palette").value, ...colourLimits(), main.values, main.mask);
     const pictureOf = (layer) => layer && scale.picture(layer.value, layer.mask, layer.unreachable);
     this.#colours = { scale, picture: pictureOf(window), backdrop: pictureOf(backdrop) };
-    byId("key").replaceChildren(...caption.key(this.#scene, byId("outlines").value, scale));
+    byId("key").replaceChildren(...this.#key.map(caption.keyElement));
     this.redraw();
   }
 
@@ -330,6 +352,7 @@ export class MapView {
     const { camera, gestures } = this;
     const [scene, { scale }, { pen }] = [this.#scene, this.#colours, surface(this.canvas)];
     say(byId("hint"), gestures.hint);
+    say(byId("map-problem"), this.#problem);
     byId("shown").textContent = scene ? caption.shown(scene) : "";
     byId("readout").value =
       scene && gestures.pixel ? caption.readout(scene, camera, gestures.pixel, gestures.here) : "";
@@ -347,17 +370,18 @@ export class MapView {
   }
 
   #saveButtons() {
-    const table = ({ spec, field, plane, tolerance, facts = [], main: { reply } }) => {
+    const table = (scene) => {
+      const [{ spec, field, plane, tolerance, facts = [], caution }, { reply }] = [scene, scene.main];
       const rows = tableOf({ spec, args: { field: field || undefined, axis: plane.axis }, result: reply.result });
       const more = tolerance ? [["tolerance", tolerance]] : totalIfCut(rows, reply);
-      return stamped(rows, reply, withUnit("time", spec.time_unit), [...facts, ...more]);
+      return noted(stamped(rows, reply, withUnit("time", spec.time_unit), [...facts, ...more]), caution);
     };
     const words = (scene) => `${scene.spec.name} ${scene.field}. ${caption.shown(scene)}. ${problemOf(scene)}`;
     return saveButtons({
       name: () => this.#scene && `${this.spec.name} ${this.#scene.field} step ${this.#scene.main.reply.step}`,
       ready: () => this.exactScene(),
       table: () => table(this.#scene),
-      picture: () => (this.#paint(), { rows: [[words(this.#scene)]], canvas: this.canvas }),
+      picture: () => (this.#paint(), { rows: [[words(this.#scene)]], canvas: this.canvas, key: this.#key }),
     });
   }
 

@@ -28,6 +28,12 @@ export function newestDefinition(orders, spec, ...texts) {
   return named.sort((a, b) => a.index - b.index).at(-1);
 }
 
+/** The warning for a record whose field has been defined anew since it began, or "". */
+export function outdatedWords(orders, spec, { index, args: { args } }) {
+  const definition = newestDefinition(orders, spec, args.field, args.x, args.y, args.where);
+  return definition?.index > index ? `By an earlier definition of ${definition.name}` : "";
+}
+
 export function trackWords({ args: { how, field } }, isWhen = false) {
   const words = { max: "greatest", min: "least", first: "first time that", duration: "time for which" }[how];
   return `${isWhen ? "time of " : ""}${words} ${field}`;

@@ -1,6 +1,6 @@
 // Pause, Advance and Proceed, in the header of a run that allows them.
 
-import { byId } from "./dom.js";
+import { byId, say } from "./dom.js";
 import { readNumber } from "./typed.js";
 
 function readSteps() {
@@ -16,8 +16,18 @@ export function offerPausing(steer) {
     proceed: () => ({}),
     advance: () => ({ steps: readSteps() }),
   };
-  for (const [command, args] of Object.entries(read))
-    byId(command).onclick = (event) => event.detail > 1 || steer.sendToRun(command, args);
+  let presses = 0;
+  async function send(command) {
+    const press = ++presses;
+    const tell = (text, tone) => press === presses && say(Object.assign(byId("run-fate"), { title: text }), text, tone);
+    try {
+      await steer.sendToRun(command, read[command](), tell);
+    } catch (error) {
+      tell(error.message, "bad");
+    }
+  }
+  for (const command of Object.keys(read)) byId(command).onclick = (event) => event.detail > 1 || send(command);
+  byId("steps").onkeydown = ({ key, repeat }) => void (key === "Enter" && !repeat && send("advance"));
   return ({ may_pause, state }) => {
     byId("pause").hidden = !may_pause || state !== "running";
     byId("paused").hidden = state !== "paused";

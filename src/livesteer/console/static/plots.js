@@ -3,23 +3,21 @@
 // A point set that declares a view `series(id)` keeps every step itself. Anything else is sampled by the console,
 // and drawn as dots, because what happened between them is unknown. Only the user closes a plot.
 
-import { paintChart } from "./chart.js";
 import { ACCENT, INK } from "./colours.js";
-import { byId, make, say, sheet } from "./dom.js";
-import { clip, moment, number, quantity, shortfall, withUnit } from "./format.js";
+import { byId, say } from "./dom.js";
+import { clip, number, quantity, shortfall, withUnit } from "./format.js";
 import { distance } from "./gestures.js";
 import { hasSeries, newestDefinition } from "./orders.js";
 import { dimOf } from "./plane.js";
-import { poll } from "./poll.js";
+import { Plot, REST_MS } from "./plot.js";
 import { Recorded, placesOf } from "./recorded.js";
-import { along, arrowAcross, pathOf, profileOf, tableOf } from "./results.js";
-import { saveButtons, stamped } from "./save.js";
+import { DISCHARGE, along, arrowAcross, pathOf, profileOf, tableOf } from "./results.js";
+import { stamped } from "./save.js";
 import { magnitudeName, magnitudes } from "./scene.js";
 import { encode } from "./wire.js";
 
 const COLOURS = [ACCENT, "#c2570c", "#17753f", "#8e3bb5", "#0b7a85", "#a3285f", "#7a6400", "#4a5568"];
 const SAMPLES_MAX = 500_000; // Past this, a plot drops its oldest tenth, and says so.
-const REST_MS = 400;
 const GAUGES_MAX = 2048; // that are drawn on the map
 
 export class Plots {
@@ -29,11 +27,13 @@ export class Plots {
   #orders = [];
   #gauges = []; // the places of recorded probes, as {spec, order, column, at}
   #begun = false;
+  #fired = new Set(); // the indices of alarms
 
   constructor(link, map) {
     Object.assign(this, { link, map });
     map.onPick = (source, pixel) => this.add(this.#gaugeAt(pixel) ?? this.#recordOf(source) ?? source);
-    map.onScene = () => this.#plots.forEach((plot) => plot.mark(map.past));
+    map.onScene = () => this.#label();
+    link.onOutage(map.onScene);
     map.annotators.push((plane) => [...this.#gaugeShapes(plane), ...this.#plots.flatMap((plot) => plot.shapes(plane))]);
   }
 
@@ -51,8 +51,8 @@ export class Plots {
       // A name that is used again starts a new series, and the gateways no longer serve the old one.
       if (order && orders.some(({ name, index }) => name === order.name && index !== order.index)) this.#remove(plot);
       else if (!order && this.#specOf(spec.name)?.incarnation !== spec.incarnation) plot.freeze();
-      else plot.curve.followDefinitions?.(orders);
     }
+    this.#followOrders();
     this.#gauges = orders.flatMap((order) => {
       const spec = order.kind === "record" && this.#specOf(order.args.object);
       return spec ? placesOf(order, spec).map((at, column) => ({ spec, order, column, at })) : [];
@@ -61,6 +61,20 @@ export class Plots {
     const first = sources?.map((source) => this.#checked(source)) ?? (await this.#firstGauges());
     this.#begun = Boolean(sources) || first.length > 0;
     for (const source of first.filter(Boolean)) this.add(source);
+  }
+
+  setFired(indices) {
+    this.#fired = new Set(indices);
+    this.#followOrders();
+  }
+
+  #followOrders() {
+    for (const plot of this.#plots) if (!plot.isFrozen) plot.curve.followOrders?.(this.#orders, this.#fired);
+    this.#label();
+  }
+
+  #label() {
+    for (const plot of this.#plots) plot.label();
   }
 
   addRecord(order) {
@@ -140,8 +154,8 @@ export class Plots {
       return say(byId("plots-problem"), `There is room for ${COLOURS.length} plots. Close one to add another.`);
     const colour = COLOURS.find((each) => !this.#plots.some((plot) => plot.colour === each));
     const plot = new Plot(this.link, this.map, curve, colour, () => this.#remove(plot), this.onRecord);
-    plot.mark(this.map.past);
     this.#plots.push(plot);
+    this.#followOrders();
     byId("plots").append(plot.element);
     byId("plots").scrollLeft = byId("plots").scrollWidth;
     this.map.redraw();
@@ -161,13 +175,20 @@ const keepsSeries = (spec) => Boolean(spec.views.series?.params.id);
 const numbersOf = (given) =>
   Array.from(given?.data ?? given ?? [], (each) => (typeof each === "bigint" ? each : Number(each ?? NaN)));
 
-/** One value, step after step. */
+const placeWords = (point) => point.map((value) => number(value, 12)).join(", ");
+const pathWords = (line) =>
+  pathOf(line)
+    .map((point) => `(${placeWords(point)})`)
+    .join(" to ");
+
+/** One value, step after step. A pair is [step, value, time?, isMissing?]. */
 class Trace {
   across = { name: "step", whole: true };
   pairs = [];
   reply = null;
   restMs = REST_MS;
-  #earlier = []; // The samples of earlier attempts, as [step, value, attempt].
+  #earlier = []; // The samples of earlier attempts, as [step, value, time, isMissing, attempt].
+  #headline = {};
   #dropped = 0;
   #isSuccessor = false;
   #columns = 1;
@@ -179,7 +200,8 @@ class Trace {
 
   constructor({ spec, id, at, field, flux }) {
     this.source = { object: spec.name, id, at, field: field || undefined, flux };
-    field ||= flux ? "discharge" : keepsSeries(spec) ? null : Object.keys(spec.fields)[0];
+    const fluxName = flux?.x === DISCHARGE.x && flux.y === DISCHARGE.y ? "discharge" : "flux";
+    field ||= flux ? fluxName : keepsSeries(spec) ? null : Object.keys(spec.fields)[0];
     Object.assign(this, { spec, id, field, flux, place: at && spec.is_row ? [at[0], 0] : at, at });
     this.key = flux ? encode(this.source) : this.name;
   }
@@ -188,25 +210,38 @@ class Trace {
   get recordable() {
     const { spec, id, place, flux } = this;
     const field = this.field ?? Object.keys(spec.fields)[0];
-    if (id !== undefined) return field && ["values", { name: `${spec.name} ${id} ${field}`, field, ids: id }];
+    if (id !== undefined)
+      return field && ["values", { name: `${spec.name} ${id} ${field}`, field, ids: id, region: "" }];
     if (!flux) return place && ["probe", { name: `${field} at ${place.join(", ")}`, field, at: place.join(", ") }];
     const texts = Object.entries(flux).map(([name, value]) => [name, Array.isArray(value) ? encode(value) : value]);
-    return ["flux", { name: "discharge", ...Object.fromEntries(texts) }];
+    return ["flux", { name: field, ...Object.fromEntries(texts) }];
   }
 
   get name() {
     const { spec, id, field, place } = this;
-    if (this.flux) return `discharge of ${this.flux.x}, ${this.flux.y}`;
-    if (place) return `${spec.name} ${field} at ${place.map((value) => number(value, 12)).join(", ")}`;
+    if (this.flux) return `${field === "flux" ? this.subject : field}, ${pathWords(this.flux)}`;
+    if (place) return `${spec.name} ${field} at ${placeWords(place)}`;
     return field === undefined ? null : `${spec.name} ${id} ${magnitudeName(field ?? "", this.#columns)}`.trim();
   }
 
-  /** Resolves to the words for the newest value, or to null if there is none. */
+  get subject() {
+    return this.flux && `flux of ${this.flux.x}, ${this.flux.y}`;
+  }
+
+  headline() {
+    return this.#headline;
+  }
+
   async update(link) {
     const { reply, at, pairs } = await this.#read(link);
+    const [[step, value] = [reply.step], isMissing] = [pairs.at(-1), !pairs.length && reply.missing.length > 0];
+    const text = pairs.length ? quantity(value, reply.result.unit) : isMissing ? "missing" : "nothing there";
+    this.#headline = { text, step, isBad: !pairs.length };
+    if (this.field && isMissing) pairs.push([step, NaN]);
+    if (this.field) pairs[0]?.push(reply.time, isMissing);
     if (reply.attempt !== this.reply?.attempt) {
       // A resumed run takes its steps again.
-      for (const pair of this.pairs) this.#earlier.push([...pair, this.reply.attempt]);
+      for (const pair of this.pairs) this.#earlier.push(Object.assign([...pair], { 4: this.reply.attempt }));
       this.pairs = [];
     }
     if (this.#isAnother(at, pairs)) {
@@ -228,11 +263,10 @@ class Trace {
     if (count > SAMPLES_MAX) this.#drop(count - 0.9 * SAMPLES_MAX);
     [this.reply, this.at] = [reply, at ?? this.at];
     if (at?.length) this.#lastAt = at;
-    return pairs.length ? quantity(pairs.at(-1)[1], reply.result.unit) : null;
   }
 
   /** A name that has been defined anew is another quantity, whose samples are not to be mixed with the old one's. */
-  followDefinitions(orders) {
+  followOrders(orders) {
     const definition = newestDefinition(orders, this.spec, ...(this.flux ? [this.flux.x, this.flux.y] : [this.field]));
     if (!definition || definition.index === this.#definition?.index) return;
     const count = this.pairs.length + this.#earlier.length;
@@ -273,14 +307,21 @@ class Trace {
   }
 
   get table() {
-    const headings = ["step", withUnit(magnitudeName(this.field ?? "value", this.#columns), this.reply.result.unit)];
-    const earlier = this.#earlier;
-    const attempt = earlier.length ? [this.reply.attempt] : [];
-    const dropped = this.#dropped ? [this.#dropped] : [];
-    if (attempt.length) headings.push("attempt");
-    if (dropped.length) headings.push("earlier samples dropped");
-    const row = (i) => [...(earlier[i] ?? [...this.pairs[i - earlier.length], ...attempt]), ...dropped];
-    return { headings, length: earlier.length + this.pairs.length, row };
+    const { reply, field, flux, spec } = this;
+    const samples = [...this.#earlier, ...this.pairs];
+    const [unit, line] = [reply.result.unit, flux && pathWords(flux)];
+    const name = field === "flux" && flux ? this.subject : magnitudeName(field ?? "value", this.#columns);
+    const columns = [
+      ["step", ([step]) => step],
+      field && [withUnit("time", spec.time_unit), ([, , time]) => time],
+      [withUnit(name, unit), ([, value, , isMissing]) => (isMissing ? null : value)],
+      samples.some(([, , , isMissing]) => isMissing) && ["complete", ([, , , isMissing]) => !isMissing],
+      flux && [withUnit("line", spec.unit), () => line],
+      this.#earlier.length && ["attempt", ([, , , , attempt = reply.attempt]) => attempt],
+      this.#dropped && ["earlier samples dropped", () => this.#dropped],
+    ].filter(Boolean);
+    const row = (i) => columns.map(([, cellOf]) => cellOf(samples[i]));
+    return { headings: columns.map(([heading]) => heading), length: samples.length, row };
   }
 
   paths() {
@@ -315,13 +356,12 @@ class Trace {
 
 /** A field along a line, at the newest step. */
 class Profile {
-  note = "";
   pairs = [];
   reply = null;
   restMs = REST_MS;
 
   constructor({ spec, line }) {
-    const name = `${spec.name} ${line.field} along a line`;
+    const name = `${spec.name} ${line.field} along a line, ${pathWords(line)}`;
     Object.assign(this, {
       spec,
       line,
@@ -335,7 +375,14 @@ class Profile {
   async update(link) {
     this.reply = await link.query(this.spec.name, "line", this.line);
     this.pairs = profileOf(this.reply.result);
-    return `step ${this.reply.step}`;
+  }
+
+  headline() {
+    return { text: this.note && "partly missing", step: this.reply.step, isBad: Boolean(this.note) };
+  }
+
+  get note() {
+    return this.pairs.some(([, value]) => Number.isNaN(value)) ? shortfall(this.reply.missing) : "";
   }
 
   get table() {
@@ -347,103 +394,5 @@ class Profile {
   paths(distance = 0) {
     const path = pathOf(this.line);
     return [path, [along(path, distance)]];
-  }
-}
-
-class Plot {
-  isFrozen = false;
-  #pointer = null;
-  #picked = null;
-  #past = null; // the reply of the recorded map that is shown
-  #paintAgainAt = 0; // A long series is painted less often than it is read.
-
-  constructor(link, map, curve, colour, onClose, onRecord) {
-    Object.assign(this, { curve, colour, canvas: make("canvas"), latest: make("output") });
-    this.note = make("small", { hidden: true });
-    const heading = (this.heading = make("b", { className: curve.line ? "wide" : "" }, curve.name));
-    heading.style.color = colour;
-    const close = make("button", { onclick: onClose, ariaLabel: `Close the plot of ${curve.name}` }, "×");
-    const saves = saveButtons({
-      name: () => curve.reply && `${curve.name} step ${curve.reply.step}`,
-      table: () => curve.table,
-      ready: () => curve.ready?.().catch((error) => (say(byId("plots-problem"), `Not saved: ${error.message}`), false)),
-      picture: () => {
-        const { name, reply, spec } = curve;
-        const canvas = sheet();
-        paintChart(canvas, this.#series);
-        return { rows: [[name], [`${moment(reply, spec)}. ${shortfall(reply.missing)} ${curve.note}`]], canvas };
-      },
-    });
-    if (curve.recordable) {
-      const title = "Have the run keep this at every step. Until then, only this page samples it.";
-      const onclick = () => onRecord(curve.spec.name, ...curve.recordable);
-      saves.unshift(make("button", { className: "steering", title, onclick }, "Record…"));
-    }
-    curve.control?.addEventListener("change", () => (this.poller.wake(), map.redraw()));
-    const buttons = make("span", {}, ...saves);
-    const caption = make("figcaption", {}, heading, close, curve.control ?? "", this.latest, buttons, this.note);
-    this.element = make("figure", {}, caption, this.canvas);
-    const point = (x) => ((this.#pointer = x), this.#paint(), map.redraw());
-    this.canvas.onpointermove = (event) => point(event.offsetX);
-    this.canvas.onpointerleave = () => point(null);
-    const onFailure = (error) => {
-      if (this.isFrozen) return;
-      say(this.latest, "not updating", "bad");
-      this.latest.title = error.message;
-    };
-    this.poller = poll(link, REST_MS, (feed) => this.#update(feed), onFailure);
-    this.watcher = new ResizeObserver(() => this.#paint());
-    this.watcher.observe(this.canvas);
-  }
-
-  /** Its object has gone. What it has gathered can still be read and saved. */
-  freeze() {
-    this.isFrozen = true;
-    this.poller.stop();
-    this.#paint();
-    say(this.latest, `${this.curve.spec.name} was deleted`, "bad");
-  }
-
-  mark(past) {
-    if (past?.step === this.#past?.step) return;
-    this.#past = past;
-    this.#paint();
-  }
-
-  close() {
-    this.poller.stop();
-    this.watcher.disconnect();
-    this.element.remove();
-  }
-
-  shapes(plane) {
-    const paths = !this.isFrozen && plane.suits(this.curve.spec) ? this.curve.paths(this.#picked?.[0]) : [];
-    return paths.map((path) => ({ points: path.map((point) => plane.flatPoint(point)), colour: this.colour }));
-  }
-
-  async #update(feed) {
-    feed.intervalMs = this.curve.restMs;
-    const words = await this.curve.update(feed);
-    if (this.isFrozen) return REST_MS;
-    say(this.note, this.curve.note, "warn");
-    const { missing = [], ended } = this.curve.reply ?? {};
-    const hasGap = missing.length && this.curve.pairs.some(([, value]) => Number.isNaN(value));
-    if (words) say(this.latest, hasGap ? `${words}, partly missing` : words, hasGap ? "bad" : "");
-    else say(this.latest, missing.length ? "missing" : "nothing there", "bad");
-    this.latest.title = shortfall(missing);
-    if (this.heading.textContent !== this.curve.name) this.heading.textContent = this.curve.name;
-    if (ended || performance.now() >= this.#paintAgainAt) this.#paint();
-    return ended ? 10 * REST_MS : this.curve.restMs;
-  }
-
-  get #series() {
-    const { pairs, across, gaps, reply, unit = reply?.result.unit } = this.curve;
-    return { pairs, across, gaps, unit, colour: this.colour, mark: this.#past?.[across.name] };
-  }
-
-  #paint() {
-    const began = performance.now();
-    this.#picked = paintChart(this.canvas, this.#series, this.#pointer);
-    this.#paintAgainAt = began + 20 * (performance.now() - began);
   }
 }

@@ -1,7 +1,8 @@
 // The curve of a record or an alarm: its whole past against model time, broken at each gap.
 
 import { make } from "./dom.js";
-import { number, quantity, withUnit } from "./format.js";
+import { number, quantity, sentences, withUnit } from "./format.js";
+import { orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { arrowAcross, pathOf, pointsOf } from "./results.js";
 import { Series, rowsOf } from "./series.js";
@@ -20,6 +21,8 @@ export class Recorded {
   across = {};
   restMs = REST_MS;
   table = null;
+  caution = "";
+  #ending = "";
   #series;
 
   /** `column` counts from 0, in a record that has several numbers at each step. */
@@ -47,7 +50,37 @@ export class Recorded {
   }
 
   get note() {
-    return this.#series.note;
+    return sentences(this.#ending, this.#series.note);
+  }
+
+  get subject() {
+    const place = this.places[this.#series.column];
+    const { name, time_unit } = this.spec;
+    return place
+      ? `${name} ${this.#label} at ${place.join(", ")}`
+      : `${this.#label}: ${orderWords(this.order, time_unit)}`;
+  }
+
+  followOrders(orders, fired) {
+    const { index } = this.order;
+    const isForgotten = !orders.some((order) => order.index === index && !order.isForgotten);
+    this.#ending = isForgotten
+      ? "Forgotten, so no longer updating"
+      : fired.has(index)
+        ? "Fired, so no longer updating"
+        : "";
+    this.caution = outdatedWords(orders, this.spec, this.order);
+  }
+
+  /** Its newest value, or the last at or before the step of the recorded map that is shown. */
+  headline(shownStep = Infinity) {
+    const [step, , value = null] = this.#series.rows.findLast(([each]) => each <= shownStep) ?? [];
+    if (step === undefined) return { text: shownStep < Infinity ? "not recorded by then" : "nothing yet" };
+    return {
+      text: value === null ? "nothing there" : `${this.#label} ${quantity(value, this.unit)}`,
+      step,
+      isBad: value === null,
+    };
   }
 
   async update() {
@@ -57,9 +90,7 @@ export class Recorded {
     const isTimed = rows.every(([, time], i) => time > (rows[i - 1]?.[1] ?? -Infinity));
     this.across = isTimed ? { name: "time", unit: this.spec.time_unit } : { name: "step" };
     this.#trace(series, isTimed ? 1 : 0);
-    if (!page) return null;
-    this.#offerColumns(page);
-    return rows.at(-1)[2] === null ? null : `${this.#label} ${quantity(rows.at(-1)[2], this.unit)}`;
+    if (page) this.#offerColumns(page);
   }
 
   /** The plot may be thinned, so its CSV is read afresh. A gap is a row with no value, at its first and last step. */

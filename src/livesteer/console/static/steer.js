@@ -4,7 +4,7 @@ import { Answer } from "./answer.js";
 import { byId, make, say } from "./dom.js";
 import { Fates } from "./fates.js";
 import { Form, viewKey } from "./form.js";
-import { moment, shortfall } from "./format.js";
+import { sentences } from "./format.js";
 import { poll } from "./poll.js";
 import { DISCHARGE } from "./results.js";
 import { RunForm, runCommands } from "./runforms.js";
@@ -82,25 +82,20 @@ export class Steer {
     return byId("arguments").querySelector(`[data-draws=${kind}]`)?.onclick();
   }
 
-  /** Sends one of the run's own commands at once. `read` gives its arguments. */
-  async sendToRun(command, read) {
-    try {
-      await this.sender.send({ object: "", command, args: read() }, this.#objects[0]?.time_unit);
-    } catch (error) {
-      this.#fates.say(error.message, "bad");
-    }
+  /** Sends one of the run's own commands at once. `tell` is told its fate. */
+  sendToRun(command, args, tell) {
+    return this.sender.send({ object: "", command, args }, this.#objects[0]?.time_unit, () => tell);
   }
 
   /** Shows a record's reply as an answer: its newest, or that at a step. */
-  async showRecorded(name, step) {
+  async showRecorded({ name }, step, caution) {
     this.#edited();
     const turn = this.#turn;
     try {
       const { reply, question, spec } = await this.link.ask("ReadRecorded", { name, at_step: step });
       if (turn !== this.#turn) return;
       spec.traits = this.link.session.traits[spec.kind];
-      this.#fates.say(`The record “${name}”. ${moment(reply, spec)}.`, "quiet");
-      this.answer.show(spec, question.view, question.args, reply);
+      this.answer.show(spec, question.view, question.args, reply, sentences(`From the record “${name}”`, caution));
     } catch (error) {
       this.#fates.say(error.message, "bad");
     }
@@ -223,9 +218,13 @@ export class Steer {
       : [await this.link.query(form.spec.name, form.name, args, 10)];
     if (turn !== this.#turn) return;
     const { spec, name } = form;
-    const when = moment(reply, spec) + (lastKept ? ", the last that was kept" : "");
-    this.#fates.say(`${when}. ${shortfall(reply.missing)}`, reply.missing.length ? "bad" : "quiet");
-    this.answer.show(spec, name, args, reply);
+    this.#fates.forgetOwn();
+    const note = lastKept
+      ? "The last step that was kept"
+      : this.map.isLive
+        ? ""
+        : "Of the present, and not of the map shown";
+    this.answer.show(spec, name, args, reply, note);
     if (form.isLine && !lastKept) this.map.onPick({ spec, [name]: args });
   }
 }

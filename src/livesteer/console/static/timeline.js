@@ -1,7 +1,7 @@
 // The slider under the map. It goes through the recorded maps of the chosen field, and its right end is now.
 
 import { byId, offer, say } from "./dom.js";
-import { clip, quantity } from "./format.js";
+import { clip, quantity, sentences } from "./format.js";
 import { isRecordedMap } from "./orders.js";
 import { poll } from "./poll.js";
 import { Series } from "./series.js";
@@ -15,10 +15,11 @@ export class Timeline {
   #records = [];
   #series = null;
   #timeUnit = "";
+  #failure = "";
 
   constructor(link, onMove) {
     Object.assign(this, { link, onMove });
-    const onFailure = (error) => say(byId("past-note"), `Not updating: ${error.message}`, "bad");
+    const onFailure = (error) => ((this.#failure = `Not updating: ${error.message}`), this.#show());
     this.poller = poll(link, 1500, () => this.#update(), onFailure);
     byId("moment").oninput = () => this.#move(this.#rows[byId("moment").valueAsNumber]?.[0] ?? null);
     byId("live").onclick = () => this.#move(null);
@@ -42,7 +43,7 @@ export class Timeline {
     byId("why-no-past").textContent = track
       ? `This map covers the run since step ${track.step}.`
       : `No past maps of ${clip(field, 40)} are being kept.`;
-    this.seek(byId("record").value, names.includes(this.record?.name) ? this.step : null);
+    this.seek(byId("record").value, this.step);
   }
 
   seek(name, step = null) {
@@ -91,6 +92,7 @@ export class Timeline {
 
   async #update() {
     const hasMore = await this.#series?.update();
+    this.#failure = "";
     this.#show();
     return hasMore ? 0 : undefined;
   }
@@ -102,7 +104,7 @@ export class Timeline {
     byId("first-moment").textContent = first ? quantity(first[1], this.#timeUnit) : "";
     byId("live").ariaPressed = this.step === null;
     byId("play").textContent = this.isPlaying ? "Stop" : "Play";
-    say(byId("past-note"), this.#series?.note ?? "", "warn");
+    say(byId("past-note"), sentences(this.#series?.note, this.#failure), this.#failure ? "bad" : "warn");
     byId("past-note").title = byId("past-note").textContent;
   }
 }
