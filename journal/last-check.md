@@ -5,7 +5,7 @@ A model that wrote none of the product wrote `python -m experiments.final_check`
 
 Three runs go at once. Each has three gateways with etcd, two stations and three nodes in network namespaces, and four busy clients.
 The solver is in mpi4py, with 70 ms steps. Its patches split and move, its triangles are refined on some ranks only, and now and then a rank forgets its ghost flags. Each restart is by `livesteer tend`, on another number of ranks from 3 to 5.
-The **ordinary** run has the default budget. The **lending** one, and the **drifting** one that never calls `agree`, have 50%, so that tracks seldom miss a step and can be compared exactly.
+The runs are an **ordinary** one, a **lending** one, and a **drifting** one that never calls `agree`. In the table below, the last two had a budget of 50%. [All now have the default](review-restored.md).
 
 There are 28 kinds of fault. Roles are killed or frozen, singly and all together. Hosts are cut off, links are cut one way, and a link between log members stays cut while all three are killed.
 A gateway returns with an old or an empty disk, each kind of host is lost and replaced, and ranks are killed or frozen.

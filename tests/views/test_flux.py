@@ -89,3 +89,11 @@ def test_lines_through_corners_read_the_same_cells_at_any_origin(origin):
 def test_a_line_that_misses_the_domain_is_refused():
     with pytest.raises(BadRequest, match="the line is outside the domain"):
         ask(on_nodes(*plain(8, 2, 2), 1), "flux", x="level", y="level", start=[-3, 1], end=[1, -3])
+
+
+def test_a_line_is_not_cut_short_at_a_globes_seam():
+    spec, parts = plain(8, 2, 2)
+    nodes = on_nodes(replace(spec, domain=(0, -80, 360, 80), crs="EPSG:4326"), parts, 1)
+    assert ask(nodes, "flux", x="0", y="1", start=[360, 0], end=[0, 0])["value"] == pytest.approx(40_075_017)
+    with pytest.raises(BadRequest, match="longitude"):
+        ask(nodes, "flux", x="0", y="1", start=[-80, 50], end=[20, 50])

@@ -1,0 +1,22 @@
+# Tests that were put back after cdf9a99a
+
+The verdicts are model-labelled. [The review before](review-last.md) lists what had been eased.
+
+| What had been eased | Now | Result |
+|---|---|---|
+| The last check waited up to 40 s for a swapped or replaced log member to vote | It doesn't, so the next fault can meet a member that is refilling | See below |
+| While paused, any problem about ghosts excused every need for a person | Only that problem is excused, and only at a step whose flags are wrong on purpose | |
+| Two of its three solvers had a budget of 50% | All have 5%. `--budget 0.5` gives the old runs | |
+| Seed 7567's mark took any failure | It takes only a command that is left | It still fails in that way |
+| Marks with no `raises` | Each names its exception | |
+| A test of schedules skipped if the machine was slow | It fails instead | |
+
+With seed 901, on three busy cores, the restored last check was sound for all three solvers: 94 faults, 1,735 acked commands and 38,838 replies.
+That is one seed, so it does not show that acks never stop while a member rejoins.
+At 5%, the ordinary run had no exact track after a resume to compare. The other two had 52 and 47.
+
+## Still eased
+
+- The tests that place orders still have a budget of 100%. At 5% they fail by chance, since orders are thinned, so they can't be strict expected failures. They can go back once accepted orders are never thinned.
+- `timers`, in `faults/scenarios.py`, holds a client of the crowd's own user to its limit only if the budget is lifted.
+- `faults/checks.py` still excuses `ended` and an old `last_kept` after the last step of a solver that passes no `last`.
