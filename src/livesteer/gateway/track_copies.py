@@ -108,7 +108,8 @@ class TrackCopies:
         self._due_at = {key: self._due_at.get(key, now if key[2] else first_at) for key in orders}
         self._troubles = {key: it for key, it in self._troubles.items() if key in orders}
         for key, order in orders.items():
-            if self._due_at[key] <= now and run_state.is_whole and not run_state.dead and key[0] == run_state.attempt:
+            may_copy = run_state.is_whole and not run_state.dead and (key[2] or not run_state.vitals.paused)
+            if self._due_at[key] <= now and may_copy and key[0] == run_state.attempt:
                 periods = max(bytes_of(order.args["shape"]) / _PERIOD_BYTES, 1.0)
                 try:
                     await self._copy(order, periods, is_final=key[2])
@@ -130,4 +131,5 @@ class TrackCopies:
         if sheet.missing:
             raise SteeringError(f"{sheet.missing[0].node or 'a node'} has not sent its share")
         step = sheet.account.step if order.ended_step is None else order.ended_step
-        await self._store.write(sheet, version_of(sheet.attempt, step, is_final))
+        if not sheet.account.is_paused:
+            await self._store.write(sheet, version_of(sheet.attempt, step, is_final))

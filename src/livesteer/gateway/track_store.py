@@ -3,6 +3,9 @@
     sheet/INDEX/NAME     all but the tiles, and which slot has those
     part/INDEX/SLOT/N    some of the tiles, under the same version
 
+After a resume that lost the track's earlier steps, INDEX is followed by a dot and that attempt. So the last copy from
+before then stays, to mend the track with.
+
 The parts go first, into a slot that the standing copy doesn't use. So a copy that is cut short spoils nothing. A note
 with no data has been dropped. Format 4 had one note for each name, `track/NAME`, which is still read.
 """
@@ -20,6 +23,7 @@ from livesteer.model.entries import TRACK
 from livesteer.model.errors import Unavailable
 from livesteer.model.orders import Order
 from livesteer.past.store import Store
+from livesteer.tracks.mending import mend
 from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account
 from livesteer.tracks.tiles import Tiles
@@ -28,6 +32,7 @@ from livesteer.wire.past import Note, Parcel, Version
 
 COPIES_MAX = 64
 
+_LOSSES_MAX = 4  # copies of one track
 _PART_TILES = 2048  # 8 MiB
 _SHEET, _PART = "sheet/", "part/"
 _TRIES = 3
@@ -57,8 +62,9 @@ class TrackStore:
 
     async def version(self, order: Order) -> Version:
         """Of the copy that a majority of the gateways hold."""
-        note = await self._past.get(_name_of(order))
-        return note.version if note else (0, 0)
+        notes = (await self._copies.read(Store.holdings)).notes
+        own = [it for name, it in notes.items() if name.startswith(_SHEET) and _index_in(name) == order.index]
+        return max(own, default=(0, 0))
 
     async def forgotten(self) -> list[Order]:
         heads = await self._copies.read(_heads)
@@ -75,30 +81,50 @@ class TrackStore:
             heads = [it for it in await self._copies.read(_heads) if it.order.name == name and self._has_happened(it)]
             if not (heads := [it for it in heads if index in (None, it.order.index)]):
                 return await self._read_format_4(name, index)
-            head = max(heads, key=lambda it: it.order.index)
-            if (parts := await self._copies.here(partial(_parts, head))) is not None:
-                tiles = Tiles(head.order.args["how"], head.order.args["shape"])
-                for part in parts:
-                    await self._copies.here(partial(_unpack, tiles, part))
-                return Sheet(head.order, head.attempt, head.account, tiles, [], head.ended)
+            head = max(heads, key=lambda it: (it.order.index, it.attempt, it.account.step))
+            if sheet := await self._load(head):
+                return sheet
         raise Unavailable(f"the gateways' copy of the track {name!r} lacks a part; ask again")
 
+    async def mended(self, sheet: Sheet) -> Sheet:
+        """With as much as the gateways have of the steps that the ranks have lost."""
+        if not (loss := sheet.account.lost):
+            return sheet
+        heads = [
+            it
+            for it in await self._copies.read(_heads)
+            if (it.order.index, it.order.step) == (sheet.order.index, sheet.order.step)
+            and it.attempt < loss.attempt
+            and self._past.bearings.shares_past(it.attempt, sheet.attempt, min(it.account.step, loss.step))
+        ]
+        if heads and (copy := await self._load(max(heads, key=lambda it: it.attempt))):
+            await self._copies.here(lambda _: mend(sheet, loss, copy))
+        return sheet
+
     async def write(self, sheet: Sheet, version: Version) -> None:
-        order, numbers = sheet.order, np.flatnonzero(sheet.tiles.states)
-        before, slot = await self._past.get(_name_of(order)), 2 * self._gateway
+        order, name, numbers = sheet.order, _name_of(sheet), np.flatnonzero(sheet.tiles.states)
+        before, slot = await self._past.get(name), 2 * self._gateway
         if before and before.version >= version:
             return
         slot += bool(before and before.data and _decode_head(before.data).slot == slot)
         starts = range(0, len(numbers), _PART_TILES)
         for number, start in enumerate(starts):
             data = await self._copies.here(partial(_pack, sheet.tiles, numbers[start : start + _PART_TILES]))
-            await self._past.put(f"{_PART}{order.index}/{slot}/{number}", version, data)
+            await self._past.put(f"{_PART}{_key_in(name)}/{slot}/{number}", version, data)
         head = _Head(order, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
-        await self._past.put(_name_of(order), version, codec.encode(head))
+        await self._past.put(name, version, codec.encode(head))
         await self._copies.here(_drop_unwanted)
 
     def _has_happened(self, copy: _Head | Sheet) -> bool:
         return self._past.has_happened(copy.attempt, copy.account.step)
+
+    async def _load(self, head: _Head) -> Sheet | None:
+        if (parts := await self._copies.here(partial(_parts, head))) is None:
+            return None
+        tiles = Tiles(head.order.args["how"], head.order.args["shape"])
+        for part in parts:
+            await self._copies.here(partial(_unpack, tiles, part))
+        return Sheet(head.order, head.attempt, head.account, tiles, [], head.ended)
 
     async def _read_format_4(self, name: str, index: int | None) -> Sheet | None:
         note = await self._past.get(f"track/{name}")
@@ -109,8 +135,17 @@ class TrackStore:
 _decode_head = codec.decoder(_Head).decode
 
 
-def _name_of(order: Order) -> str:
-    return f"{_SHEET}{order.index}/{order.name}"
+def _name_of(copy: _Head | Sheet) -> str:
+    since = f".{copy.account.lost.attempt}" if copy.account.lost else ""
+    return f"{_SHEET}{copy.order.index}{since}/{copy.order.name}"
+
+
+def _key_in(name: str) -> str:
+    return name.split("/")[1]
+
+
+def _index_in(name: str) -> int:
+    return int(_key_in(name).partition(".")[0])
 
 
 def _heads(store: Store) -> list[_Head]:
@@ -119,9 +154,9 @@ def _heads(store: Store) -> list[_Head]:
 
 
 def _parts(head: _Head, store: Store) -> list[bytes] | None:
-    if not (own := store.note(_name_of(head.order))) or not own.data or _decode_head(own.data) != head:
+    if not (own := store.note(_name_of(head))) or not own.data or _decode_head(own.data) != head:
         return None
-    notes = [store.note(f"{_PART}{head.order.index}/{head.slot}/{it}") for it in range(head.parts)]
+    notes = [store.note(f"{_PART}{_key_in(own.name)}/{head.slot}/{it}") for it in range(head.parts)]
     parts = [it.data for it in notes if it and it.version == own.version and it.data]
     return parts if len(parts) == head.parts else None
 
@@ -138,11 +173,14 @@ def _drop_unwanted(store: Store) -> None:
     """The oldest copies beyond the limit, and the parts of those that have been replaced."""
     versions = store.holdings().notes
     names = sorted(store.filled_notes(_SHEET), key=lambda it: (versions[it], it), reverse=True)
-    kept = {name.split("/")[1]: versions[name] for name in names[:COPIES_MAX]}
-    begun = {name.split("/")[1]: version for name, version in versions.items() if name.startswith(_SHEET)}
-    unwanted = names[COPIES_MAX:]
+    by_track: dict[int, list[str]] = {}
+    for name in names:
+        by_track.setdefault(_index_in(name), []).append(name)
+    kept = {_key_in(name) for own in list(by_track.values())[:COPIES_MAX] for name in own[:_LOSSES_MAX]}
+    begun = {_key_in(name): version for name, version in versions.items() if name.startswith(_SHEET)}
+    unwanted = [it for it in names if _key_in(it) not in kept]
     for name in store.filled_notes(_PART):
-        head = begun.get(index := name.split("/")[1], (0, 0))
-        if versions[name] < head or (versions[name] == head and index not in kept):
+        head = begun.get(_key_in(name), (0, 0))
+        if versions[name] < head or (versions[name] == head and _key_in(name) not in kept):
             unwanted.append(name)
     store.take(Parcel(notes=[Note(it, (versions[it][0], versions[it][1] + 1), b"") for it in unwanted]))

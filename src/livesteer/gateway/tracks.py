@@ -84,7 +84,7 @@ class Tracks:
             self._make_room(samples := windows.samples_in(order))
             self._fetching += samples
             try:
-                return await self._fetch(caller, order, seen, deadline)
+                return await self._store.mended(await self._fetch(caller, order, seen, deadline))
             finally:
                 self._fetching -= samples
 
@@ -208,7 +208,7 @@ class Tracks:
                 attempt, snapshot.READ, args | {"band": band}, wait_s, is_strict=True
             )
             if share:
-                accounts.append(Account(*share[0]))
+                accounts.append(msgspec.convert(share[0], Account))
                 tiles.merge(share[1])
             return ranks
 

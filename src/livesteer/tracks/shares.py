@@ -69,14 +69,14 @@ class Shelf:
 
     def __init__(self, folder: Path, run_id: str, attempt: int, rank: int, ranks: int) -> None:
         self.home = home_in(folder, run_id)
-        self._run_id, self._attempt = run_id, attempt
+        self._run_id, self.attempt = run_id, attempt
         self._rank, self.ranks = rank, ranks
         self._written = Event()
         self._written.set()
 
     def leave(self, step: int, published: int, share: bytes, grids_bytes: int) -> Path:
         """Returns the checkpoint's folder. A disk that hangs is waited for once, and one that fails costs the share."""
-        place = self.home / f"{self._attempt:06}-{step:012}-{published:012}-{self._run_id}"
+        place = self.home / f"{self.attempt:06}-{step:012}-{published:012}-{self._run_id}"
         bytes_of_all = max(grids_bytes, len(share) * self.ranks)  # a guess
         kept = max(min(_KEPT_BYTES_MAX // bytes_of_all, _KEPT_FILES_MAX // self.ranks, KEPT_MAX), KEPT_MIN)
         if not self._written.is_set():

@@ -9,7 +9,7 @@ from __future__ import annotations
 import mmap
 import struct
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import astuple, replace
@@ -27,6 +27,15 @@ _SIZE = struct.Struct("q")
 _SAMPLE_S = 1e-8
 
 
+class Loss(NamedTuple):
+    """An attempt began without what the track held at its checkpoint."""
+
+    attempt: int
+    step: int  # the last that was lost
+    time: float | None
+    missed: int
+
+
 class Account(Struct, array_like=True):
     """How far a track has come, on one rank or on several."""
 
@@ -38,6 +47,7 @@ class Account(Struct, array_like=True):
     problem: str = ""  # why the last of either was left out
     counted_to: float | None = None  # the time of the last step that was folded, if the budget has left out later ones
     is_paused: bool = False  # The solver has yet to finish the last step.
+    lost: Loss | None = None
 
     def beside(self, other: Account) -> Account:
         if (other.step, other.index) != (self.step, self.index):

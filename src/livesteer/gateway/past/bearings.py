@@ -53,7 +53,16 @@ class Bearings:
 
     @property
     def lineage(self) -> Lineage:
-        return lineage_of((*self.orders.origins, *self._log.origins), self.attempt)
+        return self._lineage_of(self.attempt)
+
+    def shares_past(self, one: int, other: int, step: int) -> bool:
+        """Whether two attempts have the steps up to this one from the same attempts."""
+        ours, theirs = dict(self._lineage_of(one)), dict(self._lineage_of(other))
+        return any([min(ours[it], theirs[it]) >= step for it in ours.keys() & theirs.keys()])
+
+    def _lineage_of(self, attempt: int) -> Lineage:
+        """The ranks know of attempts that a log from an older backup lacks."""
+        return lineage_of((*self.orders.origins, *self._log.origins), attempt)
 
     @property
     def orders(self) -> Orders:

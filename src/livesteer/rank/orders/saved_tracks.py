@@ -60,8 +60,10 @@ def deal_out(comm: Communicator, shelf: Shelf | None, data: bytes, tracks: dict[
                 tracks[index].tiles.merge(part)
     if not (accounts := _of_all_ranks(comm, accounts)) and saved.if_lost:
         accounts = {index: replace(it, problem=f"{it.problem}, since {lack}") for index, it in saved.if_lost.items()}
+        for it in accounts.values():
+            it.lost = it.lost and it.lost._replace(attempt=shelf.attempt if shelf else 0)
         if comm.rank == 0:
-            logger.warning("the tracks lack all steps up to the checkpoint, since %s", lack)
+            logger.warning("the ranks lack the tracks up to the checkpoint, since %s", lack)
     for index, track in tracks.items():
         track.account = accounts.get(index, track.account)
         track.send_home(comm, np.flatnonzero(track.tiles.states))

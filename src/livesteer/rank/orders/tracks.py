@@ -28,7 +28,7 @@ from livesteer.rank.orders.sampler import Sampler, samplers_of
 from livesteer.rank.orders.track import Track, homes_of
 from livesteer.tracks import snapshot, windows
 from livesteer.tracks.shares import Shelf
-from livesteer.tracks.snapshot import Account
+from livesteer.tracks.snapshot import Account, Loss
 from livesteer.tracks.tiles import FRESH, USED
 from livesteer.wire import codec
 
@@ -140,7 +140,8 @@ class Tracks(Duty):
         first, is_early = track.order.step, account is not track.account
         last = step if is_early else account.step
         missed = min(self.orders.published - track.order.born + is_early, last - first + 1)
-        return replace(account, missed=missed, failed=0, problem=f"steps {first} to {last} are missing")
+        lost = Loss(0, account.step, account.time, missed - is_early)
+        return replace(account, missed=missed, failed=0, problem=f"steps {first} to {last} are missing", lost=lost)
 
     def _sweep(self) -> None:
         """Send home the tiles that this step has not used, if some rank has more of those than of the others."""

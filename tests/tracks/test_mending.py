@@ -1,0 +1,94 @@
+"""A track outlives its checkpoint's shares, as far as the gateways' copy allows."""
+
+from __future__ import annotations
+
+import shutil
+from random import Random
+
+import numpy as np
+import pytest
+
+from livesteer import Incomplete
+from livesteer.budget.orders import OrdersPace
+from livesteer.gateway import track_copies
+from livesteer.tracks import shares
+from tests.past.ponds import DEPTH, POND, end, reach
+from tests.past.test_keeping import collect
+from tests.past.test_records import alarms, do
+from tests.simulator.test_tracks import Sea, begin, check, read
+from tests.simulator.world import Shape, World
+
+EXTREMES = "peak", "low", "arrival", "fine"
+
+
+@pytest.fixture(autouse=True)
+def _few_shares(monkeypatch):
+    monkeypatch.setattr(shares, "KEPT_MAX", 2)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_resume_from_any_checkpoint_gives_whole_extremes_and_never_a_step_that_it_undid(seed):
+    random = Random(seed)
+    with World(Shape(toy=Sea, gateways=random.choice((1, 3))), seed) as world:
+        user = begin(world, EXTREMES)
+        for _ in range(3):
+            world.run(3)
+            end(world)
+            last = world.job.step
+            world.launch(random.choice(world.job.checkpoints[:-3]), random.randint(2, 5))
+            reach(world, 0)
+            check(read(user, "arrival"))
+            while world.job.step <= last:
+                if (reply := read(user, random.choice(EXTREMES), allow_partial=True)).complete:
+                    check(reply)
+                assert not np.nanmax(reply.when) > reply.time
+            for name in EXTREMES:
+                check(read(user, name))
+        end(world)
+        collect(world, user)
+        check(read(user, "peak"))
+
+
+def test_an_earlier_copy_leaves_only_the_steps_since_it_lacking(monkeypatch):
+    monkeypatch.setattr(track_copies, "PERIOD_S", 10.0)
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["wet"])
+        world.run(3)
+        world.job.kill()
+        world.run(3)
+        kept = read(user, "wet", last_kept=True).step
+        shutil.rmtree(shares.home_in(world.folder, "sim"))
+        world.launch(saved := world.job.checkpoints[-1])
+        reach(world, saved.step + 60)
+        check(read(user, "wet", allow_partial=True), range(kept + 1, saved.step + 1))
+
+
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="a later copy of a sum can't be taken back to the checkpoint")
+def test_a_duration_survives_a_resume_from_an_old_checkpoint():
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["wet"])
+        world.run(3)
+        end(world)
+        world.launch(world.job.checkpoints[1])
+        reach(world, world.jobs[0].step + 5)
+        check(read(user, "wet"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="alarms share one duty with records, and are thinned too")
+def test_an_alarm_misses_no_step_while_a_record_could_yield(monkeypatch):
+    with World(POND) as world:
+        user = begin(world, [])
+        world.run(1)
+        do(user, "record", "map", "sea", "window", {"field": "h", "shape": (50, 50)})
+        do(user, "alarm", "high", *DEPTH, above=1)
+        monkeypatch.setattr(OrdersPace, "settle", lambda it, *_: setattr(it, "pace", 0.5))
+        world.run(3)
+        assert not alarms(user)[0].steps_missed
+
+
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="a track that proves too dear is thinned, and not ended")
+def test_a_track_that_proves_too_dear_is_whole_up_to_a_named_step():
+    with World(Shape(toy=type("Nested", (Sea,), {"nested": True}), reduces=False, unevenness=0.5)) as world:
+        user = begin(world, ["peak"])
+        world.run(12)
+        check(read(user, "peak"))
