@@ -31,10 +31,8 @@ def test_it_never_ends_the_run_and_is_saved_if_all_ranks_save(tmp_path, savers, 
         saved = min([int(it.name.removeprefix("saved")) for it in tmp_path.glob("saved*")])
         cluster.start_command(basin(tmp_path, resume=f"saved{saved}", savers=savers), ranks=2)
         wait_until(lambda: (run.status().step or 0) > ended)
-        reply = run["water"].tracked("low", allow_partial=True)
-        lowest = first if len(savers) == 2 else saved + 1
-        assert (set(reply.value.flat), reply.steps_missed) == ({lowest}, lowest - first)
-        assert (f"steps {first} to {saved} are missing" in reply.problem) == (len(savers) == 1)
+        reply = run["water"].tracked("low")  # If only one rank has saved, the gateway's copy makes that good.
+        assert (set(reply.value.flat), reply.steps_missed) == ({first}, 0)
 
 
 @pytest.mark.parametrize("way", ["branch", "backup"])
