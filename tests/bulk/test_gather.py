@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import os
 import re
 import socket
 import subprocess
@@ -106,6 +107,24 @@ def test_only_an_earlier_gather_is_overwritten_and_only_on_request(run, tmp_path
     with pytest.raises(livesteer.BadRequest, match="not a whole gather"):
         water.gather("level", out=tmp_path / "thesis", overwrite=True)
     assert (tmp_path / "thesis/draft").exists()
+
+
+@pytest.mark.parametrize("failures", [1, 2])
+def test_an_overwrite_that_fails_leaves_the_earlier_gather(run, tmp_path, monkeypatch, failures):
+    out, rename, left = tmp_path / "out", os.rename, [failures]
+    run["water"].gather("age", out=out)
+
+    def failing(source, target):
+        if str(target) == str(out) and left[0]:
+            left[0] -= 1
+            raise OSError("no room")
+        rename(source, target)
+
+    monkeypatch.setattr(os, "rename", failing)
+    with pytest.raises(OSError, match="no room"):
+        run["water"].gather("level", out=out, overwrite=True)
+    (kept,) = tmp_path.glob("out*")
+    assert open_gather(kept).field == "age" and (kept == out) == (failures == 1)
 
 
 @pytest.mark.parametrize("suffix", [".zarr", ".vtkhdf"])

@@ -63,6 +63,8 @@ async def test_arguments_come_from_the_query_string_or_the_body(served, web):
         ("GET", f"{WINDOW}?field=nope", None, 400, "no such"),
         ("GET", f"{ECHO}?timeout=nan", None, 400, "timeout"),
         ("GET", f"{ECHO}?text=1&text=2", None, 400, "repeated"),
+        ("GET", "/api/history?after=1&after=2", None, 400, "repeated"),
+        ("GET", "/api/objects/water/gather?field=level&region=a&region=b", None, 400, "repeated"),
         ("GET", "/api/history?limt=3", None, 400, "limit"),
         ("POST", f"{ECHO}?text=a", b'{"text": "b"}', 400, "both"),
         ("POST", ECHO, b"[1]", 400, "JSON object"),

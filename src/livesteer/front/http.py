@@ -106,6 +106,8 @@ async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
                 raise web.HTTPTemporaryRedirect(f"https://{request.host}/")
         elif (refusal := _check_access(connection, request)) is not None:
             return refusal
+        else:
+            _check_unrepeated(request, but="field")  # A gather may have several.
         if body_bytes > connections.limits.request_bytes_max:
             raise web.HTTPRequestEntityTooLarge(connections.limits.request_bytes_max, body_bytes)
         if not body_bytes:
@@ -158,6 +160,11 @@ def _check_access(connection: Connection, request: web.Request) -> web.Response 
     return None
 
 
+def _check_unrepeated(request: web.Request, but: str = "") -> None:
+    if len(names := [it for it, _ in request.query.items() if it != but]) != len(set(names)):
+        raise BadRequest("a name is repeated in the query string; write a list as region=0,0,10,10")
+
+
 async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(HEADERS)
 
@@ -178,9 +185,8 @@ async def read_call(
     request: web.Request, kind: type[Chosen], params: dict[str, Param]
 ) -> tuple[Chosen, dict[str, Any]]:
     """The options, and the arguments: those in the body, and the rest of the query string."""
+    _check_unrepeated(request)
     query = dict(request.query)
-    if len(query) != len(request.query):
-        raise BadRequest("a name is repeated in the query string; write a list as region=0,0,10,10")
     own = [name for name in query if name.removeprefix(OPTION) in kind.__struct_fields__]
     options = read_options({name: query.pop(name) for name in own}, kind)
     args = await read_body(request, dict[str, Any]) or {}

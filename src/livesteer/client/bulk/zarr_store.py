@@ -184,11 +184,22 @@ class ZarrSink(Sink):
         self._label(store)
         open_gather(store)
         check_target(self._path, self._overwrite)
-        if self._path.exists():
-            self._path.rename(self._scratch / "earlier")
-        store.rename(self._path)
-        sync(self._path.parent)
+        self._put_in_place(store)
         return open_gather(self._path)
+
+    def _put_in_place(self, store: Path) -> None:
+        """An earlier store waits beside it, where no tidying up can remove it, until the new one has its name."""
+        path = self._path
+        earlier = path.with_name(self._scratch.name.replace(f"{path.name}.unfinished-", f"{path.name}.earlier-", 1))
+        try:
+            if path.exists():
+                path.rename(earlier)
+            store.rename(path)
+        finally:
+            if earlier.exists() and not path.exists():
+                earlier.rename(path)
+        sync(path.parent)
+        shutil.rmtree(earlier, ignore_errors=True)
 
     def close(self) -> None:
         shutil.rmtree(self._scratch, ignore_errors=True)
