@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from livesteer.model.errors import BadRequest
-from livesteer.model.parts import PointsPart, Rows
+from livesteer.model.parts import Layout, MeshPart, PointsPart, Rows
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import Field, ObjectSpec
 from tests.commands.staging import one_patch, write
@@ -56,3 +56,16 @@ def test_a_value_that_the_fields_type_would_make_zero_is_refused():
 def test_a_shortfall_says_what_was_asked_and_what_changed():
     both = Shortfall(clipped=1, asked=5, changed=2) + Shortfall(clipped=2, asked=10, changed=1)
     assert str(both) == "3 values stopped at the field's limit. Together they got 3 of the 15 that was asked"
+
+
+@pytest.mark.parametrize("dtype", ["float64", "int32"])
+@pytest.mark.parametrize("stacked", [False, True])
+def test_a_face_that_two_patches_keep_in_one_memory_is_added_to_once(dtype, stacked):
+    u = np.zeros((4, 9), dtype)
+    tiles = np.lib.stride_tricks.sliding_window_view(u, (4, 5), writeable=True)[0, ::4]
+    spec = ObjectSpec("m", "mesh", 0, (0, 0, 8, 4), (8, 4), fields={"f": Field(dtype=dtype, association="face_x")})
+    layout = Layout(*map(np.array, ([0, 0], [(0, 0), (4, 0)], [(4, 4), (8, 4)], [0, 1])))
+    assert (
+        write(spec, [MeshPart(0, layout, {"f": tiles if stacked else list(tiles)})], "add", field="f", value=1)[0] == 2
+    )
+    assert (u == 1).all()

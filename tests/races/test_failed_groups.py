@@ -1,4 +1,4 @@
-"""A group's stock commands are taken back if the solver's own, which follows them, raises."""
+"""What a failed command has written is put back, with the stock commands before it in its group."""
 
 from __future__ import annotations
 
@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from livesteer import Field, Param
+from tests.races.support import steer
 from tests.races.test_agreement import BOX, group
 from tests.simulator.toy import Toy
 
@@ -36,13 +37,20 @@ class Site(Toy):
         @self.dike.command
         def heighten(target, failing: int, first: str = "", why: str = "no stone here"):
             if self.rank == 1 and first == "edit":
-                dust.edit("mass")
+                dust.edit("mass")[0] *= 3
             elif self.rank == 1 and first == "write":
                 self.depth *= 2
             elif self.rank == 1 and first == "rows":
                 dust.set_rows([1], [(3, 0.5)])
             elif first == "assign":
                 target["inflow"] += 1
+                target["at"] = target["inflow"], 0
+            elif first.startswith("all"):
+                target["inflow"] += self.rank
+                dust.edit("mass")[0] += 1
+                mud.edit("depth", [0])[0][0] += 1
+                if self.rank == 1 and first == "all, and rows":
+                    dust.set_rows([1], [(3, 0.5)])
             if failing in (self.rank, -1):
                 raise ValueError(why)
 
@@ -61,7 +69,27 @@ def test_the_stock_commands_before_a_handler_that_raises_are_taken_back(boot, fa
     assert user.call(lambda run: run["mud"].max("depth")).value == 1
 
 
-@pytest.mark.parametrize("first", ["edit", "write", "rows", "assign"])
+@pytest.mark.parametrize("first", ["edit", "assign", "all"])
+@pytest.mark.parametrize("stock", [[], STOCK])
+def test_what_the_handler_has_written_to_fields_and_parameters_is_put_back_too(boot, first, stock):
+    world = boot(toy=Site)
+    user, before = world.user("ann").ready(), repr(world.job.ranks[2].dike.values)
+    args = {"failing": 0, "first": first}
+    ended = group(user, *stock, ("dike", "heighten", args)) if stock else steer(user, "dike", "heighten", **args)
+    assert (ended.status, ended.changed, ended.undone) == ("failed", (), bool(stock)) and "put back" in ended.error
+    assert states(world) == [(5.0, None, 1, 4)] * 4 and repr(world.job.ranks[2].dike.values) == before
+    assert user.call(lambda run: run["mud"].max("depth")).value == 1
+    assert not world.replay(world.job.step, ranks=2).refusal
+
+
+def test_after_new_rows_on_one_rank_fields_stay_on_all_and_parameters_do_not(boot):
+    world = boot(toy=Site)
+    ended = steer(world.user("ann").ready(), "dike", "heighten", failing=0, first="all, and rows")
+    assert ended.changed == ("dust.mass", "mud.depth") and "anything written to dust.mass and more stays" in ended.error
+    assert states(world) == [(5.0, None, 2, 6)] * 4
+
+
+@pytest.mark.parametrize("first", ["write", "rows"])
 def test_they_stay_on_all_ranks_if_the_handler_has_built_on_them_on_one(boot, first):
     world = boot(toy=Site)
     ended = group(world.user("ann").ready(), *STOCK, ("dike", "heighten", {"failing": 0, "first": first}))

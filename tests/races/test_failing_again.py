@@ -28,6 +28,7 @@ class Repaired(Site):
         def repair(target):
             if self.rank == 3 and self.first == "edit":
                 self.steering._objects.own["dust"].edit("mass")
+                self.steering._objects.own["dust"].set_rows([3], [(3, 0.5)])  # so that the edit can't be put back
             elif self.rank == 3 and self.first == "write":
                 self.depth *= 2
             if self.rank in self.failing:

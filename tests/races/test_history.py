@@ -139,8 +139,8 @@ def test_a_handler_that_raises_on_one_rank_ends_no_run_and_its_outcome_says_what
     world = boot(toy=Plant, **shape)
     user = world.user("ann").ready()
     ended = steer(user, "pond", "dredge", failing=2, first=first)
-    assert (ended.status, ended.cause, ended.ranks, ended.changed) == ("failed", Cause.HANDLER, (2,), ("pond.silt",))
-    assert "the dredger has sunk; anything written to pond.silt stays" in ended.error
+    assert (ended.status, ended.cause, ended.ranks, ended.changed) == ("failed", Cause.HANDLER, (2,), ())
+    assert "the dredger has sunk; what it had written was put back" in ended.error
     assert steer(user, "pond", "dredge", failing=-1, first=False).status == "applied"
     assert {rank.least for rank in world.job.ranks} == {0} and not resume(world).refusal
 

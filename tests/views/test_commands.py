@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from livesteer import commands
 from livesteer.commands import handlers
 from livesteer.model import params
-from livesteer.model.entries import Blob
+from livesteer.model.entries import FORMAT, Blob
 from livesteer.model.errors import BadRequest
 from livesteer.model.parts import Layout, MeshPart, Packed
 from livesteer.model.pieces import interior
@@ -20,7 +20,7 @@ from tests.views.meshes import Cloud, Mesh, carried
 
 
 class Target(dict):
-    old_rules = False
+    rules = FORMAT
 
     def __init__(self, spec, part):
         self.spec, self._part, self.edited = spec, part, []
@@ -216,7 +216,7 @@ def test_a_box_whose_edges_fall_on_centres_writes_exactly_the_cells_that_it_cont
         corners = np.nextafter(corners, corners + mesh.rng.integers(-1, 2, corners.shape))
         region = Region(tuple(corners.ravel().tolist()))
         for part in parts if (corners[0] < corners[1]).all() else ():
-            pieces, _, commit = handlers.set_cells(Target(mesh.spec, part), "u", value, region)
+            pieces, _, commit, *_ = handlers.set_cells(Target(mesh.spec, part), "u", value, region)
             commit()
             own = [patch for patch in mesh.patches if patch.rank == part.rank]
             masks = [region.contains(*np.moveaxis(mesh.centres(patch), -1, 0)) for patch in own]

@@ -29,6 +29,7 @@ __all__ = ["Staged", "check_blob", "prepare", "stage", "stock_commands"]
 Handler = Callable[..., int]
 Stager = Callable[..., Staged]
 
+_REACH_MAX = 1e6  # Over a box of more times the domain's size than this, rounding would misplace an array's elements.
 _FIELD = Param(type="field", required=True)
 _VALUE = Param(type="float", required=True, doc="In the field's unit.")
 _VALUES = Param(type="array", required=True, doc="In the field's unit.")
@@ -144,7 +145,9 @@ def prepare(
         elif isinstance(checked.get("region"), dict):
             _check_stretch(spec, declared["region"], args["region"])
         if "resample" in declared:
-            _check_one_each(spec, checked, args.get("resample"), shapes.get("values") or checked["values"].shape)
+            shape = shapes.get("values") or checked["values"].shape
+            checked |= _resolvable(spec, checked, shape)
+            _check_one_each(spec, checked, args.get("resample"), shape)
     elif np.dtype(field.dtype).kind != "f" and checked["value"] != args["value"]:
         raise BadRequest(f"value would be rounded, since it is beyond 2^53; scatter writes {field.dtype} exactly")
     if "values" not in shapes:
@@ -256,6 +259,28 @@ def _check_one_each(spec: ObjectSpec, args: dict[str, Any], asked: str | None, g
         raise BadRequest(f"{spec.name} has several levels, so no one array has an element for each of its cells")
     if asked and tuple(given) != shape:
         raise BadRequest(f"with resample='cells', values must have shape {shape}, with x last, not {tuple(given)}")
+
+
+def _resolvable(spec: ObjectSpec, args: dict[str, Any], shape: Sequence[int]) -> dict[str, Any]:
+    """The box that an array is stretched over, such that floats can tell both its elements and the cells apart.
+
+    Along an axis with one element, all boxes that reach beyond the domain mean the same, so a vast one is cut down.
+    """
+    name = "extent" if args.get("extent") else "region"
+    bounds = list(Region.from_wire(args[name]).bounds)
+    for axis in range(axes := len(bounds) // 2):
+        (low, high), (start, end), count = bounds[axis::axes], spec.domain[axis :: spec.dim], shape[-1 - axis]
+        size, runs = end - start, f"its {'xyz'[axis]} runs from {low:.17g} to {high:.17g}"
+        if high - low > _REACH_MAX * size:
+            if count > 1 or isinstance(args[name], dict):
+                raise BadRequest(
+                    f"the {name} is too large to stretch values over: {runs}, and the domain's from {start:.15g} to "
+                    f"{end:.15g}. Give the box that they cover"
+                )
+            bounds[axis::axes] = max(low, start - size), min(high, end + size)
+        elif (high - low) / count < 16 * math.ulp(max(abs(start), abs(end))):
+            raise BadRequest(f"the {name} is too thin to stretch values over: {runs}")
+    return {} if isinstance(args[name], dict) else {name: bounds}
 
 
 def _checked_extent(spec: ObjectSpec, extent: np.ndarray, region: Any) -> list[float]:

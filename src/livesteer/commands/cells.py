@@ -117,6 +117,19 @@ def blocks(spec: ObjectSpec, layout: Layout, region: Region, stacked: bool, stag
     return [block for block in found if block.rows] if stacked else [it for block in found for it in block.apart()]
 
 
+def may_share_memory(storage: Any, rows: np.ndarray) -> bool:
+    """False only if no two of these patches have a value at one address."""
+    if len(rows) < 2:
+        return False
+    if isinstance(storage, np.ndarray):
+        return np.may_share_memory(storage[0], storage[1])
+    patches = [storage[row] for row in rows.tolist()]
+    if all([it.flags.owndata for it in patches]):
+        return False
+    patches.sort(key=lambda it: it.__array_interface__["data"][0])
+    return any(map(np.may_share_memory, patches, patches[1:]))
+
+
 def overlapping(spec: ObjectSpec, layout: Layout, box: Region, stacked: bool, stagger: int) -> list[PatchCells]:
     """The cells that share more than an edge with a box, whether or not it holds their centres."""
     grid, found = grid_of(spec).staggered(stagger), []

@@ -2,21 +2,23 @@
 
 A cell's new value depends only on its old one and its place, so results are the same for any placement. Arguments
 have passed `prepare`. A handler changes nothing: it finds out what the write will do on this rank, and returns that
-with the function that writes. It announces the edit before it reads any value. Its docstring is what clients are shown.
+with the function that writes, which has nothing left to work out. It announces the edit before it reads any value.
+Its docstring is what clients are shown.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from livesteer import _native
-from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, overlapping
+from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, may_share_memory, overlapping
 from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, SAMPLE, Stretched
 from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
+from livesteer.model.entries import WHOLE_FORMAT
 from livesteer.model.grid import grid_of
 from livesteer.model.region import Region
 from livesteer.model.remote import Remote
@@ -34,6 +36,8 @@ class Staged(NamedTuple):
     pieces: int
     shortfall: Shortfall | None
     commit: Callable[[], object]
+    rows: np.ndarray | None = None  # that it writes to
+    blocks: Callable[[], list[PatchCells] | None] = lambda: None  # finds its cells, unless it writes whole rows
 
     @property
     def writes(self) -> bool:
@@ -57,18 +61,19 @@ def _stage_cells(
     rows = np.array([row for block in found for row in block.rows])
     if not announced:
         target.announce(field, rows)
+    new = list(map(values, found))
 
     def commit() -> None:
         storage = target.edit(field, rows, announced=True)
-        for block in found:
+        for block, own in zip(found, new, strict=True):
             if change is put and block.mask is True and block.is_copied(storage):
-                block.write(storage, values(block))  # with no need to read them
+                block.write(storage, own)  # with no need to read them
                 continue
             cells = block.read(storage)
-            change(target.spec.fields[field], cells, values(block), block.mask)
+            change(target.spec.fields[field], cells, own, block.mask)
             block.write(storage, cells)
 
-    return Staged(len(rows), shortfall, commit)
+    return Staged(len(rows), shortfall, commit, rows, lambda: found)
 
 
 def _find(target: Target, field: str, region: Region, finder: Callable[..., Any] = blocks) -> list[PatchCells]:
@@ -90,22 +95,34 @@ def _stage_number(target: Target, field: str, change: Change, value: float, regi
         return UNTOUCHED
     is_plain = not isinstance(target.array(field), Remote) and region.is_box and not spec.fields[field].valid
     dtype = _SWEPT.get(spec.fields[field].dtype) if is_plain else None
+    stagger = stagger_of(spec, field)
+    # Patches that have values at one place may keep them in one memory. So all sums are made before any is stored.
+    sums_first = change is add and (stagger or spec.nested) and target.rules >= WHOLE_FORMAT
     if dtype is not None:
-        if not (inside := cuts(spec, layout, region.bounds, stagger_of(spec, field))):
+        if not (inside := cuts(spec, layout, region.bounds, stagger)):
             return UNTOUCHED
         rows = layout.row.take(np.frombuffer(inside, np.int64)[::CUT_WORDS])
         target.announce(field, rows)
         cells, action = (rows, inside, spec.ghosts), _SET if change is put else _ADD
-        if change is put or adds_plainly(
-            spec.fields[field], dtype, *_native.sweep(target.array(field), *cells, _READ, 0), value
+        if change is put or (
+            not (sums_first and may_share_memory(target.array(field), rows))
+            and adds_plainly(spec.fields[field], dtype, *_native.sweep(target.array(field), *cells, _READ, 0), value)
         ):
-            return Staged(
-                len(rows), None, lambda: _native.sweep(target.edit(field, rows, announced=True), *cells, action, value)
-            )
-    found, shortfall = _find(target, field, region), None
-    staged = _stage_cells(target, field, found, change, lambda block: value, announced=dtype is not None)
+
+            def commit() -> None:
+                _native.sweep(target.edit(field, rows, announced=True), *cells, action, value)
+
+            return Staged(len(rows), None, commit, rows, lambda: _find(target, field, region))
+
+    def sums(block: PatchCells) -> np.ndarray:
+        add(spec.fields[field], new := block.read(present()).copy(), value, True)
+        return new
+
+    found, shortfall, present = _find(target, field, region), None, cache(partial(target.array, field))
+    how: Any = (put, sums) if sums_first else (change, lambda block: value)
+    staged = _stage_cells(target, field, found, how[0], how[1], announced=dtype is not None)
     if change is add and found:
-        storage = target.array(field)  # Announcing the edit may have changed it.
+        storage = present()  # Announcing the edit may have changed it.
         for block in found:
             if short := shortfall_of_add(spec.fields[field], block.read(storage), value, block.mask):
                 shortfall += short
@@ -138,13 +155,14 @@ def scatter_cells(
     fills_a_box = region.is_box and extent is None
     if resample in EXTREMES and fills_a_box:
         touched = _find(target, field, region, overlapping)
-        return _stage_cells(target, field, touched, partial(_put_extremes, array, resample), lambda block: block)
+        change = partial(_put_extremes, resample)
+        return _stage_cells(target, field, touched, change, lambda it: (array.reduce(it, resample), array.coverage(it)))
     found, shortfall = _find(target, field, region), None
     if resample == CELLS:
         array.check_one_each()
         return _stage_cells(target, field, found, put, array.one_each)
     if resample == SAMPLE:
-        return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=not target.old_rules))
+        return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=target.rules > 2))
     if resample == MEAN and region.is_box and (extent is None or array.lies_in(region)):
         for block in _find(target, field, region, overlapping):
             if short := array.straddled(block, region):
@@ -152,9 +170,9 @@ def scatter_cells(
     return _stage_cells(target, field, found, put, partial(array.reduce, method=resample), shortfall)
 
 
-def _put_extremes(array: Stretched, method: str, field: Any, cells: np.ndarray, block: PatchCells, where: Any) -> None:
+def _put_extremes(method: str, field: Any, cells: np.ndarray, reduced: tuple[np.ndarray, ...], where: Any) -> None:
     """A dike must reach every cell that it touches. Where the array covers part of a cell, the old value competes."""
-    new, coverage = array.reduce(block, method).astype(cells.dtype), array.coverage(block)
+    new, coverage = reduced[0].astype(cells.dtype), reduced[1]
     np.copyto(cells, np.where(coverage < 1, EXTREMES[method](cells, new), new), where=(coverage > 0) & where)
 
 
@@ -189,7 +207,7 @@ def stage_rows(target: Target, field: str, rows: np.ndarray, owned: np.ndarray, 
         target.edit(field, rows, announced=True)[rows] = new
 
     shortfall = shortfall_of_add(declared, stored[owned], values, True) if change is add and len(owned) else None
-    return Staged(len(owned), shortfall, commit)
+    return Staged(len(owned), shortfall, commit, rows)
 
 
 def set_points(

@@ -21,7 +21,7 @@ _TINY = 1e-30  # Near zero, floats are no closer together than they are here.
 
 class Target(Protocol):
     spec: ObjectSpec
-    old_rules: bool  # the command first ran under a log format before 3
+    rules: int  # the log format of the command
 
     layout: Any  # of a mesh
     topology: Any  # of an unstructured one

@@ -109,10 +109,6 @@ class Remote:
         self._taken += len(places)
         return self._read(places)
 
-    def alike(self, rows: np.ndarray) -> np.ndarray:
-        """The rows, in groups that can each be indexed at once."""
-        return rows[:, None] if self.is_listed else rows[None]
-
     def __getitem__(self, index: Any) -> np.ndarray:
         """A copy. The index is an array or list of rows that have one shape, and then perhaps slices."""
         places = self._places(index)
@@ -122,8 +118,11 @@ class Remote:
         places = self._places(index)
         new = np.empty(places.shape, self.dtype)
         new[...] = values
+        self.put(places.ravel(), new.ravel())
+
+    def put(self, places: np.ndarray, values: np.ndarray) -> None:
         self._forget()
-        self._write(places.ravel(), new.ravel())
+        self._write(places, values)
 
     def check_writable(self) -> None:
         """As a binding's."""
@@ -133,7 +132,7 @@ class Remote:
         raise NotImplementedError
 
     def open_edit(self) -> tuple[Any, Callable[[], None] | None]:
-        """What a command's handler gets from `edit`, and what to call when it has written."""
+        """What a command's handler gets from `edit` if there is no setter, and what to call when it has written."""
         return self.as_given(), None
 
     def summarise(

@@ -11,12 +11,13 @@ from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from types import FunctionType
-from typing import Any
+from typing import Any, Protocol
 from weakref import WeakValueDictionary
 
 import numpy as np
 
 from livesteer._native import digest
+from livesteer.model.entries import FORMAT
 
 Finish = Callable[[], None]
 
@@ -78,11 +79,11 @@ class Asked(Binding):
             return None
         rows = rows if isinstance(rows, np.ndarray) and rows.dtype.kind == "i" else None
         parts = [rows] if rows is None or rows.size < 2 else [rows[:1], rows]  # As a rule the first row settles it.
-        return partial(self._check_kept, values, [(it, _digest(values, it)) for it in parts])
+        return partial(self._check_kept, values, [(it, digest_of(values, it)) for it in parts])
 
     def _check_kept(self, values: Any, digests: list[tuple[np.ndarray | None, int]]) -> None:
         def is_as_before() -> bool:
-            return all(_digest(values, rows) == before for rows, before in digests)
+            return all(digest_of(values, rows) == before for rows, before in digests)
 
         if not self.writes_may_fail or is_as_before() or not is_same(values, self.read()):
             return
@@ -127,6 +128,14 @@ COPY = (
 )
 
 
+class Keeper(Protocol):
+    """Hears of what a command is about to change, so that it can be put back."""
+
+    def keep_rows(self, owner: Any, field: str, values: Any, rows: Any) -> None: ...
+
+    def keep_value(self, owner: Any, name: str, copied: bool = False) -> None: ...
+
+
 class Bindings:
     """What the bindings of one rank's objects share. Inside `with bindings:`, each is asked only once."""
 
@@ -136,7 +145,10 @@ class Bindings:
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
         self.unfinished = False  # True for a frame that is kept before `publish`, so new lent arrays may yet change.
-        self.writes: dict[Binding, Finish] = {}  # The ones that the running handler has begun.
+        self.rules = FORMAT  # The format of the command that is running.
+        self.keeper: Keeper | None = None  # There is one while a command runs that may have to be taken back.
+        self.writes: dict[Hashable, Finish] = {}  # The ones that the running handler has begun, by binding or draft.
+        self.drafts: dict[Hashable, Any] = {}  # Its copies of the fields that have setters, by object and field.
         self.any_remote = False  # True once any field has been a `Remote`.
         self.frames_unpaid = False  # True for a run's first frames, which the budget doesn't pace.
         self.withheld = False  # True if the last frame was left out, so as not to fetch fields for one of those.
@@ -174,6 +186,8 @@ class Bindings:
                 finish()
             finally:
                 self.finish_writes()
+        elif self.drafts:
+            self.drafts.clear()
 
     def end_bounds(self) -> None:
         while self.bounded:
@@ -207,7 +221,7 @@ def _place(array: np.ndarray) -> Hashable:
     return (array.size and array.ctypes.data, array.shape, array.size and array.strides, array.dtype)
 
 
-def _digest(values: Any, rows: np.ndarray | None) -> int:
+def digest_of(values: Any, rows: np.ndarray | None) -> int:
     if isinstance(values, np.ndarray):
         if rows is not None and values.ndim > 2:  # To gather patches would take longer than to write them.
             (flags := np.zeros(len(values), bool))[rows] = True

@@ -1,12 +1,14 @@
 """Runs one command, or one group of them, on this rank.
 
 Whatever the library knows can go wrong is decided on all ranks before the first write. Only the solver's own functions
-can still fail after that. A rank may lack a command's object, so no collective depends on what kind of object it is.
+and other libraries can still fail after that, and what the command has written is then put back (undo.py). A rank may
+lack a command's object, so no collective depends on what kind of object it is.
 
 A stock write is staged before that vote, so the same reduction decides its fate. A rank that holds nothing of its box
-just votes. The vote also *clears* the field, if it has no `on_edit`: until the solver has control again, more writes to
-it need none. If the solver has vouched for its writes, a field is *trusted* for good once it has taken one. A write
-with no vote leaves its fate open (fates.py). A parameter's set ends alike on all ranks, so each knows its fate.
+just votes. The vote also *clears* a field in NumPy arrays that has no `on_edit`: until the solver has control again,
+more writes to it need none. If the solver has vouched for its writes, a field is *trusted* for good once it has taken
+one. A write with no vote leaves its fate open (fates.py). A parameter's set ends alike on all ranks, so each knows its
+fate.
 
 A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
@@ -27,7 +29,7 @@ from livesteer.commands.cells import cuts
 from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
-from livesteer.model.entries import FORMAT, Cause, Command, Fate, Outcome
+from livesteer.model.entries import FORMAT, WHOLE_FORMAT, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
@@ -37,7 +39,7 @@ from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.bindings.storage import is_writable
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.collectives.failures import BrokenWord, Failures, describe
-from livesteer.rank.commands.undo import Undo
+from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
 from livesteer.rank.log.fates import read_vote, vote_for
 from livesteer.rank.objects.ghosts import follow_owners
@@ -47,7 +49,7 @@ from livesteer.wire import codec
 
 VETTED_FORMAT = 3  # From this format on, stock commands are checked on all ranks before any writes.
 _STAGED_FORMAT = 4  # From this format on, writes are staged before the vote, and can end as partial.
-_BINDING, _ON_EDIT = 1, 2  # These stand for the kinds of the solver's code that a write runs.
+_AT_FIRST, _ALWAYS = 1, 2  # When a write can fail in code that isn't ours: until its binding is proved, or at any time.
 _PLAIN: dict[Any, tuple[type, ...]] = {
     "float": (float, int),
     "int": (float, int),
@@ -101,6 +103,7 @@ class Applier:
         self._trusted: dict[Hashable, tuple[str, int]] = {}
         self._trusting = False  # True if this batch may rely on the solver's word.
         self._in_group = False
+        self._has_put_back = False  # True if the failed command had written something, and that has been put back.
         self._reacted = False  # True if a reaction has run in this group.
         self._memory = bytearray(_ONE_PART.size)
         self._votes = np.frombuffer(self._memory)
@@ -109,20 +112,14 @@ class Applier:
 
     def run(self, command: Command, arrays: Arrays, rules: int = FORMAT, firm: Outcome | None = None) -> Result:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
-        self.rules = rules
+        self.rules = self._bindings.rules = rules
+        self._has_put_back = False
         self._in_group = bool(command.parts)
         self._bindings.edited.clear()
         self._by_stock.clear()
         if rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
             return result
-        owners = [it for it in self.targets.values() if isinstance(it, Fielded)] if rules < VETTED_FORMAT else []
-        try:
-            for owner in owners:
-                owner.old_rules = True
-            result = self._run_group(command.parts, arrays, firm) if command.parts else self._run_one(command, arrays)
-        finally:
-            for owner in owners:
-                owner.old_rules = False
+        result = self._run_group(command.parts, arrays, firm) if command.parts else self._run_one(command, arrays)
         return self._with_changes(command, result)
 
     def begin_batch(self, several: bool, trusting: bool) -> None:
@@ -218,7 +215,8 @@ class Applier:
         if result.fate != "failed" or not result.decided:
             return result
         changed = self.verdicts.gather(self._bindings.edited | self._by_stock)
-        return replace(result, changed=changed, error=end_with(result.error, _sequel(command, result, changed)))
+        words = "; what it had written was put back" * self._has_put_back + _sequel(command, result, changed)
+        return replace(result, changed=changed, error=end_with(result.error, words))
 
     def _run_one(self, command: Command, arrays: Arrays) -> Result:
         self._writable.clear()  # An earlier group's vote has not called `on_edit`.
@@ -240,7 +238,7 @@ class Applier:
         key, field, _ = _field_of(command)
         known = name, self._incarnations.get(name, 0)
         is_write = field is not None and not isinstance(target, Parameters) and key not in self._holders
-        if is_write and self._several and self._watched.get(_field_of(command)) != _ON_EDIT:
+        if is_write and self._several and self._watched.get(_field_of(command)) != _ALWAYS:
             self._cleared[key, field] = known
         result = self._perform(command, arrays, staged, agreed, found)
         if is_write and result.decided and result.fate in ("applied", "partial"):
@@ -336,8 +334,8 @@ class Applier:
             watched = 0
             if part.stock and isinstance(target, Fielded):
                 binding = target.bound.get(part.args.get("field", ""))
-                unproved = binding is not None and binding.writes_may_fail
-                watched = _ON_EDIT if target.on_edit is not None else _BINDING * unproved
+                unproved = target.has_remote or (binding is not None and binding.writes_may_fail)
+                watched = _ALWAYS if target.on_edit is not None or target.has_remote else _AT_FIRST * unproved
             may_fail = unproved and staged.writes if staged else watched
             cast += [
                 vote_for(finding.fate, rank),
@@ -397,7 +395,8 @@ class Applier:
         results: list[Result] = []
         first_own = _first_own(parts)
         may_undo = stops and any([self._may_fail(it) for it in parts[1 : first_own + 1]])
-        undo = Undo(self.targets) if may_undo else None
+        originals = Originals() if may_undo else None  # of the stock commands that it begins with
+        left: list[Hashable] | None = None  # their fingerprint, as the solver's own command begins
         self._reacted = False
         for place, part in enumerate(parts):
             # An earlier part's handler may have bound a field again, or deleted an object.
@@ -406,16 +405,21 @@ class Applier:
                 cause = refused.cause or Cause.DECLARATION
                 results.append(replace(refused, fate="failed", decided=True, cause=cause))
                 break
-            results.append(refused or self._perform(part, arrays[place], undo=undo if place <= first_own else None))
+            if originals and place == first_own:
+                left = originals.fingerprint()
+            earlier = originals if place < first_own else None
+            results.append(refused or self._perform(part, arrays[place], earlier=earlier))
             if part.stock and place < first_own:
                 self._by_stock.update(self._bindings.edited)
                 self._bindings.edited.clear()
             if stops and results[-1].decided and results[-1].fate == "failed":
                 break
         result = self._sum_up(parts, results)
-        if result.fate == "failed" and undo and 1 < len(results) <= first_own + 1:
+        if result.fate == "failed" and originals and 1 < len(results) <= first_own + 1:
             by_solver = set(self._bindings.edited)
-            if self._take_back(undo, firm if firm and firm.part == result.part else None):
+            if self._take_back(originals, left, firm if firm and firm.part == result.part else None):
+                for part in [it for it in parts[: len(results)] if it.stock and it.key in self._holders]:
+                    self._share_values(part)
                 self._bindings.edited &= by_solver
                 self._by_stock.clear()
                 return replace(result, undone=True)
@@ -425,27 +429,43 @@ class Applier:
         """Whether it runs any of the solver's code, once it has been vetted. The same on all ranks."""
         return not command.stock or bool(self._watched.get(_field_of(command)))
 
-    def _take_back(self, undo: Undo, firm: Outcome | None) -> bool:
+    def _put_back(self, originals: Originals, edited_before: frozenset[str]) -> bool:
+        """Collective, once a command has failed. False if cells must stay, as after a new layout. No parameter does."""
+        edited = self._bindings.edited
+        has_written = not self.verdicts.on_all(edited.isdisjoint(originals.field_names | originals.value_names))
+        is_done = self._put_back_cells(originals, True)
+        originals.put_back_values()
+        edited -= (originals.value_names | (originals.field_names if is_done else set())) - edited_before
+        self._has_put_back = is_done and has_written
+        return is_done
+
+    def _take_back(self, originals: Originals, left: list[Hashable] | None, firm: Outcome | None) -> bool:
         """Collective. A reaction may have carried their values anywhere. Other effects are yet to be acted on.
 
         What a handler disturbs can depend on the ranks' layout, so a group that fails where it did before ends as the
-        log says, unless the handler has edited a field.
+        log says, unless the handler has left a field edited.
         """
         if self._reacted or (firm and not firm.undone):
             return False
-        if not self.verdicts.on_all(self._failures.held is None and undo.is_possible(bool(firm) and not undo.edited)):
+        owners = [it for it in self.targets.values() if isinstance(it, Fielded)]
+        is_right = self._bindings.edited.isdisjoint([f"{it.spec.name}.{name}" for it in owners for name in it.stored])
+        is_right = is_right and bool(firm or left is None or left == originals.fingerprint())
+        if is_done := self._put_back_cells(originals, is_right):
+            originals.put_back_values()
+        return is_done
+
+    def _put_back_cells(self, originals: Originals, is_right: bool) -> bool:
+        """Collective. False, with nothing done on any rank, unless it `is_right` and is possible on all."""
+        if not self.verdicts.on_all(is_right and self._failures.held is None and originals.stand()):
             return False
-        try:
-            ready = undo.prepare()
-        except Exception:
-            logger.exception("a failed group's stock commands can't be taken back")
-            ready = False
-        if not self.verdicts.on_all(ready):
-            return False
-        undo.run()
-        for part in undo.parts:
-            if part.key in self._holders:
-                self._share_values(part)
+        for step in (originals.prepare, originals.put_back_cells):
+            try:
+                is_done = step()
+            except Exception:
+                logger.exception("what a failed command has written can't be put back")
+                is_done = False
+            if not self.verdicts.on_all(is_done):
+                return False
         return True
 
     def _sum_up(self, parts: Sequence[Command], results: list[Result]) -> Result:
@@ -472,20 +492,25 @@ class Applier:
         staged: Staged | None = None,
         agreed: Fate | None = None,
         found: dict[str, Any] | None = None,
-        undo: Undo | None = None,
+        earlier: Originals | None = None,
     ) -> Result:
+        """What it overwrites and doesn't put back is added to `earlier`."""
+        may_fail = agreed is None and self._may_fail(command)
+        puts_back = may_fail and self.rules >= WHOLE_FORMAT
+        originals = Originals() if puts_back or earlier else None
+        edited = frozenset(self._bindings.edited)
         if staged is UNTOUCHED:
             result = _MISSED
-        elif undo:
-            with undo.recording(command):
-                result = self._handle(command, arrays, staged, found, is_promised=False)
         else:
-            result = self._handle(command, arrays, staged, found, is_promised=agreed is not None)
+            result = self._handle(command, arrays, staged, found, agreed is not None, originals)
         self._bindings.end_bounds()
         if agreed:
             result = replace(result, fate=agreed, decided=True)
-        elif self._may_fail(command):
+        elif may_fail:
             result = self.verdicts.conclude(result)
+        is_put_back = originals and puts_back and result.fate == "failed" and self._put_back(originals, edited)
+        if originals and earlier and not is_put_back:
+            earlier.extend(originals)
         if not command.stock:
             self.doubt_bindings()
         if command.key in self._holders and self.rules >= VETTED_FORMAT:
@@ -508,19 +533,29 @@ class Applier:
         return result if has_failed else verdict
 
     def _handle(
-        self, command: Command, arrays: Arrays, staged: Staged | None, found: dict[str, Any] | None, is_promised: bool
+        self,
+        command: Command,
+        arrays: Arrays,
+        staged: Staged | None,
+        found: dict[str, Any] | None,
+        is_promised: bool,
+        originals: Originals | None = None,
     ) -> Result:
         """`is_promised` says that the other ranks already take it for done, so only the job's end can deny that."""
         target = self.targets.get(command.key)
         found = self._find_ghosts(target, command) if found is None else found
         if target is None:
             return _ABSENT
+        self._bindings.keeper = originals
         try:
             if not staged:
                 arguments = self._arguments(target, command, arrays) | found
                 if not (command.stock and isinstance(target, Fielded) and self.rules >= VETTED_FORMAT):
                     return self._call_handler(target, command, arguments)
                 staged = self._stage(target, command, arguments)
+            if originals and staged.writes and isinstance(target, Fielded):
+                field = command.args["field"]
+                originals.keep_cells(target, field, target.array(field), staged.rows, staged.blocks())
             target.write(staged.commit)
             return self._result_of(staged)
         except BaseException as failure:
@@ -529,6 +564,8 @@ class Applier:
             else:
                 self._failures.hold(failure, spoils=is_promised)
             return self._failure(Cause.HANDLER, describe(failure))
+        finally:
+            self._bindings.keeper = None
 
     def _call_handler(self, target: Steerable, command: Command, arguments: dict[str, Any]) -> Result:
         pieces = target.handlers[command.name].apply(target, **arguments)

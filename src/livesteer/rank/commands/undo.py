@@ -1,140 +1,187 @@
-"""Takes back a group's stock commands, if one of them fails, or the solver's own command that follows them.
+"""Takes back what a failed command has written to fields and parameters, so that all ranks stay alike.
 
-To the solver that is as if further stock commands had put the values back. It is right only if nothing has been built
-on them since, so no reaction may have run. The ranks also agree that the handler has edited no field,
-and that what was written is still there.
+While a command runs that may fail, each rank keeps the `Originals` of what it changes: the very cells of a stock write,
+and the rows that a handler names to `edit`. To the solver, putting them back is like further stock writes. The solver's
+own variables are out of sight, and stay as its handler has left them.
+
+The stock commands that a group begins with are taken back too, if one of them fails or the solver's own that follows.
+That is right only if nothing has been built on them, so no reaction may have run, and the rows and parameters that they
+wrote must be as they left them.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
-from functools import partial
+from collections import Counter
+from collections.abc import Hashable, Iterator
+from contextlib import suppress
+from copy import copy
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from livesteer.model.entries import Command
+from livesteer.commands.cells import PatchCells
 from livesteer.model.errors import UsageError
 from livesteer.model.remote import Remote
+from livesteer.rank.bindings.binding import digest_of
 from livesteer.rank.bindings.storage import is_writable
-from livesteer.rank.objects.objects import Fielded, Steerable
+from livesteer.rank.objects.objects import Fielded
 from livesteer.rank.objects.parameters import TYPED, Parameters
 from livesteer.wire import codec
 
-_OnEdit = Callable[[str, Any], object]
+_SMALL_BYTES = 1 << 20
+
+
+class _Rows(NamedTuple):
+    """Whole rows, which are read and written as a `PatchCells` is. In a list, that is one row."""
+
+    rows: np.ndarray
+
+    def read(self, storage: Any) -> np.ndarray:
+        return storage[self.rows.item()] if isinstance(storage, list) else storage[self.rows]
+
+    def write(self, storage: Any, cells: np.ndarray) -> None:
+        if self.is_copied(storage):
+            storage[self.rows] = cells
+
+    def is_copied(self, storage: Any) -> bool:
+        return not isinstance(storage, list)
+
+
+class _Field(NamedTuple):
+    owner: Fielded
+    name: str
+    table: int  # the identity of the owner's table at the time
 
 
 class _Write(NamedTuple):
-    owner: Fielded
-    field: str
+    field: _Field
     rows: np.ndarray
-    table: Any
-    before: list[np.ndarray]
+    before: list[tuple[PatchCells | _Rows, np.ndarray]]
 
 
-class Undo:
-    """Of one group. `parts` are its stock commands that have run."""
+class Originals:
+    """What one command, or several in turn, have overwritten on this rank."""
 
-    def __init__(self, targets: dict[str, Steerable]) -> None:
-        self.parts: list[Command] = []
-        self.edited = False  # by the solver's own code
-        self._targets = targets
+    def __init__(self) -> None:
         self._writes: list[_Write] = []
-        self._after: list[list[np.ndarray]] | None = None  # for each of those, as the solver's own command begins
-        self._values: dict[Parameters, dict[str, Any]] = {}  # as they were at first
-        self._left: list[bytes] = []  # and as it began
+        self._tables: dict[_Field, Any] = {}
+        self._bytes: Counter[_Field] = Counter()
+        self._whole: set[_Field] = set()  # All their rows have been kept, so later writes need not be.
+        self._values: dict[Parameters, dict[str, Any]] = {}
+        self._contents: dict[int, tuple[np.ndarray, np.ndarray]] = {}  # Parameters' arrays, each with a copy.
 
-    @contextmanager
-    def recording(self, part: Command) -> Iterator[None]:
-        """Around each stock command, and then around the solver's own."""
-        target = self._targets.get(part.key)
-        if not part.stock:
-            self._after, self._left = [_read(*it[:3]) for it in self._writes if _stands(it)], self._encoded()
-        elif isinstance(target, Parameters):
-            names, saved = [*part.args, *[it.param for it in part.uploads], TYPED], target.saved()
-            self._values[target] = {it: saved[it] for it in names if it in saved} | self._values.get(target, {})
-        self.parts += [part] * part.stock
-        owners = [it for it in self._targets.values() if isinstance(it, Fielded)]
-        with _hearing(owners, self._note_write if part.stock else self._note_edit):
-            yield
+    @property
+    def field_names(self) -> set[str]:
+        return {f"{it.owner.spec.name}.{it.name}" for it in self._tables}
 
-    def is_possible(self, settled: bool) -> bool:
-        """`settled` says that an earlier attempt has found nothing built on them."""
-        if not all(map(_stands, self._writes)):
-            return False
-        if settled or (self._after is None and not self.edited):
-            return True
-        if self._after is None or self.edited or self._left != self._encoded():
-            return False
-        now = [_read(*it[:3]) for it in self._writes]
-        return [[it.tobytes() for it in one] for one in now] == [[it.tobytes() for it in one] for one in self._after]
+    @property
+    def value_names(self) -> set[str]:
+        return {f"{owner.spec.name}.{name}" for owner, values in self._values.items() for name in values}
+
+    def keep_rows(self, owner: Fielded, field: str, values: Any, rows: Any) -> None:
+        self.keep_cells(owner, field, values, _row_numbers(values, rows), None)
+
+    def keep_cells(self, owner: Fielded, name: str, values: Any, rows: Any, blocks: list[PatchCells] | None) -> None:
+        """Only the `blocks` of these rows, if there are any."""
+        if (field := _Field(owner, name, id(owner.table))) not in self._whole:
+            self._tables[field] = owner.table
+            if blocks is None and len(np.unique(rows)) == len(_row_numbers(values, None)):
+                self._whole.add(field)
+            parts = _whole_rows(values, rows) if blocks is None else blocks
+            before = [(it, it.read(values) if it.is_copied(values) else it.read(values).copy()) for it in parts]
+            self._add(_Write(field, rows, before), values)
+
+    def keep_value(self, owner: Parameters, name: str, copied: bool = False) -> None:
+        saved = owner.saved()
+        self._values[owner] = {it: saved[it] for it in (name, TYPED) if it in saved} | self._values.get(owner, {})
+        if copied and saved[name] is not None and id(saved[name]) not in self._contents:
+            self._contents[id(saved[name])] = saved[name], copy(saved[name])
+
+    def extend(self, later: Originals) -> None:
+        for owner, values in later._values.items():
+            self._values[owner] = values | self._values.get(owner, {})
+        self._tables |= later._tables
+        for write in [it for it in later._writes if it.field not in self._whole]:
+            self._add(write, write.field.owner.array(write.field.name) if _stands(write.field) else None)
+
+    def fingerprint(self) -> list[Hashable]:
+        """Of the present state of the rows and parameters that were written."""
+        found: list[Hashable] = [codec.encode([it.saved()[name] for name in own]) for it, own in self._values.items()]
+        for field, rows in self._rows_by_field():
+            if not _stands(field):
+                found.append(None)
+            elif isinstance(values := field.owner.array(field.name), Remote):
+                found += [digest_of(it.read(values), None) for it in _whole_rows(values, rows)]
+            else:
+                found.append(digest_of(values, rows))
+        return found
+
+    def stand(self) -> bool:
+        """Whether the cells are all still where they were."""
+        return all(map(_stands, self._tables))
 
     def prepare(self) -> bool:
-        """Whatever can fail, so that all ranks may know of it before any has put a value back."""
-        for owner, field, rows, _, _ in self._writes:
-            owner.edit(field, rows)
-        return all([_stands(it) and is_writable(it.owner.array(it.field), it.rows.view) for it in self._writes])
+        """Whatever is likely to fail, so that all ranks may know of it before any has put a value back."""
+        written = list(self._rows_by_field())
+        for (owner, name, _), rows in written:
+            owner.edit(name, rows)
+        return all([_stands(it) and is_writable(it.owner.array(it.name), rows.view) for it, rows in written])
 
-    def run(self) -> None:
-        for owner, field, rows, _, before in reversed(self._writes):
-            if isinstance(storage := owner.array(field), np.ndarray):
-                storage[rows] = before[0]
-            elif isinstance(storage, Remote):
-                for some, cells in zip(storage.alike(rows), before, strict=True):
-                    storage[some] = cells
-            else:
-                for row, cells in zip(rows.tolist(), before, strict=True):
-                    storage[row][...] = cells
-        for target, values in self._values.items():
-            target.put_back(values)
+    def put_back_cells(self) -> bool:
+        for field, _, before in reversed(self._writes):
+            storage = field.owner.array(field.name)
+            for part, cells in before:
+                now, bits = part.read(storage), f"u{cells.itemsize}"
+                if (now.view(bits) != cells.view(bits)).any():  # A setter that has taken nothing is not asked again.
+                    now[...] = cells
+                    part.write(storage, now)
+        return True
 
-    def _note_write(self, owner: Fielded, theirs: _OnEdit | None, field: str, rows: Any) -> None:
-        self.edited |= rows is None
-        table = owner.table
-        if theirs:
-            theirs(field, rows)  # first, since it may bring the array up to date, or raise
-        if rows is not None:
-            self._writes.append(_Write(owner, field, rows, table, _read(owner, field, rows)))
+    def put_back_values(self) -> None:
+        for array, before in self._contents.values():
+            with suppress(ValueError):  # The solver has made it read-only.
+                array[...] = before
+        for owner, values in self._values.items():
+            owner.put_back(values)
 
-    def _note_edit(self, owner: Fielded, theirs: _OnEdit | None, field: str, rows: Any) -> None:
-        self.edited = True
-        if theirs:
-            theirs(field, rows)
+    def _add(self, write: _Write, values: Any) -> None:
+        """However often a field is written, what is kept stays within a few times its size."""
+        field = write.field
+        self._writes.append(write)
+        self._bytes[field] += sum([cells.nbytes for _, cells in write.before])
+        if values is not None and self._bytes[field] > _SMALL_BYTES and self._bytes[field] > _size(values):
+            self.keep_rows(field.owner, field.name, values, None)
 
-    def _encoded(self) -> list[bytes]:
-        return [codec.encode([it.saved()[name] for name in values]) for it, values in self._values.items()]
+    def _rows_by_field(self) -> Iterator[tuple[_Field, np.ndarray]]:
+        for field in dict.fromkeys([it.field for it in self._writes]):
+            yield field, np.unique(np.concatenate([it.rows for it in self._writes if it.field == field]))
 
 
-def _stands(write: _Write) -> bool:
+def _stands(field: _Field) -> bool:
     """Whether its rows still mean what they did. A deleted object's memory may have been freed."""
-    owner = write.owner
-    if owner.is_deleted or owner.table is not write.table:
+    owner = field.owner
+    if owner.is_deleted or id(owner.table) != field.table:
         return False
     try:
-        owner.check_writable(write.field)
-        owner.array(write.field)
+        owner.check_writable(field.name)
+        owner.array(field.name)
     except UsageError:
         return False
     return True
 
 
-def _read(owner: Fielded, field: str, rows: np.ndarray) -> list[np.ndarray]:
-    storage = owner.array(field)
-    if isinstance(storage, Remote):
-        return [storage[some] for some in storage.alike(rows)]
-    return [storage[rows]] if isinstance(storage, np.ndarray) else [storage[row].copy() for row in rows.tolist()]
+def _row_numbers(values: Any, rows: Any) -> np.ndarray:
+    """Of any index that `edit` may be given."""
+    numbers = np.arange(len(values))
+    with suppress(IndexError):  # The solver is about to make more rows.
+        numbers = numbers if rows is None else np.ravel(numbers[list(rows) if type(rows) is tuple else rows])
+    return numbers[[values[it] is not None for it in numbers.tolist()]] if isinstance(values, list) else numbers
 
 
-@contextmanager
-def _hearing(owners: Iterable[Fielded], hear: Callable[[Fielded, _OnEdit | None, str, Any], None]) -> Iterator[None]:
-    """Of each `edit`, in place of the solver's `on_edit`."""
-    hooks = [(it, it.on_edit, partial(hear, it, it.on_edit)) for it in owners]
-    for owner, _, ours in hooks:
-        owner.on_edit = ours
-    try:
-        yield
-    finally:
-        for owner, theirs, ours in hooks:
-            if owner.on_edit is ours:
-                owner.on_edit = theirs
+def _whole_rows(values: Any, rows: np.ndarray) -> list[_Rows]:
+    is_listed = isinstance(values, list) or (isinstance(values, Remote) and values.is_listed)
+    return list(map(_Rows, rows[:, None] if is_listed or not len(rows) else rows[None]))
+
+
+def _size(values: Any) -> int:
+    return sum([it.nbytes for it in values if it is not None]) if isinstance(values, list) else values.nbytes

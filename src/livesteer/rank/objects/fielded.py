@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from functools import partial
 from time import monotonic
 from typing import Any
@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.budget import clock
+from livesteer.model.entries import WHOLE_FORMAT
 from livesteer.model.errors import UsageError
 from livesteer.model.parts import Layout, Part, Rows
 from livesteer.model.remote import Remote
@@ -18,6 +19,7 @@ from livesteer.model.topology import Topology
 from livesteer.rank.bindings.binding import Binding, Finish, Fixed, Function, Replaced, Unusable, is_same
 from livesteer.rank.bindings.device.arrays import DeviceArrays, holds_foreign
 from livesteer.rank.bindings.storage import checked_patches, checked_stack, read_only
+from livesteer.rank.objects.drafts import Draft
 from livesteer.rank.objects.steerable import Frames, Steerable
 
 _BARE = (
@@ -78,8 +80,9 @@ class Fielded(Steerable):
         self.static_values: dict[str, Any] = {}  # Where each static field was when it was last read.
         self.unchanged: set[str] = set()  # The static fields that are still as the last frame has them.
         self.has_remote = False  # True once any field has been a `Remote`.
-        self.old_rules = False  # True while a command runs that was logged before format 3.
-        self._fitting: set[tuple[Any, ...]] = set()  # The shapes of arrays that have fitted this table.
+        # The shapes of arrays that have fitted this table: by association, and the same sets by field.
+        self._shapes: dict[str, set[tuple[Any, ...]]] = {it.association: set() for it in self.stored.values()}
+        self._fitting = {name: self._shapes[it.association] for name, it in self.stored.items()}
         self._owned = _NO_FLAGS
         self._lone_ndim = spec.axes if spec.traits.boxes else -1  # That of one patch which is not in a stack.
         self._bindings = publisher.bindings
@@ -90,14 +93,14 @@ class Fielded(Steerable):
         return self._publisher.owners.get(self.key) is not self
 
     @property
-    def writes_may_fail(self) -> bool:
-        """Whether a stock write that has passed its checks can still fail in the solver's code."""
-        return self.on_edit is not None or any([it.writes_may_fail for it in self.bound.values()])
+    def rules(self) -> int:
+        """The format of the command that is running."""
+        return self._bindings.rules
 
     def __getitem__(self, field: str) -> Any:
         """The field's present array. A command's handler gets it read-only, and writes through `edit`."""
         handling = self._bindings.handling
-        if handling and (finish := self._bindings.writes.get(self._binding(field))):
+        if handling and (finish := self._bindings.writes.get(self._write_key(field))):
             finish()
         if isinstance(values := self._read(field), Remote):
             values = values.as_given()
@@ -183,7 +186,7 @@ class Fielded(Steerable):
                 if (
                     type(values) is np.ndarray
                     and values.dtype is self.dtypes[field]
-                    and values.shape in self._fitting
+                    and values.shape in self._fitting[field]
                     and (field not in self.static or values is self.static_values.get(field))
                 ):
                     found[field] = answers[binding] = values
@@ -219,20 +222,24 @@ class Fielded(Steerable):
         """
         bindings = self._bindings
         if bindings.handling:
-            if finish := bindings.writes.pop(self._binding(field), None):
+            if finish := bindings.writes.pop(self._binding(field), None) or bindings.writes.get(self._write_key(field)):
                 finish()
             self.check_writable(field)
         if not announced:
             self.announce(field, rows)
         began_at = monotonic()
         values = self._read(field)
+        if bindings.keeper and not announced:
+            bindings.keeper.keep_rows(self, field, values, rows)
         finish = None
         if not isinstance(values, Remote):
             self._publisher.withdraw(self, field, values, rows, began_at)
             finish = self.bound[field].begin_write(values, rows) if bindings.handling else None
         else:
             bindings.forget()  # What has been fetched of other fields may be of the same cells.
-            if not announced:
+            if not announced and bindings.handling and self.bound[field].setter:
+                values, finish = self._open_draft(field, values)
+            elif not announced:
                 values, finish = values.open_edit() if bindings.handling else (values.as_given(), None)
         bindings.edited.add(f"{self.spec.name}.{field}")
         if finish:
@@ -245,7 +252,7 @@ class Fielded(Steerable):
     def check_writable(self, field: str) -> None:
         """Raise UsageError if a command's write to the field would not reach the solver."""
         binding, bindings = self._binding(field), self._bindings
-        if binding in bindings.writable or self.old_rules or self.is_empty:
+        if binding in bindings.writable or bindings.rules < 3 or self.is_empty:
             return
         try:
             if isinstance(values := self._read(field), Remote):
@@ -269,6 +276,10 @@ class Fielded(Steerable):
     def columns(self) -> list[np.ndarray]:
         """The table's, each in C order."""
         raise NotImplementedError
+
+    def row_keys(self) -> list[np.ndarray]:
+        """Those columns that say what each row of a field stands for."""
+        return self.columns()
 
     def owned_rows(self) -> np.ndarray:
         """The rows of the fields' arrays that this rank owns, as int64."""
@@ -307,7 +318,8 @@ class Fielded(Steerable):
         self.table = table
         self.bounds.clear()
         self.unchanged.clear()
-        self._fitting.clear()
+        for shapes in self._shapes.values():
+            shapes.clear()
         self._owned = _NO_FLAGS
         for watcher in self.table_watchers:
             watcher()
@@ -348,9 +360,9 @@ class Fielded(Steerable):
         if type(values) is list:
             if not self._is_plain_list(field, values):
                 self._check_fit(field, values)
-        elif values.shape not in self._fitting:
+        elif values.shape not in self._fitting[field]:
             self._check_fit(field, values.outline() if isinstance(values, Remote) else values)
-            self._fitting.add(values.shape)
+            self._fitting[field].add(values.shape)
         return values
 
     def _as_declared(self, field: str, values: Any, used_rows: Callable[[], np.ndarray] | None) -> Any:
@@ -391,9 +403,23 @@ class Fielded(Steerable):
         self.bind(field, binding)
         self._bindings.note(binding)
 
-    def _finish_write(self, field: str, table: Layout | Rows | Topology, finish: Finish) -> None:
-        """After a regrid or a deletion, the array that was edited may have been freed."""
-        if table is self.table and not self.is_deleted:
+    def _write_key(self, field: str) -> Hashable:
+        return self._bindings.drafts.get((self, field)) or self._binding(field)
+
+    def _open_draft(self, field: str, arrays: Any) -> tuple[Any, Finish | None]:
+        """A handler's edits of a field share one copy, so that none undoes another."""
+        bindings = self._bindings
+        if not ((draft := bindings.drafts.get((self, field))) and draft.follow(arrays)):
+            draft = Draft(arrays, partial(self._read, field), self.row_keys)
+        if bindings.rules < WHOLE_FORMAT:
+            return draft.values, draft.send_as_format_4
+        bindings.drafts[self, field] = draft
+        bindings.writes[draft] = partial(self._finish_write, field, None, draft.send)
+        return draft.values, None
+
+    def _finish_write(self, field: str, table: Layout | Rows | Topology | None, finish: Finish) -> None:
+        """A write in place gives its `table`. It isn't looked at again after a regrid, which may free its array."""
+        if (table is None or table is self.table) and not self.is_deleted:
             try:
                 finish()
             except Unusable as problem:

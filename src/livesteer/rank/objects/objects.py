@@ -258,6 +258,9 @@ class Points(Fielded):
     def columns(self) -> list[np.ndarray]:
         return [self.rows.ids, self.rows.positions, self.rows.ghost, self.rows.doubted]
 
+    def row_keys(self) -> list[np.ndarray]:
+        return [self.rows.ids] if self.spec.ids else [self.rows.positions]
+
     def owned_rows(self) -> np.ndarray:
         return (~self.rows.ghost).nonzero()[0]
 

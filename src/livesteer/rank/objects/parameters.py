@@ -49,6 +49,8 @@ class Parameters(Steerable):
         self.handlers["set"] = Handler(partial(self._set_for_client, self.handlers["set"].apply))
 
     def __getitem__(self, name: str) -> Any:
+        if name in self._array_names and (keeper := self._publisher.bindings.keeper):
+            keeper.keep_value(self, name, copied=True)  # The handler may change it in place.
         return self.values[name]
 
     def __setitem__(self, name: str, value: Any) -> None:
@@ -56,6 +58,8 @@ class Parameters(Steerable):
             raise UsageError(f"{self.spec.name} has no parameter {name!r}; it has {', '.join(self.values)}")
         if (bindings := self._publisher.bindings).handling:
             bindings.edited.add(f"{self.spec.name}.{name}")
+            if bindings.keeper:
+                bindings.keeper.keep_value(self, name)
         if isinstance(value, float) and type(self.values[name]) is float:  # as a code may do at every step
             value = float(value)
         else:

@@ -94,6 +94,9 @@ class Unstructured(Fielded):
     def columns(self) -> list[np.ndarray]:
         return self.topology.columns
 
+    def row_keys(self) -> list[np.ndarray]:
+        return [self.topology.connectivity]
+
     def rows_of(self, field: str) -> int:
         return len(self.topology.owned[self._on_vertices[field]])
 
@@ -109,13 +112,6 @@ class Unstructured(Fielded):
 
     def _part(self, arrays: Any, bounds: Any) -> CellsPart:
         return CellsPart(self._rank, self.topology, arrays)
-
-    def _fitted(self, field: str, values: Any) -> Any:
-        """A shape that has fitted a field on cells says nothing about one on vertices."""
-        if len(set(self._on_vertices.values())) == 1:
-            return super()._fitted(field, values)
-        self._check_fit(field, values)
-        return values
 
     def _check_fit(self, field: str, array: Any) -> None:
         if getattr(array, "shape", None) != (rows := self.rows_of(field),):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import operator
 from collections.abc import Callable, Hashable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -94,18 +95,10 @@ class DeviceArrays(Remote):
         return (*array.shape[:-1], 1, *array.shape[-1:]) if self._lone_ndim == 1 else tuple(array.shape)
 
     def open_edit(self) -> tuple[Any, Callable[[], None]]:
-        if not self._binding.setter:
-            return self.as_given(), self._wait
-        before = _end_to_end(self.fetch())
-        cells = before.copy()
+        return self.as_given(), self._wait
 
-        def finish() -> None:
-            bits = f"u{self.dtype.itemsize}"
-            if len(places := np.flatnonzero(cells.view(bits) != before.view(bits))):
-                self._write(places, cells[places])
-                before[places] = cells[places]
-
-        return self.shaped(cells), finish
+    def wraps_same_arrays(self, other: DeviceArrays) -> bool:
+        return self.shape == other.shape and all(map(operator.is_, self._arrays, other._arrays))
 
     def summarise(
         self, reduction: Reduction, numbers: list[float], inputs: list[Any], jobs: np.ndarray
@@ -204,7 +197,3 @@ class DeviceArrays(Remote):
                 yield row, chosen, places[chosen] - self.starts[row]
         elif len(places):
             yield 0, slice(None), places
-
-
-def _end_to_end(values: Any) -> np.ndarray:
-    return np.concatenate(values, axis=None) if isinstance(values, list) else values.flatten()

@@ -139,7 +139,11 @@ class Torch(Library):
         return array.double()
 
     def put(self, array: Any, places: np.ndarray, values: np.ndarray) -> Any:
-        return array.put_(self.upload(places, array), self.upload(values, array))
+        """`put_` is forbidden to a solver that asks for deterministic algorithms, and indexing lacks unsigned types."""
+        index = tuple([self.upload(it, array) for it in np.unravel_index(places, array.shape)])
+        signed = values.dtype.name.removeprefix("u")
+        array.view(getattr(self.xp, signed))[index] = self.upload(values.view(signed), array)
+        return array
 
 
 class Jax(Library):

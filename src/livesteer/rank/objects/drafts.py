@@ -1,0 +1,71 @@
+"""A handler's edits of a field that has a setter, and so can't be written in place.
+
+`edit` gives the handler a copy. The cells that it changes there go into the array that the solver has by the time that
+the handler ends, or asks for the field again. If the handler has meanwhile made that array itself, from one that lacked
+the edits, they go in only where there is no doubt about what it meant. Otherwise the command fails.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from livesteer.rank.bindings.binding import Unusable
+from livesteer.rank.bindings.device.arrays import DeviceArrays
+
+_CURE = "Make your own changes first, and call edit last"
+_SAME_CELLS = f"has a setter, so edit gave a copy, and the handler then changed the same cells itself. {_CURE}"
+_OTHER_ROWS = f"has a setter, so edit gave a copy, and the handler then changed both the array and its rows. {_CURE}"
+
+
+class Draft:
+    """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for."""
+
+    def __init__(self, arrays: DeviceArrays, read: Callable[[], Any], row_keys: Callable[[], list[np.ndarray]]) -> None:
+        self._read, self._row_keys = read, row_keys
+        self._origin, self._keys = arrays, row_keys()
+        self._before = _end_to_end(arrays)
+        self._cells = self._before.copy()
+        self.values = arrays.shaped(self._cells)
+
+    def send(self) -> None:
+        """Give the setter what has been edited since the last time. Raises Unusable if that can't be placed."""
+        if not len(places := _changes(self._before, self._cells)):
+            return
+        present = self._read()
+        if present.shape != self._origin.shape:
+            raise Unusable(_OTHER_ROWS)
+        own = _changes(self._before, _end_to_end(present))
+        is_untouched = not len(own) and present.wraps_same_arrays(self._origin)
+        if not (is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))):
+            raise Unusable(_OTHER_ROWS)
+        if np.isin(places, own).any():
+            raise Unusable(_SAME_CELLS)
+        present.put(places, self._cells[places])
+        self.follow(self._read())
+
+    def follow(self, present: DeviceArrays) -> bool:
+        """Once the edits are sent, become a copy of the present arrays. False if those have another shape."""
+        if present.shape != self._origin.shape:
+            return False
+        self._origin, self._keys = present, self._row_keys()
+        self._cells[...] = self._before = _end_to_end(present)
+        return True
+
+    def send_as_format_4(self) -> None:
+        """Into the arrays that it was copied from, whatever has become of them."""
+        if len(places := _changes(self._before, self._cells)):
+            self._origin.put(places, self._cells[places])
+            self._before[places] = self._cells[places]
+
+
+def _end_to_end(arrays: DeviceArrays) -> np.ndarray:
+    values = arrays.fetch()
+    return np.concatenate(values, axis=None) if isinstance(values, list) else values.flatten()
+
+
+def _changes(before: np.ndarray, after: np.ndarray) -> np.ndarray:
+    bits = f"u{before.itemsize}"
+    return np.flatnonzero(before.view(bits) != after.view(bits))

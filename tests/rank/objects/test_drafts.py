@@ -1,0 +1,74 @@
+"""With a setter, each write of a handler reaches the solver, or the command fails."""
+
+import numpy as np
+import pytest
+
+from tests.commands.ranks import Ranks
+
+
+def run(*moves):
+    q = {"age": np.array([5.0, 5.0, 5.0]), "ids": [0, 1, 2], "edits": []}
+
+    def declare(steering, rank):
+        floats = steering.points("floats", domain=(0, 0, 9, 9), fields={"age": "s"}, ids=True)
+        floats.set_rows(q["ids"], np.ones((3, 2)))
+        floats["age"] = lambda: q["age"], lambda new: q.update(age=new)
+        floats.command(lambda target: [it(target, q) for it in moves] and None, name="go")
+        return floats
+
+    return Ranks(declare).run("go"), q["age"].tolist()
+
+
+def edit(target, q):
+    q["edits"].append(target.edit("age"))
+    q["edits"][-1][1] += 1
+
+
+def write_through_first_edit(target, q):
+    q["edits"][0][1] += 10
+
+
+def move(target, q):
+    target.set_rows(q["ids"], np.full((len(q["ids"]), 2), 2.0))
+
+
+def change_another(target, q):
+    q["age"] = q["age"] + np.array([0, 0, 2])
+
+
+def double(target, q):
+    q["age"] = q["age"] * 2
+
+
+def double_through_the_target(target, q):
+    q["age"] = target["age"] * 2
+
+
+def rotate(target, q):
+    q.update(age=np.roll(q["age"], 1), ids=[2, 0, 1])
+
+
+def grow(target, q):
+    q.update(age=np.append(q["age"], 0), ids=[0, 1, 2, 3])
+
+
+@pytest.mark.parametrize(
+    ("moves", "ages"),
+    [
+        ((edit, move), [5, 6, 5]),
+        ((edit, change_another), [5, 6, 7]),
+        ((edit, change_another, move), [5, 6, 7]),
+        ((edit, edit, write_through_first_edit), [5, 17, 5]),
+        ((edit, double_through_the_target, edit), [10, 13, 10]),
+        ((grow, move, edit), [5, 6, 5, 0]),
+    ],
+)
+def test_every_write_arrives(moves, ages):
+    result, found = run(*moves)
+    assert (result.fate, found) == ("applied", ages)
+
+
+@pytest.mark.parametrize("moves", [(double,), (rotate, move), (move, rotate, move), (grow, move)])
+def test_an_edit_that_the_handlers_own_array_lacks_is_not_placed_by_a_guess(moves):
+    result, _ = run(edit, *moves)
+    assert result.fate == "failed" and "call edit last" in result.error
