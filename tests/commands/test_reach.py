@@ -10,6 +10,7 @@ from livesteer.commands import reach
 from livesteer.model.entries import Blob, Command
 from livesteer.model.parts import Layout, Rows
 from livesteer.model.spec import Field, ObjectSpec
+from tests.commands.ranks import Ranks
 from tests.views.test_commands import declared
 
 WELLS = declared(ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field()}))
@@ -26,7 +27,7 @@ def objection(spec, targets, name="set", uploaded=None, **args):
 
 
 def holder(ids, ghosts=()):
-    return SimpleNamespace(rows=Rows(np.array(ids), np.zeros((len(ids), 2)), np.isin(ids, ghosts)))
+    return SimpleNamespace(rows=Rows(np.array(ids), np.zeros((len(ids), 2)), np.isin(ids, ghosts)), ids_last=True)
 
 
 @pytest.mark.parametrize(
@@ -68,3 +69,15 @@ def test_a_region_that_only_hidden_cells_can_hold_is_rejected(box, hidden):
     ranks = [owner(0, (0, 0), (8, 8)), owner(1, (4, 4), (12, 12)), owner(2, (12, 12), (20, 20))]
     said = objection(LAND, ranks, region=box)
     assert said is None if hidden is None else ("under a finer patch" in said) == hidden
+
+
+@pytest.mark.parametrize(("bottom", "fate", "hidden"), [(2.9, "partial", 6), (1.9, "applied", None)])
+def test_a_dike_that_shows_on_the_finest_level_and_is_hidden_by_another_is_partial(bottom, fate, hidden):
+    def declare(steering, level):
+        land = steering.mesh("land", domain=(0, 0, 64, 64), cells=(8, 8), levels=3, nested=True, fields={"bed": "m"})
+        land.set_layout(level, (0, 0), (width := [8, 16, 8][level], 8))
+        land["bed"] = lambda bed=np.zeros((8, width)): bed
+        return land
+
+    result = Ranks(declare, 3).run("set", field="bed", value=9, region=(0, bottom, 64, 4.1))
+    assert (result.fate, result.shortfall and result.shortfall.hidden) == (fate, hidden)

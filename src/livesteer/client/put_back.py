@@ -13,7 +13,6 @@ from livesteer.export.fields import Fields, array_labels, check_whole, enlarged,
 from livesteer.export.raster import check_size
 from livesteer.model import crs
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import is_blank
 from livesteer.model.grid import geometry_of, grid_of
 from livesteer.model.params import offer
 from livesteer.model.region import Region
@@ -65,7 +64,7 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
     if not len(gather.patches):
         raise BadRequest("values is a gather that holds nothing")
     if spec.traits.roams:
-        return {"values": np.asarray(gather.values[name][...]), "ids": gather.patches["id"]}
+        return _with_numbers(np.asarray(gather.values[name][...]), "ids", gather.patches["id"])
     meanings.check_unit("the mesh of values", SimpleNamespace(units=source.unit), spec.unit)
     if source.crs and spec.crs:
         if not crs.same(source.crs, spec.crs):
@@ -73,23 +72,42 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
         crs.check_same_heights(source.crs, spec)
     if not spec.traits.boxes:
         return _by_place(spec, field, gather, np.asarray(gather.values[name][...]))
-    if not gather.grid.is_regular:
-        return _one_each(spec, field, in_memory(gather[name]), name)  # type: ignore[index]
-    return _raster(in_memory(gather[name]), name)  # type: ignore[index]
-
-
-def _one_each(spec: ObjectSpec, field: str, gather: Fields, name: str) -> dict[str, Any]:
-    """Stretched or staggered values can only go back to the very same places."""
+    gather = in_memory(gather[name])  # type: ignore[index]
     stagger = stagger_of(spec, field) if field in spec.fields else gather.stagger
-    if spec.levels > 1 or geometry_of(spec) != geometry_of(gather.spec) or stagger != gather.stagger:
+    if geometry_of(spec) == geometry_of(source) and stagger == gather.stagger:
+        return _by_patch(spec, gather, name)
+    if not gather.grid.is_regular:
         raise BadRequest(
-            "a gather of stretched or staggered values goes back only to the same places of a mesh with one level; "
-            "scatter a window of it"
+            "a gather of stretched or staggered values goes back only to the same places; scatter a window of it"
         )
-    region = gather.region or list(spec.domain)
-    lo, hi = gather.grid.span(Region.from_wire(region).bounds)
-    values = _paint(gather, name, np.ones((1, spec.dim), np.int64), lo, hi)
-    return {"values": values, "region": region, "resample": "cells"}
+    is_float = field in spec.fields and np.dtype(spec.fields[field].dtype).kind == "f"
+    return _raster(gather, name) | {"resample": args.get("resample") or ("surface" if is_float else None)}
+
+
+def _by_patch(spec: ObjectSpec, gather: Fields, name: str) -> dict[str, Any]:
+    """The ranks know which patches there are by now, so they find each cell's value (`commands.saved`)."""
+    table = np.column_stack([gather.patches[it] for it in ("level", "lo", "hi")]).astype(np.int64)
+    values = gather.values[name].reshape(1, -1)
+    return _with_known(values, np.isfinite(values)) | {"patches": table, "region": gather.region or list(spec.domain)}
+
+
+def _with_known(values: np.ndarray, known: np.ndarray) -> dict[str, Any]:
+    """A gateway checks the range of all elements, so those that no cell will take repeat one that is known."""
+    _check_any(known)
+    if known.all():
+        return {"values": values}
+    return {"values": np.where(known, values, values.flat[known.argmax()]), "known": known}
+
+
+def _with_numbers(values: np.ndarray, key: str, places: np.ndarray) -> dict[str, Any]:
+    """Only the points or places for which there is a value."""
+    _check_any(known := np.isfinite(values).reshape(len(values), -1).any(1))
+    return {"values": values[known], key: places[known]}
+
+
+def _check_any(known: np.ndarray) -> None:
+    if not known.any():
+        raise BadRequest("values is a gather that holds nothing: all of it is masked, or is not finite")
 
 
 def _by_place(spec: ObjectSpec, field: str, gather: Fields, values: np.ndarray) -> dict[str, Any]:
@@ -105,11 +123,11 @@ def _by_place(spec: ObjectSpec, field: str, gather: Fields, values: np.ndarray) 
     _, firsts, numbers = np.unique(np.ascontiguousarray(at).view(complex).ravel(), True, True)
     if not np.array_equal(values[firsts][numbers], values, equal_nan=True):
         raise BadRequest("values differ between vertices that are at one place, so they can't be told apart")
-    return {"values": values[firsts], "at": at[firsts]}
+    return _with_numbers(values[firsts], "at", at[firsts])
 
 
 def _raster(gather: Fields, name: str) -> dict[str, Any]:
-    """The finest level's cells around the gather's region, out to the edges of its coarsest cells."""
+    """For another mesh: the finest level's cells around the gather's region, out to the edges of its coarsest cells."""
     grid, patches = grid_of(gather.spec), gather.patches
     coarsest, finest = int(patches["level"].min()), int(patches["level"].max())
     box = np.reshape(grid.box(Region.from_wire(gather.region or gather.spec.domain).bounds), (2, 3))[:, : grid.dim]
@@ -118,14 +136,14 @@ def _raster(gather: Fields, name: str) -> dict[str, Any]:
     factors = grid.scales // grid.scales[finest]
     lo, hi = np.array([np.floor(at[0]), np.minimum(np.ceil(at[1]), counts)], np.int64) * factors[coarsest]
     check_size(gather, (hi - lo)[::-1].tolist(), finest)
-    values = _paint(gather, name, factors, lo, hi)
+    values = _with_known(*_paint(gather, name, factors, lo, hi))
     edges = grid.low + np.array([lo, hi]) * grid.spacing[finest]
     extent = [*np.minimum(edges[0], box[0]).tolist(), *np.maximum(edges[1], box[1]).tolist()]  # whatever the rounding
-    return {"values": values, "extent": extent, "region": gather.region or list(gather.spec.domain)}
+    return values | {"extent": extent, "region": gather.region or list(gather.spec.domain)}
 
 
-def _paint(gather: Fields, name: str, factors: np.ndarray, lo: np.ndarray, hi: np.ndarray) -> np.ndarray:
-    """A box of one level, which is so many times finer than each."""
+def _paint(gather: Fields, name: str, factors: np.ndarray, lo: np.ndarray, hi: np.ndarray) -> tuple[np.ndarray, ...]:
+    """A box of one level, which is so many times finer than each, and which of its cells have values."""
     patches, values = gather.patches, np.zeros((hi - lo)[::-1], gather.values[name].dtype)
     known = np.zeros(values.shape, bool)
     for number in np.argsort(patches["level"], kind="stable").tolist():
@@ -135,22 +153,4 @@ def _paint(gather: Fields, name: str, factors: np.ndarray, lo: np.ndarray, hi: n
             where = tuple(map(slice, (first - lo)[::-1], (end - lo)[::-1]))
             values[where] = enlarged(gather.cells(name, number), corner, factor, first, end)
             known[where] = True
-    if values.dtype.kind == "f":
-        known &= ~is_blank(values)
-    _fill(values, known)
-    return values
-
-
-def _fill(values: np.ndarray, known: np.ndarray) -> None:
-    """Each gap takes the nearest value along an axis. Only a cell that a regrid has made since can read one."""
-    while known.any() and not known.all():
-        nearest = np.where(known, np.int32(0), np.int32(2**30))
-        for axis in range(values.ndim):
-            for order in (slice(None), slice(None, None, -1)):
-                own, near, has = (np.moveaxis(it, axis, -1)[..., order] for it in (values, nearest, known))
-                places = np.arange(own.shape[-1], dtype=np.int32)
-                source = np.maximum.accumulate(np.where(has, places, np.int32(-1)), -1)
-                better = (source >= 0) & (places - source < near)
-                np.copyto(own, np.take_along_axis(own, source, -1), where=better)
-                np.copyto(near, places - source, where=better)
-        known = nearest < 2**30
+    return values, known & np.isfinite(values)

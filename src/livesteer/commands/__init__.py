@@ -43,6 +43,13 @@ _RESAMPLE = Param(
 )
 _EXTENT = Param(type="array", nullable=True, doc="The box that values covers. By default the region's bounds.")
 _AT = Param(type="array", nullable=True, doc="In place of a region: for each value, its vertex or its cell's centre.")
+_PATCHES = Param(
+    type="array", nullable=True, doc="For a gather: each patch's level, lo and hi. values has their cells end to end."
+)
+_KNOWN = Param(
+    type="array", nullable=True, low=0, high=1, doc="For a gather: 0 for each of values that is to be ignored."
+)
+_STRETCHED = {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE, "extent": _EXTENT}
 _BY_CELL = {"field": _FIELD, "value": _VALUE, "region": _REGION}
 _BY_POINT = {**_BY_CELL, "region": replace(_REGION, nullable=True), "ids": _IDS}
 
@@ -50,16 +57,13 @@ Stock = dict[str, tuple[dict[str, Param], Stager]]
 FOR_MESH: Stock = {
     "set": (_BY_CELL, handlers.set_cells),
     "add": (_BY_CELL, handlers.add_to_cells),
-    "scatter": (
-        {"field": _FIELD, "values": _VALUES, "region": _REGION, "resample": _RESAMPLE, "extent": _EXTENT},
-        handlers.scatter_cells,
-    ),
+    "scatter": ({**_STRETCHED, "patches": _PATCHES, "known": _KNOWN}, handlers.scatter_cells),
 }
 FOR_CELLS: Stock = {
     "set": (_BY_CELL, unstructured.set_values),
     "add": (_BY_CELL, unstructured.add_to_values),
     "scatter": (
-        {**FOR_MESH["scatter"][0], "resample": replace(_RESAMPLE, choices=METHODS), "at": _AT},
+        {**_STRETCHED, "resample": replace(_RESAMPLE, choices=METHODS), "at": _AT},
         unstructured.scatter_values,
     ),
 }
@@ -127,7 +131,13 @@ def prepare(
             params.check(spec, {"ids": _IDS}, {"ids": [0]})  # raises if these points have none
             if blob.dtype != "<i8" or len(blob.shape) != 1:
                 raise BadRequest("ids must be a list of whole numbers that fit in 64 bits")
-    if name == "scatter" and (checked.get("at") is not None or "at" in shapes):
+    checked = {key: it for key, it in checked.items() if it is not None or key not in ("patches", "known")}
+    if "known" in checked or "known" in shapes:
+        _check_known(checked, shapes)
+    if "patches" in checked or "patches" in shapes:
+        _check_patches(spec, checked, shapes)
+        checked |= _resampling(spec, checked["field"], checked["resample"])
+    elif name == "scatter" and (checked.get("at") is not None or "at" in shapes):
         _check_placed(checked, args, shapes)
     elif name == "scatter":
         if spec.is_row and "values" in checked and checked["values"].ndim == 1:
@@ -225,6 +235,20 @@ def _check_placed(checked: dict[str, Any], given: dict[str, Any], uploaded: dict
         )
     if others := [it for it in ("region", "extent", "resample") if given.get(it) is not None]:
         raise BadRequest(f"each value goes to its own place, so leave out {others[0]}")
+
+
+def _check_patches(spec: ObjectSpec, checked: dict[str, Any], uploaded: dict[str, tuple[int, ...]]) -> None:
+    shape = tuple(uploaded.get("patches") or checked["patches"].shape)
+    if shape[1:] != (1 + 2 * spec.dim,) or not shape[0] or np.any(checked.get("patches", 0) % 1):
+        raise BadRequest(f"patches must have rows of {1 + 2 * spec.dim} whole numbers: a level, and then lo and hi")
+    if checked.get("extent") is not None or "extent" in uploaded:
+        raise BadRequest("each patch goes to its own place, so leave out extent")
+
+
+def _check_known(checked: dict[str, Any], uploaded: dict[str, tuple[int, ...]]) -> None:
+    values, known = [tuple(uploaded.get(it) or checked[it].shape) for it in ("values", "known")]
+    if known != values or checked["resample"] == CELLS:
+        raise BadRequest(f"known must have the shape of values, {values}, and can't be used with resample='cells'")
 
 
 def _resampling(spec: ObjectSpec, name: str, asked: str | None) -> dict[str, Any]:

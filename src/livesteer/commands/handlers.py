@@ -16,7 +16,8 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, may_share_memory, overlapping
-from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, SAMPLE, Stretched
+from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, MIN, SAMPLE, Stretched
+from livesteer.commands.saved import SavedPatches, Taken
 from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
 from livesteer.model.entries import WHOLE_FORMAT
 from livesteer.model.grid import grid_of
@@ -147,11 +148,20 @@ def scatter_cells(
     resample: str = SAMPLE,
     extent: np.ndarray | None = None,
     radians: float = 0.0,
+    patches: np.ndarray | None = None,
+    known: np.ndarray | None = None,
 ) -> Staged:
     """Stretch an array over a region's bounds, lowest y first. By default each cell takes its mean over that cell."""
     # Log formats 1 to 3 state no `resample`, and sampled. `radians` is the unit of y, if that is a latitude.
     grid = grid_of(target.spec).staggered(stagger_of(target.spec, field))
-    array = Stretched(grid, values, grid.box(region.bounds if extent is None else extent.tolist()), radians)
+    if patches is not None:
+        saved = SavedPatches(grid, target.layout, patches, values, known, resample, radians)
+        return _stage_known(target, field, region, saved.take)
+    box = grid.box(region.bounds if extent is None else extent.tolist())
+    array = Stretched(grid, values, box, radians)
+    if known is not None:
+        mask = Stretched(grid, known.reshape(values.shape), box)
+        return _stage_known(target, field, region, partial(_take_known, array, mask, resample))
     fills_a_box = region.is_box and extent is None
     if resample in EXTREMES and fills_a_box:
         touched = _find(target, field, region, overlapping)
@@ -168,6 +178,24 @@ def scatter_cells(
             if short := array.straddled(block, region):
                 shortfall += short
     return _stage_cells(target, field, found, put, partial(array.reduce, method=resample), shortfall)
+
+
+def _take_known(array: Stretched, known: Stretched, method: str, block: PatchCells) -> Taken:
+    """A cell has a value only if every element that it is made of has one."""
+    if method == SAMPLE:
+        return array.sample(block, True), known.sample(block, True) != 0
+    return array.reduce(block, method), known.reduce(block, MIN) != 0
+
+
+def _stage_known(target: Target, field: str, region: Region, take: Callable[[PatchCells], Taken]) -> Staged:
+    """Cells that have no value are left alone. They fall short, unless they still hold no number."""
+    found, new, lacking = _find(target, field, region), {}, 0
+    for block in found:
+        new[block], known = take(block)
+        if not known.all():
+            lacking += int((block.mask & ~known & np.isfinite(block.read(target.array(field)))).sum())
+            block.mask = block.mask & known
+    return _stage_cells(target, field, found, put, new.__getitem__, Shortfall(lacking=lacking) if lacking else None)
 
 
 def _put_extremes(method: str, field: Any, cells: np.ndarray, reduced: tuple[np.ndarray, ...], where: Any) -> None:

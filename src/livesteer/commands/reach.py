@@ -6,12 +6,14 @@ is reduced by a minimum, with the other votes of the command's check, and all ra
 
 from __future__ import annotations
 
+import zlib
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
-from livesteer.commands.cells import blocks
+from livesteer.commands.cells import PatchCells, blocks
+from livesteer.commands.resampling import EXTREMES
 from livesteer.commands.unstructured import rows_at
 from livesteer.model.entries import Blob, Command
 from livesteer.model.grid import grid_of
@@ -21,6 +23,10 @@ from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.staggering import stagger_of
 
+_MARKS = 1 << 24  # Points are told apart if so many of them would fit across the domain.
+_OFF_ROUND = 0.381966  # No round number lies on the border between two marks.
+_MIXERS, _PRIME = np.array([1, 1 << 26, 0x3779B97F4A7C15]), (1 << 53) - 111
+
 
 def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Sequence[Blob] = ()) -> bool:
     """For a gateway, which records the answer in the entry. `args` have passed `prepare`."""
@@ -28,7 +34,7 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
         return False
     if not spec.traits.boxes:
         return any(args.get(it) is not None or any(blob.param == it for blob in uploads) for it in ("ids", "at"))
-    if not spec.nested or spec.levels == 1:
+    if not spec.nested or spec.levels == 1 or not _goes_by_centres(args, uploads):
         return False
     if isinstance(region := args["region"], dict):
         return True
@@ -42,7 +48,7 @@ def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.nd
     if (ids := _array(command, arrays, "ids", np.int64)) is not None:
         if target is None:
             return np.ones(len(ids))
-        return np.isin(ids, target.rows.ids[~target.rows.ghost], invert=True).astype(np.float64)
+        return _places_of(target, ids)
     if (at := _array(command, arrays, "at", np.float64)) is not None:
         lacked = np.ones(len(at))
         if target is not None:
@@ -77,6 +83,24 @@ def objection(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray)
     )
 
 
+def reached(command: Command, least: np.ndarray) -> int:
+    """32 bits that stand for where the points with a command's ids are. 0 if it has none, or they are known to last."""
+    has_ids = command.args.get("ids") is not None or any([it.param == "ids" for it in command.uploads])
+    return (zlib.crc32(least.astype("<f8").tobytes()) or 1) if has_ids and least.any() else 0
+
+
+def may_hide(command: Command) -> bool:
+    """Whether it writes to a polygon or a thin box on a nested mesh."""
+    return command.surveyed and _goes_by_centres(command.args, command.uploads)
+
+
+def _goes_by_centres(args: dict[str, Any], uploads: Sequence[Blob]) -> bool:
+    """A gather goes back as it came, and an extreme over a box reaches every cell that it touches."""
+    if not {*args, *[it.param for it in uploads]}.isdisjoint(["ids", "at", "patches"]):
+        return False
+    return not (args.get("resample") in EXTREMES and isinstance(args["region"], list) and "extent" not in args)
+
+
 def _array(command: Command, arrays: Sequence[np.ndarray], name: str, dtype: type) -> np.ndarray | None:
     uploaded = dict(zip([blob.param for blob in command.uploads], arrays, strict=True))
     found = uploaded.get(name, command.args.get(name))
@@ -88,14 +112,35 @@ def _finest_levels(spec: ObjectSpec, layout: Layout, region: Region, stagger: in
 
     Each is -1 if there is none. Levels that are coarser than the first can't be the finest written, and are passed by.
     """
-    grid = grid_of(spec)
     written = max([block.level for block in blocks(spec, layout, region, True, stagger)], default=-1)
     for level in range(int(layout.level.max(initial=0)) - 1, max(written, 0) - 1, -1):
-        finer = np.flatnonzero(layout.level > level)
-        ratio = grid.refinement[layout.level[finer]] // grid.refinement[level]
-        lo, hi = [(corner[finer] + (ratio - 1) // 2) // ratio for corner in (layout.lo, layout.hi)]
-        some = (lo < hi).all(1)
-        shadows = Layout(np.full(some.sum(), level), lo[some], hi[some], finer[some])
-        if blocks(spec, shadows, region, True, stagger):
+        if shadows(spec, layout, region, stagger, level):
             return written, level
     return written, -1
+
+
+def shadows(spec: ObjectSpec, layout: Layout, region: Region, stagger: int, level: int) -> list[PatchCells]:
+    """A level's cells in a region whose centres lie under these patches. A block's `rows` are the patches' numbers."""
+    grid, finer = grid_of(spec), np.flatnonzero(layout.level > level)
+    ratio = grid.refinement[layout.level[finer]] // grid.refinement[level]
+    lo, hi = [(corner[finer] + (ratio - 1) // 2) // ratio for corner in (layout.lo, layout.hi)]
+    some = (lo < hi).all(1)
+    return blocks(spec, Layout(np.full(some.sum(), level), lo[some], hi[some], finer[some]), region, True, stagger)
+
+
+def _places_of(points: Any, ids: np.ndarray) -> np.ndarray:
+    """1 for each id that this rank doesn't own. The others get 0 or, unless ids are known to last, a negative number
+    that stands for the point's position. That is rounded, since other ranks may work it out with other last bits.
+    """
+    table, votes = points.rows, np.ones(len(ids))
+    rows = np.flatnonzero(np.isin(table.ids, ids) & ~table.ghost)
+    is_own = np.isin(ids, table.ids[rows])
+    votes[is_own] = 0
+    if len(rows) and not points.ids_last:
+        rows = rows[np.argsort(table.ids[rows])]
+        low, high = np.reshape(points.spec.domain, (2, -1))
+        with np.errstate(all="ignore"):
+            marks = np.floor((table.positions[rows] - low) / (high - low) * _MARKS + _OFF_ROUND).astype(np.int64)
+        places = marks @ _MIXERS[: len(low)] % _PRIME
+        votes[is_own] = -1 - places[table.ids[rows].searchsorted(ids[is_own])]
+    return votes

@@ -16,8 +16,8 @@ from livesteer.wire.receipts import Receipt
 
 KEPT = (BACKLOG_MAX, 2048)  # by series
 # Number, index, hash, step, time, pieces, two ranks that raised or -1, flags, cause, its text's length and place,
-# cost, part, ranks in all, and undone.
-_ROW = struct.Struct("<qqqqdiiiBBHIdHI?5x")
+# cost, part, ranks in all, undone, and what it reached.
+_ROW = struct.Struct("<qqqqdiiiBBHIdHI?xI")
 _REST = struct.Struct("<" + _ROW.format[2:])  # after the number
 _RAISED = struct.Struct("<ii")
 _NUMBER_BYTES, _RAISED_AT, _FLAGS_AT, _CAUSE_AT = 8, 44, 52, 53
@@ -49,7 +49,8 @@ class ReceiptRings:
             row = it.index, it.hash, it.step, time, pieces, own, first, _flags(it), cause, length, text_at
             words[at // _NUMBER_BYTES] = 0
             fence()
-            _REST.pack_into(self._memory, at + _NUMBER_BYTES, *row, it.cost_s, it.part, it.ranks_in_all, it.undone)
+            ending = it.cost_s, it.part, it.ranks_in_all, it.undone, it.reached
+            _REST.pack_into(self._memory, at + _NUMBER_BYTES, *row, *ending)
             fence()
             words[at // _NUMBER_BYTES] = it.number
             newest[it.series] = it.number
@@ -86,7 +87,7 @@ class ReceiptRings:
         time, fate = None if time == math.inf else time, FATES[flags & _FATE]
         receipt = Receipt(series, number, index, digest, step, time, fate, flags >= _DECIDED, pieces)
         receipt.cause = _CAUSES[cause]
-        receipt.cost_s, receipt.part, receipt.ranks_in_all, receipt.undone = ending
+        receipt.cost_s, receipt.part, receipt.ranks_in_all, receipt.undone, receipt.reached = ending
         receipt.raised = tuple(sorted({own, first} - {-1}))
         receipt.closing, receipt.revises = bool(flags & _CLOSING), bool(flags & _REVISES)
         if length and (text := self._steady(text_at, length)).startswith(label := f"{series}.{number} ".encode()):

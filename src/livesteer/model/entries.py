@@ -168,9 +168,15 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     changed: tuple[str, ...] | None = None  # if it failed: each "object.field" that it has left edited, on any rank
     shortfall: Shortfall | None = None  # if it was partial, and all ranks were heard
     undecided: bool = False  # only the step is known, since a rank died before they had compared their fates
+    reached: int = 0  # a digest of where the points were that it chose by id, unless their ids are known to last
+
+    def reaches_others(self, other: Outcome) -> bool:
+        return bool(self.reached and other.reached) and self.reached != other.reached
 
     def ends_like(self, other: Outcome) -> bool:
         """Whether both leave the solver alike, as far as both say. Steps aren't compared."""
+        if self.reaches_others(other):
+            return False
         if self.status != "failed" or other.status != "failed":
             return self.status == other.status
         if self.part and other.part and (self.part, self.undone) != (other.part, other.undone):
@@ -277,7 +283,11 @@ class Script(Struct):
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:
-        unusual = {it.index: it for it in outcomes if it.status != "applied" or it.closing or it.moved or it.undecided}
+        unusual = {
+            it.index: it
+            for it in outcomes
+            if it.status != "applied" or it.closing or it.moved or it.undecided or it.reached
+        }
         script = cls(run_id, entries, [it.step or 0 for it in outcomes], sorted(skipped), unusual)
         script.times = [it.time for it in outcomes] if script.skipped else []
         return script

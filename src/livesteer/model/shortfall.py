@@ -18,6 +18,8 @@ class Shortfall(Struct, frozen=True, gc=False):
     straddling: int = 0  # The edge of a scattered array runs through the cell.
     asked: float = 0.0
     changed: float = 0.0
+    lacking: int = 0  # The gather that was put back has no value for the cell, and so it stayed.
+    hidden: int = 0  # It was written, but lies under finer cells, and the region holds none of those nearby.
 
     def __add__(self, other: Shortfall | None) -> Shortfall:
         if other is None:
@@ -32,6 +34,9 @@ class Shortfall(Struct, frozen=True, gc=False):
             (self.rounded, "rounded it, since the field's type is too coarse for so small a change"),
             (self.nonfinite, "held no finite number to add to"),
             (self.straddling, "lay across the array's edge, so pad a source with zeros, or resample as a surface"),
+            (self.lacking, "stayed, since the gather has none there"),
+            (self.hidden, "can't be seen, since the region misses the finer cells above, so widen it"),
         ]
         listed = "; ".join(f"{count} {'value' if count == 1 else 'values'} {cause}" for count, cause in causes if count)
-        return f"{listed}. Together they got {self.changed:.6g} of the {self.asked:.6g} that was asked"
+        totals = f". Together they got {self.changed:.6g} of the {self.asked:.6g} that was asked"
+        return listed + totals * bool(self.asked or self.changed)

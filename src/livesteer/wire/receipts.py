@@ -41,6 +41,7 @@ class Receipt(Struct, array_like=True, gc=False):
     ranks_in_all: int = 0
     changed: tuple[str, ...] | None = None
     shortfall: Shortfall | None = None
+    reached: int = 0
     closing: bool = False
     revises: bool = False
     cost_s: float = 0.0  # The command held no rank for longer than this.
@@ -91,6 +92,7 @@ class Receipt(Struct, array_like=True, gc=False):
             undone=self.undone,
             ranks_in_all=self.ranks_in_all,
             changed=self.changed,
+            reached=self.reached,
             shortfall=self.shortfall if whole and self.fate == "partial" else None,
         )
 

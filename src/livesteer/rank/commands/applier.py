@@ -17,6 +17,7 @@ from __future__ import annotations
 
 import logging
 import struct
+import zlib
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from itertools import islice
 from typing import Any
@@ -29,8 +30,9 @@ from livesteer.commands.cells import cuts
 from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
-from livesteer.model.entries import FORMAT, WHOLE_FORMAT, Cause, Command, Fate, Outcome
+from livesteer.model.entries import FORMAT, RAN, WHOLE_FORMAT, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
+from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.staggering import stagger_of
@@ -43,6 +45,7 @@ from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
 from livesteer.rank.log.fates import read_vote, vote_for
 from livesteer.rank.objects.ghosts import follow_owners
+from livesteer.rank.objects.hidden import count_hidden
 from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import TYPED, Parameters
 from livesteer.wire import codec
@@ -103,6 +106,7 @@ class Applier:
         self._trusted: dict[Hashable, tuple[str, int]] = {}
         self._trusting = False  # True if this batch may rely on the solver's word.
         self._in_group = False
+        self._reached: dict[int, int] = {}  # For each of this command's surveyed parts, by its identity.
         self._has_put_back = False  # True if the failed command had written something, and that has been put back.
         self._reacted = False  # True if a reaction has run in this group.
         self._memory = bytearray(_ONE_PART.size)
@@ -119,7 +123,10 @@ class Applier:
         self._by_stock.clear()
         if rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
             return result
+        self._reached.clear()
         result = self._run_group(command.parts, arrays, firm) if command.parts else self._run_one(command, arrays)
+        if self._reached and result.fate in RAN and (reached := [it for it in self._reached.values() if it]):
+            result = replace(result, reached=zlib.crc32(codec.encode(reached)) or 1)
         return self._with_changes(command, result)
 
     def begin_batch(self, several: bool, trusting: bool) -> None:
@@ -185,7 +192,7 @@ class Applier:
         target = self.targets.get(command.key)
         if _passes_by(target, command):
             return _MISSED
-        found = self._find_ghosts(target, command)
+        found = self._consult(target, command)
         if not (trusted and isinstance(target, Fielded)):
             return self._handle(command, arrays, None, found, is_promised=False)
         try:
@@ -224,12 +231,16 @@ class Applier:
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
         target = self.targets.get(command.key)
         staged: Staged | None
-        if not self._several and self._form_of(command) in self._found and _passes_by(target, command):
+        if (
+            not (self._several or command.surveyed)
+            and self._form_of(command) in self._found
+            and _passes_by(target, command)
+        ):
             found: dict[str, Any] = {}
             finding = _MISSED
             staged = UNTOUCHED
         else:
-            found = self._find_ghosts(target, command)
+            found = self._consult(target, command)
             finding, staged = self._examine(command, arrays, False, found)
         refused, agreed = self._vote([command], [finding], [arrays], staged)
         if refused:
@@ -366,9 +377,10 @@ class Applier:
             elif fate == "rejected":
                 refused = self.verdicts.explain(findings[place], fate, first)
             elif place in surveys:
-                start += len(surveys[place])
-                if reason := reach.objection(part, arrays[place], votes[start - len(surveys[place]) : start]):
+                least = votes[start : (start := start + len(surveys[place]))]
+                if reason := reach.objection(part, arrays[place], least):
                     refused = refusal(Cause.INPUT, reason)
+                self._reached[id(part)] = reach.reached(part, least)
             if refused:
                 return _at(parts, place, refused), None
             self._note_vetted(part, first if lacked and of_parameters else None, -watched)
@@ -543,7 +555,7 @@ class Applier:
     ) -> Result:
         """`is_promised` says that the other ranks already take it for done, so only the job's end can deny that."""
         target = self.targets.get(command.key)
-        found = self._find_ghosts(target, command) if found is None else found
+        found = self._consult(target, command) if found is None else found
         if target is None:
             return _ABSENT
         self._bindings.keeper = originals
@@ -575,8 +587,11 @@ class Applier:
         return Result("applied", False, pieces or 0)
 
     def _stage(self, target: Fielded, command: Command, arguments: dict[str, Any]) -> Staged:
+        hidden = arguments.pop("hidden", 0)
         with np.errstate(all="ignore"):
             staged = stage(target, command.name, **arguments)
+        if hidden and staged.writes:
+            staged = staged._replace(shortfall=Shortfall(hidden=hidden) + staged.shortfall)
         return staged if self.rules >= _STAGED_FORMAT or not staged.shortfall else staged._replace(shortfall=None)
 
     def _result_of(self, staged: Staged) -> Result:
@@ -597,8 +612,15 @@ class Applier:
         if (data := self._comm.broadcast(data, root)) and target is None:
             self.values_elsewhere.setdefault(command.key, {}).update(codec.decode(data))
 
-    def _find_ghosts(self, target: Steerable | None, command: Command) -> dict[str, Any]:
-        """Collective for whatever looks like a stock write to the points in a region. Format 1 went by position."""
+    def _consult(self, target: Steerable | None, command: Command) -> dict[str, Any]:
+        """What a stock write must learn from the other ranks before it is staged, as further arguments.
+
+        Collective for whatever looks like one that finer cells may hide, or one to the points in a region. Format 1
+        chose ghosts by their own positions.
+        """
+        if command.surveyed and self.rules >= WHOLE_FORMAT and reach.may_hide(command):
+            mesh, region = target if isinstance(target, Mesh) else None, Region.from_wire(command.args["region"])
+            return {"hidden": count_hidden(self._comm, mesh, command.args["field"], region)}
         by_id = "ids" in command.args or (self.rules >= VETTED_FORMAT and command.blob and command.blob.param == "ids")
         if not (command.stock and by_id and isinstance(command.args.get("region"), list | dict) and self.rules > 1):
             return {}

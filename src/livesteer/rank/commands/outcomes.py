@@ -26,6 +26,7 @@ from livesteer.rank.log.fates import Fates, shared
 from livesteer.rank.log.repeats import Repeats
 from livesteer.wire.receipts import ACTIONS, Receipt, may_have_raised
 
+_OTHER_POINTS = "finds points with its ids at other places. Give each point an id that doesn't depend on the ranks"
 logger = logging.getLogger(__name__)
 
 
@@ -86,6 +87,8 @@ class Outcomes:
             now = shared(receipt)
             differs = not saved.ends_like(now) or self._fails_elsewhere(receipt, saved)
             if differs and self._repeats.is_firm(saved):
+                if now.status == saved.status and saved.reaches_others(now):
+                    self.disagree(saved, _OTHER_POINTS)
                 otherwise = " in another way, or on other ranks" * (now.status == saved.status)
                 self.disagree(saved, f"ends as {now.status}{otherwise}" + f" ({now.error})" * bool(now.error))
             if differs and self._comm.rank == 0:

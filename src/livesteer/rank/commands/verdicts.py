@@ -42,6 +42,7 @@ class Result(Struct, frozen=True, gc=False):
     ranks_in_all: int = 0
     changed: tuple[str, ...] | None = None
     shortfall: Shortfall | None = None
+    reached: int = 0
 
 
 def refusal(cause: Cause, error: str) -> Result:

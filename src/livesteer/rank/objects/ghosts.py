@@ -39,16 +39,16 @@ def follow_owners(comm: Communicator, points: Points | None, region: Any, as_for
         rows, ghost_counts = outer, outer_counts
     ghosts, inside = ids[rows], np.zeros(len(rows), bool)
     if held_counts.sum() <= ghost_counts.sum():
-        for pooled, _, _ in _pool(comm, held, held_counts):
+        for pooled, _, _ in pool(comm, held, held_counts):
             inside |= np.isin(ghosts, pooled)
     else:
-        for pooled, there, here in _pool(comm, ghosts, ghost_counts):
+        for pooled, there, here in pool(comm, ghosts, ghost_counts):
             comm.minimum(outside := np.isin(pooled, held, invert=True).astype(np.float64))
             inside[here] = outside[there] == 0
     return rows, inside
 
 
-def _pool(comm: Communicator, own: np.ndarray, counts: np.ndarray) -> Iterator[tuple[np.ndarray, slice, slice]]:
+def pool(comm: Communicator, own: np.ndarray, counts: np.ndarray) -> Iterator[tuple[np.ndarray, slice, slice]]:
     """All ranks' ids end to end, in portions, each with where this rank's are in it, and which of `own` they are."""
     start, total = int(counts[: comm.rank].sum()), int(counts.sum())
     for first in range(0, total, _PORTION_IDS):

@@ -1,0 +1,92 @@
+"""Finds the cells of a write that no view will show, since they lie under finer cells that its region misses.
+
+A thin dike can hold the centres of one level and fall between those of the next. Such a cell is *hidden* if the region
+holds no cell near it of the finest level that covers it. Near means within three cells, so that a polygon's corner
+doesn't count. The patches over and under a cell may be on any ranks, so those that suspect one ask all the others.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from livesteer.commands.reach import shadows
+from livesteer.model.grid import Grid, grid_of
+from livesteer.model.parts import Layout
+from livesteer.model.region import Region
+from livesteer.model.staggering import extras, stagger_of
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.objects.ghosts import pool
+from livesteer.rank.objects.objects import Mesh
+
+_NEAR = 3
+_CELLS_AT_ONCE = 4096
+_COLUMNS = 5  # of a suspect: its level, the level that covers it, and x, y and z of a finest cell at its centre
+
+
+def count_hidden(comm: Communicator, mesh: Mesh | None, field: str, region: Region) -> int:
+    """Those of this rank's own. Collective: one reduction, and two more if any rank has suspects."""
+    found = list(_suspects(mesh, field, region)) if mesh and field in mesh.spec.fields else []
+    own = np.concatenate([np.empty((0, _COLUMNS), np.int64), *found])
+    sizes = np.full(comm.size, np.inf)
+    sizes[comm.rank] = own.size
+    comm.minimum(sizes)
+    if not sizes.any():
+        return 0
+    suspects = np.concatenate([it[0] for it in pool(comm, own.ravel(), sizes.astype(np.int64))]).reshape(-1, _COLUMNS)
+    is_own, is_on_top = np.zeros(len(suspects), bool), np.ones(len(suspects))
+    for level, inside in _in_patches(grid_of(mesh.spec), mesh.layout, suspects[:, 2:]) if mesh else ():
+        is_own[inside] |= suspects[inside, 0] == level
+        is_on_top[inside] *= suspects[inside, 1] >= level
+    comm.minimum(is_on_top)
+    return int(is_on_top[is_own].sum())
+
+
+def _suspects(mesh: Mesh, field: str, region: Region) -> Iterator[np.ndarray]:
+    """The selected cells that this rank's patches cover, with none of their own level near them in the region."""
+    spec, layout = mesh.spec, mesh.layout
+    grid = grid_of(spec).staggered(stagger_of(spec, field))
+    is_centred = 1 - np.array(extras(grid.stagger, grid.dim))
+    for level in range(int(layout.level.max(initial=0))):
+        found = []
+        for block in shadows(spec, layout, region, grid.stagger, level):
+            spans = np.array(block.spans())
+            mask = np.broadcast_to(block.mask, (len(spans), *np.diff(spans[0]).ravel()[::-1]))
+            number, *offsets = mask.nonzero()
+            found.append((np.array(block.rows)[number], spans[number, :, 0] + np.transpose(offsets[::-1])))
+        if not found:
+            continue
+        patches, cells = map(np.concatenate, zip(*found, strict=True))
+        for finer in np.unique(layout.level[patches]).tolist():
+            own, ratio = layout.level[patches] == finer, grid.scales[level] // grid.scales[finer]
+            nearest = cells[own] * ratio + ratio // 2 * is_centred
+            alone = np.flatnonzero(~_has_any(grid, finer, region, nearest, 0))
+            alone = alone[~_has_any(grid, finer, region, nearest[alone], _NEAR)]
+            suspects = np.zeros((len(alone), _COLUMNS), np.int64)
+            centres = cells[own][alone] * grid.scales[level] + grid.scales[level] // 2 * is_centred
+            ends = layout.hi[patches[own][alone]] * grid.scales[finer]  # A face may lie on its patch's far edge.
+            suspects[:, :2], suspects[:, 2 : 2 + grid.dim] = (level, finer), np.minimum(centres, ends - 1)
+            yield suspects
+
+
+def _has_any(grid: Grid, level: int, region: Region, cells: np.ndarray, reach: int) -> np.ndarray:
+    """For each of a level's cells, whether the region holds any that is within so many of it."""
+    found: list[Any] = [np.zeros(0, bool)]
+    for start in range(0, len(cells), _CELLS_AT_ONCE):
+        some, centres = cells[start : start + _CELLS_AT_ONCE], []
+        for axis in range(grid.dim):
+            near = (some[:, axis, None] + np.arange(-reach, reach + 1)).clip(0, grid.values(level, axis) - 1)
+            shape = [-1 if it == axis else 1 for it in range(grid.dim)]
+            centres.append(grid.centres(level, axis, near).reshape(len(some), *shape[::-1]))
+        found.append(region.contains(*centres).reshape(len(some), -1).any(1))
+    return np.concatenate(found)
+
+
+def _in_patches(grid: Grid, layout: Layout, cells: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:
+    """The level of each patch near any of these finest cells, and which of them it holds."""
+    cells, scales = cells[:, : grid.dim], grid.scales[layout.level]
+    lo, hi = layout.lo * scales, layout.hi * scales
+    for patch in np.flatnonzero(((lo <= cells.max(0)) & (hi > cells.min(0))).all(1)).tolist():
+        yield layout.level.item(patch), np.flatnonzero(((lo[patch] <= cells) & (cells < hi[patch])).all(1))
