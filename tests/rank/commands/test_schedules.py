@@ -56,10 +56,7 @@ def action_of(run, plan):
 def send_past(agent, send):
     """The agent is left frozen, and has not got the command. The gateway takes it until it notices the silence."""
     agent.send_signal(signal.SIGSTOP)
-    try:
-        return send()
-    except livesteer.SteeringError as error:
-        pytest.skip(f"this machine was too slow to set the case up: {error}")
+    return send()
 
 
 @pytest.mark.parametrize("crashes", [True, False])
