@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from livesteer import commands
 from livesteer.model import params
+from livesteer.model.entries import FORMAT
 from tests.views.cells.meshes import Run, make_mesh
 from tests.views.cells.test_views import drawn, outlines
 
@@ -21,7 +22,7 @@ def scatter(run, field="depth", **args):
     for part in [it for it in run.parts if len(it.topology.connectivity)]:
         values = np.full_like(part.fields[field], -1)
         calls = dict.fromkeys(["array", "edit", "announce"], lambda *_, it=values, **__: it)
-        target = SimpleNamespace(spec=spec, topology=part.topology, **calls)
+        target = SimpleNamespace(spec=spec, rules=FORMAT, topology=part.topology, **calls)
         staged = commands.stage(target, "scatter", **params.bind(spec, spec.commands["scatter"].params, wire))
         staged.commit()
         part.fields[field] = values
@@ -89,3 +90,13 @@ def test_in_degrees_the_integral_is_by_true_areas():
     scatter(run, values=[[0.0], [1.0]])
     share = 1 - np.sin(np.radians(40)) / np.sin(np.radians(80))
     assert run.ask("mean", field="depth")["value"] == pytest.approx(share, rel=0.007), "the ellipsoid's flattening"
+
+
+def test_the_edge_of_a_part_of_an_array_is_checked_too():
+    random = np.random.default_rng(0)
+    run, rain = Run(make_mesh(8, random), 2, random), {"values": np.ones((3, 3)), "extent": [0, 0, 8, 8]}
+    for box, is_reported in (([1, 1, 6, 6], False), ([1.2, 1.2, 5.8, 5.8], True)):
+        for region in (box, shapely.box(*box).__geo_interface__):
+            short = scatter(run, region=region, **rain)[1]
+            assert bool(short) == is_reported
+            assert not short or short.changed - short.asked == pytest.approx(25 - 4.6**2, rel=0.15)

@@ -5,6 +5,7 @@ import math
 
 import numpy as np
 import pytest
+import shapely
 
 from livesteer import commands
 from livesteer.commands import resampling
@@ -155,3 +156,23 @@ def test_an_entry_that_states_no_rule_samples_as_it_did():
     np.testing.assert_array_equal(cells, before)
     staged.commit()
     np.testing.assert_array_equal(cells, values[1::3, 1::3])
+
+
+@pytest.mark.parametrize("kind", ["box", "polygon", "polygon within extent"])
+def test_any_part_of_an_array_keeps_its_integral_or_is_reported(kind):
+    random, reported = np.random.default_rng(708), []
+    for _ in range(100):
+        side = int(random.choice([10, 40, 400]))
+        cells, values = np.zeros((side, side)), random.random(random.integers(1, 30, 2)) ** random.choice([1, 5])
+        outline = shapely.convex_hull(shapely.multipoints(random.uniform(0, 1000, (4, 2))))
+        outline = outline.envelope if kind == "box" else outline
+        args = {"region": outline.bounds if kind == "box" else outline.__geo_interface__}
+        args |= {} if kind == "polygon" else {"extent": (0, 0, 1000, 1000)}
+        _, short = write(*one_patch(cells), "scatter", field="f", values=values, **args)
+        box = args.get("extent", outline.bounds)
+        xs, ys = [np.linspace(box[it], box[it + 2], values.shape[1 - it] + 1) for it in (0, 1)]
+        elements = shapely.box(xs[:-1], ys[:-1, None], xs[1:], ys[1:, None])
+        asked, got = (shapely.area(shapely.intersection(elements, outline)) * values).sum(), cells.mean() * 1000**2
+        assert got - asked == pytest.approx(short.changed - short.asked if short else 0, abs=asked * 0.011)
+        reported.append(bool(short))
+    assert 20 < sum(reported) < 90

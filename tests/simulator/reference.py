@@ -197,9 +197,11 @@ class Reference:
         succeeded = True
         for name in part.args if part.stock else ():
             self._plans.pop((part.key, name), None)
+        put_back = self._objects[part.key].keep()
         try:
             self._objects[part.key].run(part)
         except RuntimeError:
+            put_back()
             succeeded = False
         self._effects.update(("applied", *part.effects))
         for effect in set(part.effects) & self._reactions.keys():

@@ -16,6 +16,7 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.cells import CUT_WORDS, PatchCells, blocks, cuts, may_share_memory, overlapping
+from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import CELLS, EXTREMES, MEAN, MIN, SAMPLE, Stretched
 from livesteer.commands.saved import SavedPatches, Taken
 from livesteer.commands.values import Change, Target, add, adds_plainly, put, shortfall_of_add
@@ -173,10 +174,16 @@ def scatter_cells(
         return _stage_cells(target, field, found, put, array.one_each)
     if resample == SAMPLE:
         return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=target.rules > 2))
-    if resample == MEAN and region.is_box and (extent is None or array.lies_in(region)):
+    is_whole = region.is_box and (extent is None or array.lies_in(region))
+    is_checked = resample == MEAN and (is_whole or target.rules >= WHOLE_FORMAT)
+    if is_checked and region.is_box:
+        asked = array if is_whole else Stretched(grid, values, box, radians, grid.box(region.bounds))
         for block in _find(target, field, region, overlapping):
-            if short := array.straddled(block, region):
+            if short := asked.straddled(block, region):
                 shortfall += short
+    elif is_checked:
+        corners, walls = np.reshape(box, (2, 3)), np.array([grid.low, grid.high])
+        shortfall = InPolygon(values, corners, region, walls).straddled(grid, target.layout)
     return _stage_cells(target, field, found, put, partial(array.reduce, method=resample), shortfall)
 
 

@@ -80,12 +80,16 @@ class Stretched:
     """An array of ([z,] y, x) over a box of six numbers. Beyond its ends it goes on with its outermost elements.
 
     `radians` is the size of the unit of y, if y is a latitude, and otherwise 0.
+    With a `part`, which is a box too, it counts as ending there when its integral is checked.
     """
 
-    def __init__(self, grid: Grid, values: np.ndarray, box: list[float], radians: float = 0.0) -> None:
+    def __init__(
+        self, grid: Grid, values: np.ndarray, box: list[float], radians: float = 0.0, part: list[float] | None = None
+    ) -> None:
         self._grid = grid
         self._values = values
         self._box = box
+        self._part = part
         self._radians = radians
         self._known: dict[tuple[int, int, int, int], _Overlaps] = {}
         self._misplacing: dict[int, bool] = {}  # by level
@@ -159,7 +163,7 @@ class Stretched:
         """Whether moving the array's sides to the nearest edges of this level's cells drops or adds a notable share."""
         if level not in self._misplacing:
             grid = self._grid
-            own = self._clipped(self._box)
+            own = self._clipped(self._part or self._box)
             moved = np.empty_like(own)
             for (side, axis), at in np.ndenumerate(own):
                 moved[side, axis] = grid.edges(level, axis, grid.first_from(level, axis, at))
@@ -189,10 +193,16 @@ class Stretched:
         slack = min(_SLIVER * min(element, spacing) + rounding, spacing / 8) / element
         edges = np.where(np.abs(edges - edges.round()) <= slack, edges.round(), edges)
         cuts = np.union1d(edges, np.arange(max(math.ceil(edges[0]), 0), min(math.floor(edges[-1]), size) + 1))
+        ends = np.array([0, size])
+        if self._part:
+            ends = ((np.array(self._part[axis::3]) - low) / element).clip(0, size)
+            nearest = cuts[np.abs(cuts - ends[:, None]).argmin(1)]
+            ends = np.where(np.abs(nearest - ends) <= slack, nearest, ends)
+            cuts = np.union1d(cuts, ends.clip(edges[0], edges[-1]))
         starts, lengths = np.searchsorted(cuts, edges), np.diff(cuts)
         if axis == 1 and self._radians:
             lengths *= np.cos((low + (cuts[:-1] + lengths / 2) * element) * self._radians).clip(1e-12)
-        inside, totals = (cuts[:-1] >= 0) & (cuts[1:] <= size), np.add.reduceat(lengths, starts[:-1])
+        inside, totals = (cuts[:-1] >= ends[0]) & (cuts[1:] <= ends[1]), np.add.reduceat(lengths, starts[:-1])
         weights = lengths / np.repeat(totals, np.diff(starts))
         coverage = np.add.reduceat(lengths * inside, starts[:-1]) / totals
         return _Overlaps(

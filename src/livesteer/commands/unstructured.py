@@ -11,12 +11,15 @@ import numpy as np
 
 from livesteer import _native
 from livesteer.commands.handlers import Staged, stage_rows
+from livesteer.commands.polygons import InPolygon
 from livesteer.commands.resampling import EXTREMES, MAX, MEAN, MIN, NOTABLE, SAMPLE, elements_at, magnitude
 from livesteer.commands.values import Target, add, put
+from livesteer.model.entries import WHOLE_FORMAT
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
 from livesteer.model.topology import Topology, matches
 
+_SAMPLES = 12  # along each side of a cell that a polygon's edge runs through
 _MISPLACED = 1 / 8  # Moving an edge to those of the cells misplaces about this share of what is within a cell of it.
 
 
@@ -75,9 +78,13 @@ def scatter_values(
     if resample in EXTREMES and is_whole:
         return _stage_extremes(target, field, array, resample)
     staged = stage_rows(target, field, rows, owned, put, array.over(topology, rows, resample).values)
-    if resample == MEAN and is_whole and (box != walls).any():
-        return staged._replace(shortfall=_straddled(topology, array, region, walls))
-    return staged
+    if resample != MEAN or not (is_whole or target.rules >= WHOLE_FORMAT):
+        return staged
+    if not region.is_box:
+        return staged._replace(shortfall=_across_polygon(topology, array, region, walls))
+    if (np.reshape(region.bounds, (2, 2)).clip(*walls) == walls).all():
+        return staged
+    return staged._replace(shortfall=_straddled(topology, array, region, walls))
 
 
 class _Taken(NamedTuple):
@@ -93,17 +100,25 @@ class _Raster(NamedTuple):
     box: np.ndarray  # two corners
     radians: float
 
-    def over(self, topology: Topology, rows: np.ndarray, method: str) -> _Taken:
+    def over(self, topology: Topology, rows: np.ndarray, method: str, part: np.ndarray | None = None) -> _Taken:
+        """With the two corners of a `part`, the array ends there."""
         xs, ys = [np.linspace(self.box[0, axis], self.box[1, axis], self.values.shape[1 - axis] + 1) for axis in (0, 1)]
         coordset, found = topology.coordset, np.empty((len(rows), 3))
+        array = self.values
+        if part is not None:
+            (x0, x1), (y0, y1) = [
+                (it[1:-1].searchsorted(low, "right"), it[1:-1].searchsorted(high) + 1)
+                for it, (low, high) in zip((xs, ys), part.T, strict=True)
+            ]
+            array, xs, ys = array[y0:y1, x0:x1], xs[x0 : x1 + 1].clip(*part[:, 0]), ys[y0 : y1 + 1].clip(*part[:, 1])
         if self.radians:  # as sums weigh the cells
             coordset = coordset.copy()
             for it in (ys, coordset[:, 1]):
                 np.sin((it * self.radians).clip(-np.pi / 2, np.pi / 2), out=it)
         sign = {MAX: 1, MIN: -1}.get(method, 0)
-        values = self.values if self.values.dtype == np.float32 else self.values.astype(np.float64, copy=False)
+        values = array if array.dtype == np.float32 else array.astype(np.float64, copy=False)
         _native.resample_cells(topology.connectivity[rows], coordset, values, xs, ys, sign, found)
-        return _Taken(self.values.flat[found[:, 0].astype(np.intp)] if sign else found[:, 0], *found.T[1:])
+        return _Taken(array.flat[found[:, 0].astype(np.intp)] if sign else found[:, 0], *found.T[1:])
 
 
 def _stage_extremes(target: Target, field: str, array: _Raster, method: str) -> Staged:
@@ -125,11 +140,17 @@ def _straddled(topology: Topology, array: _Raster, region: Region, walls: np.nda
     No rank sees the whole edge. So a cell is reported if cells of its size would misplace a notable share along all of
     it, or if it alone misplaces a tenth of that.
     """
-    box, rows = array.box.clip(*walls), topology.near(*array.box)
+    box = np.reshape(region.bounds, (2, 2)).clip(*walls)
+    is_whole = bool((box == array.box.clip(*walls)).all())
+    if (box[0] >= box[1]).any():
+        return None
+    rows = topology.near(*(array.box if is_whole else box))
     corners = topology.coordset[topology.connectivity[rows]]
     on_edge = ((corners < box[0]) | (corners > box[1])).any((1, 2)) & topology.owned[False][rows]
     rows, sizes = rows[on_edge], np.exp2(np.ceil(2 * np.log2(np.ptp(corners[on_edge], axis=1))) / 2)
     got, asked, coverage = array.over(topology, rows, MEAN)
+    if not is_whole:
+        _, asked, coverage = array.over(topology, rows, MEAN, box)
     areas = topology.weights(False)[rows]
     got, asked = got * areas * region.contains(*topology.centres(rows).T), asked * areas
     if not (is_off := (asked != got) & (coverage < 1)).any():
@@ -143,6 +164,30 @@ def _straddled(topology: Topology, array: _Raster, region: Region, walls: np.nda
     for size in np.unique(sizes[is_off & ~is_reported], axis=0):
         if _MISPLACED * (held_by(box + outwards * size) - held_by(box - outwards * size)) > notable:
             is_reported |= is_off & (sizes == size).all(1)
+    return _shortfall(asked, got, is_reported)
+
+
+def _shortfall(asked: np.ndarray, got: np.ndarray, is_reported: np.ndarray) -> Shortfall | None:
     if not (count := int(is_reported.sum())):
         return None
     return Shortfall(straddling=count, asked=float(asked[is_reported].sum()), changed=float(got[is_reported].sum()))
+
+
+def _across_polygon(topology: Topology, array: _Raster, polygon: Region, walls: np.ndarray) -> Shortfall | None:
+    """Reports each cell that has corners on both sides of the edge, and alone misplaces a tenth of a notable share."""
+    rows = topology.near(*np.reshape(polygon.bounds, (2, 2)))
+    rows = rows[topology.owned[False][rows]]
+    corners, is_chosen = topology.coordset[topology.connectivity[rows]], polygon.contains(*topology.centres(rows).T)
+    on_edge = (polygon.contains(*corners.T) != is_chosen).any(0)
+    rows, corners, is_chosen = rows[on_edge], corners[on_edge], is_chosen[on_edge]
+    u, v = (np.indices((_SAMPLES, _SAMPLES)).reshape(2, -1, 1, 1) + 0.5) / _SAMPLES
+    a, b, c, d = corners[:, [0, 1, 2, -1]].swapaxes(0, 1)  # A triangle's last corner counts twice.
+    along, across = (b - a) * (1 - v) + (c - d) * v, (d - a) * (1 - u) + (c - b) * u
+    weights = np.abs(along[..., 0] * across[..., 1] - along[..., 1] * across[..., 0])
+    xs, ys = np.moveaxis(a + (b - a) * u + across * v, -1, 0)
+    (left, bottom), (right, top), (count, size) = *array.box, array.values.shape
+    samples = array.values[elements_at(ys, bottom, top, count), elements_at(xs, left, right, size)]
+    samples = samples * weights / weights.sum(0) * topology.weights(False)[rows]
+    asked, got = (samples * polygon.contains(xs, ys)).sum(0), samples.sum(0) * is_chosen
+    notable = NOTABLE * InPolygon(array.values, array.box, polygon, walls).magnitude() if len(rows) else 0.0
+    return _shortfall(asked, got, abs(asked - got) > notable / 10)
