@@ -518,7 +518,7 @@ class Applier:
         self._bindings.end_bounds()
         if agreed:
             result = replace(result, fate=agreed, decided=True)
-        elif may_fail:
+        elif may_fail or command.key in self._holders:  # All ranks keep or end a parameter's series by this fate.
             result = self.verdicts.conclude(result)
         is_put_back = originals and puts_back and result.fate == "failed" and self._put_back(originals, edited)
         if originals and earlier and not is_put_back:
