@@ -49,10 +49,10 @@ def west(**more):
     return gathered([(0, (0, 0), (2, 2))], {"f": [np.array([[1.0, 2], [3, 4]])]}, region=[0, 0, 2.4, 2], **geometry)
 
 
-def test_a_cell_that_a_regrid_has_brought_into_the_region_takes_the_nearest_value():
+def test_a_cell_that_a_regrid_has_brought_into_the_region_is_left_alone_and_reported():
     spec, parts = one_patch(cells := np.zeros((2, 8)), (0, 0, 4, 2))
-    write(spec, parts, "scatter", **sent(spec, "f", west()))
-    assert cells.tolist() == [[1, 1, 2, 2, 2, 0, 0, 0], [3, 3, 4, 4, 4, 0, 0, 0]]
+    assert write(spec, parts, "scatter", **sent(spec, "f", west()))[1].lacking == 2
+    assert cells.tolist() == [[1, 1, 2, 2, 0, 0, 0, 0], [3, 3, 4, 4, 0, 0, 0, 0]]
 
 
 def test_its_dataset_goes_back_too():

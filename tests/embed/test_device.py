@@ -27,14 +27,17 @@ def test_clients_see_and_change_fields_through_the_solvers_callbacks(start_clust
             plate.set("bed", 0)
         assert plate.add("heat", 1e6, region=(195, 10, 205, 20)).wait().status == "applied"
         first[10:20, 195:205] += 1e6
+        before = client["counts"].values().value["fetched"]
         refused = plate.set("heat", -1).wait()
-        assert (refused.status, "too cold" in refused.error) == ("failed", True)
+        assert (refused.status, "too cold" in refused.error, refused.changed) == ("failed", True, ())
+        to_put_back = 2 * first.size  # Its cells were kept, and then compared.
+        wait_until(lambda: client["counts"].values().value["fetched"] >= before + to_put_back)
 
         most, least, mean, flat = plate.max("heat"), plate.min("heat"), plate.mean("heat"), plate.max("bed")
         assert (most.value - most.step, *most.position) == (first.max(), 204.5, 19.5)
         assert (least.value - least.step, mean.value - mean.step) == (0, pytest.approx(first.mean()))
         assert (flat.value, *flat.position, flat.nonfinite) == (2, 0.5, 0.5, 1)
-        assert client["counts"].values().value["fetched"] < first.size / 4
+        assert client["counts"].values().value["fetched"] - to_put_back < first.size / 4
         warm = plate.area(where="heat > 1e6")
         assert warm.value == 100
         window, whole = plate.window("heat", shape=(100, 200)), plate.gather("heat")

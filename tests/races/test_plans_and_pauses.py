@@ -72,14 +72,14 @@ class Coupled(Timed):
 
     def declare(self):
         super().declare()
-        self.sea = self.rank > 1 and self.steering.parameters("sea", tide=livesteer.Param(0.0))
+        self.sea = self.rank < 2 and self.steering.parameters("sea", tide=livesteer.Param(0.0))
 
 
 def test_a_parameter_that_some_ranks_lack_follows_a_series_until_it_is_set(boot):
     world = boot(toy=Coupled)
     user = world.user("ann").ready()
     run_to(world, done(user, lambda run: run.follow("sea", "tide", [0, 1000], [1, 2])).step + 5)
-    assert all(it.sea["tide"] > 1 for it in world.job.ranks[2:])
+    assert all(it.sea["tide"] > 1 for it in world.job.ranks[:2])
     run_to(world, last := steer(user, "sea", "set", tide=7).step + 5)
     world.job.kill()
-    assert [it.sea["tide"] for job in (world.job, resume_to(world, None, last)) for it in job.ranks[2:]] == [7] * 4
+    assert [it.sea["tide"] for job in (world.job, resume_to(world, None, last)) for it in job.ranks[:2]] == [7] * 4

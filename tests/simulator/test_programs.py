@@ -11,7 +11,7 @@ import pytest
 
 from livesteer.rank.commands import pauses, plans, schedules, undo
 from livesteer.rank.commands.commands import Commands
-from livesteer.rank.commands.undo import Undo
+from livesteer.rank.commands.undo import Originals
 from livesteer.rank.log.ending import Sealer
 from livesteer.rank.log.repeats import Repeats
 from tests.simulator.program_trial import run_program_trial
@@ -84,7 +84,7 @@ def test_they_agree_too_if_the_program_does_not_vouch(seed):
 
 
 BUGS = {
-    "a group is said to be taken back, and is not": (Undo, "run", lambda *_: None, "state"),
+    "a group is said to be taken back, and is not": (Originals, "put_back_cells", lambda *_: True, "state"),
     "a set leaves its parameter's plan in force": (plans.Plans, "note_run", lambda *_: None, "state"),
     "a closing may be passed": (Repeats, "closing_step", float("inf"), "state"),
     "the log is never sealed": (Sealer, "seal", lambda *_: None, "lost"),
