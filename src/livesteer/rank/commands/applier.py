@@ -462,13 +462,13 @@ class Applier:
         owners = [it for it in self.targets.values() if isinstance(it, Fielded)]
         is_right = self._bindings.edited.isdisjoint([f"{it.spec.name}.{name}" for it in owners for name in it.stored])
         is_right = is_right and bool(firm or left is None or left == originals.fingerprint())
-        if is_done := self._put_back_cells(originals, is_right):
+        if is_done := self._put_back_cells(originals, is_right and self._failures.held is None):
             originals.put_back_values()
         return is_done
 
     def _put_back_cells(self, originals: Originals, is_right: bool) -> bool:
         """Collective. False, with nothing done on any rank, unless it `is_right` and is possible on all."""
-        if not self.verdicts.on_all(is_right and self._failures.held is None and originals.stand()):
+        if not self.verdicts.on_all(is_right and originals.stand()):
             return False
         for step in (originals.prepare, originals.put_back_cells):
             try:
