@@ -11,7 +11,6 @@ wrote must be as they left them.
 
 from __future__ import annotations
 
-from collections import Counter
 from collections.abc import Hashable, Iterator
 from contextlib import suppress
 from copy import copy
@@ -27,8 +26,6 @@ from livesteer.rank.bindings.storage import is_writable
 from livesteer.rank.objects.objects import Fielded
 from livesteer.rank.objects.parameters import TYPED, Parameters
 from livesteer.wire import codec
-
-_SMALL_BYTES = 1 << 20
 
 
 class _Rows(NamedTuple):
@@ -65,7 +62,7 @@ class Originals:
     def __init__(self) -> None:
         self._writes: list[_Write] = []
         self._tables: dict[_Field, Any] = {}
-        self._bytes: Counter[_Field] = Counter()
+        self._room: dict[_Field, int] = {}  # Each one's bytes, less those that are kept of it.
         self._whole: set[_Field] = set()  # All their rows have been kept, so later writes need not be.
         self._values: dict[Parameters, dict[str, Any]] = {}
         self._contents: dict[int, tuple[np.ndarray, np.ndarray]] = {}  # Parameters' arrays, each with a copy.
@@ -148,8 +145,11 @@ class Originals:
         """However often a field is written, what is kept stays within a few times its size."""
         field = write.field
         self._writes.append(write)
-        self._bytes[field] += sum([cells.nbytes for _, cells in write.before])
-        if values is not None and self._bytes[field] > _SMALL_BYTES and self._bytes[field] > _size(values):
+        if values is None:
+            return
+        room = self._room[field] if field in self._room else _size(values)
+        self._room[field] = room - sum([cells.nbytes for _, cells in write.before])
+        if self._room[field] < 0:
             self.keep_rows(field.owner, field.name, values, None)
 
     def _rows_by_field(self) -> Iterator[tuple[_Field, np.ndarray]]:
