@@ -55,12 +55,13 @@ def test_a_resume_takes_the_last_steps_whichever_part_is_late(shape, late, monke
         world.job.kill()
         world.run(2)
         monkeypatch.setattr(Copies, "here", here)
-        thaw = world.freeze("station1") if late == "station" else bool
+        thaws = [world.freeze(it) for it in ("station1", "agent1") if late == "station"]
         world.launch(world.job.checkpoints[-1])
         for name in gateways(world):
             world.start(name)
-        world.run(0.6)
-        thaw()
+        world.run(2.5)
+        for thaw in thaws:
+            thaw()
         reach(world, world.job.resume.step + 30)
         check_exact(world, series := read(user), first)
         assert not series.gaps and [(it.step, it.steps_missed) for it in alarms(user)] == [(step, 0)]
@@ -179,3 +180,16 @@ def test_an_alarm_that_only_the_checkpoint_has_fires_once():
         opened = pour(user := resume(world, world.job.checkpoints[-1]), inflow=1)
         world.run(2)
         assert user.call(lambda run: run.status()).logged == alarms(user)[0].index == opened.index + 1
+
+
+def test_a_logged_track_is_not_denied_while_a_resume_catches_up():
+    with World(POND) as world:
+        user = start(world)
+        world.run(3)
+        user.call(lambda run: tracks.define(run, ["peak"]))
+        world.job.kill()
+        user = resume(world, None)
+        with pytest.raises(Unavailable):
+            tracks.read(user, "peak", timeout=0.5)
+        reach(world, world.jobs[0].step + 5)
+        tracks.check(tracks.read(user, "peak"))

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import sqlite3
+import subprocess
+import sys
 from random import Random
 from types import SimpleNamespace
 
@@ -129,3 +131,19 @@ def test_a_smaller_limit_makes_room_on_a_nearly_full_disk(tmp_path, monkeypatch,
         monkeypatch.setattr(store, "FREE_BYTES_MIN", 2 << 20)
         kept.take(Parcel([turn(40)]))
     kept.close()
+
+
+TAKEN_OVER = """
+from pathlib import Path
+from livesteer.past import store
+kept = store.Store.open(Path("past/store"), 1 << 30)
+kept.begin_to_count()
+store.Ownership.taken = True
+kept.close()
+del kept
+"""
+
+
+def test_a_gateway_that_has_been_taken_over_leaves_the_journal_as_it_exits(tmp_path):
+    subprocess.run([sys.executable, "-c", TAKEN_OVER], cwd=tmp_path, check=True)
+    assert (tmp_path / "past/store-wal").exists()

@@ -9,6 +9,7 @@ from contextlib import suppress
 import pytest
 
 import livesteer
+from livesteer.launch import branching
 from tests.support import wait_until
 from tests.support.basin import basin, cluster_of, shell
 from tests.system.support import LIVESTEER
@@ -100,3 +101,22 @@ def test_one_whose_guess_is_too_dear_is_timed(tmp_path):
                 return run["water"].track("dear", dear, region=(0, 0, 1 / 64, 1 / 64), shape=(250, 250))
 
         assert wait_until(define, 200).wait().status == "applied"
+
+
+def test_a_branchs_log_is_no_older_than_a_checkpoint_that_the_solver_saves_meanwhile(tmp_path, monkeypatch):
+    def newest():
+        return max(tmp_path.glob("saved*"), key=lambda it: int(it.name.removeprefix("saved")), default=None)
+
+    def save_again(checkpoint, folder, copy=branching.checkpoints.Checkpoint.copy_into):
+        step = run["sea"].set(gates=2).wait().step
+        wait_until(lambda: int(newest().name.removeprefix("saved")) > step)
+        cluster.end_simulation()
+        shutil.copy(newest(), checkpoint.path)
+        return copy(checkpoint, folder)
+
+    with cluster_of(tmp_path, savers=[0, 1]) as cluster, cluster.connect(timeout=60) as run:
+        (tmp_path / "save").touch()
+        wait_until(lambda: len(list(tmp_path.glob("saved*"))) > 1)
+        shutil.copy(min(set(tmp_path.glob("saved*")) - {newest()}), state := tmp_path / "state")
+        monkeypatch.setattr(branching.checkpoints.Checkpoint, "copy_into", save_again)
+        assert branching.make_branch(cluster.folder, tmp_path / "new", state, [], None, None).cluster.restore.head == 1

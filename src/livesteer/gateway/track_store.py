@@ -60,6 +60,10 @@ class TrackStore:
         """The newest that has taken a step."""
         return self._past.bearings.attempt
 
+    @property
+    def is_catching_up(self) -> bool:
+        return self._past.bearings.is_catching_up
+
     async def version(self, order: Order) -> Version:
         """Of the copy that a majority of the gateways hold."""
         notes = (await self._copies.read(Store.holdings)).notes

@@ -106,6 +106,8 @@ class Tracks:
                 return await self.fetch(caller, order, seen, deadline)
         names = ", ".join([it.name for it in run_state.orders.of(TRACK)]) or "none"
         which = f"{brief(name)} of order {asked.order}" if asked.order else brief(name)
+        if self._store.is_catching_up:
+            return await self._from_store(asked, Unavailable(f"the run is catching up, and has no track {which} yet"))
         return await self._from_store(asked, BadRequest(f"there is no track {which}; the run has {names}"))
 
     async def _final(self, asked: api.Tracked, seen: api.Seen, deadline: float) -> Sheet | None:

@@ -8,6 +8,7 @@ Past the limit the oldest segments go. A note says how far that has reached, so 
 
 from __future__ import annotations
 
+import ctypes
 import os
 import shutil
 import sqlite3
@@ -126,7 +127,7 @@ class Store:
         """If another gateway has taken the file over, it stays open, since SQLite would delete that one's journal."""
         ownership, self._ownership = self._ownership, None
         if ownership and ownership.taken:
-            _abandoned.append(self._database)
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._database))  # so that not even the exit closes it
         elif ownership:
             self._database.close()
             ownership.release()
@@ -315,9 +316,6 @@ class Store:
             self._put(Note(_DROPPED, last, b"%d" % segment.last_step))
             self._database.execute("DELETE FROM past_segments WHERE id = ?", (id,))
             self._database.execute("DELETE FROM past_stretches WHERE segment = ?", (id,))
-
-
-_abandoned: list[sqlite3.Connection] = []
 
 
 def _stretch(head: bytes, values: bytes = b"", mask: bytes = b"", rest: bytes = b"") -> Stretch:

@@ -71,6 +71,12 @@ class Bearings:
             return self._run_state.orders
         return self._orders if self._loaded.get(_ORDERS, (0, 0))[0] == self.attempt else Orders()
 
+    @property
+    def is_catching_up(self) -> bool:
+        """Whether the ranks have yet to repeat logged commands, which may be orders."""
+        run_state = self._run_state
+        return run_state.attempt > 1 and run_state.applied < self._log.saved and not run_state.vitals.ended
+
     def reach(self, is_heard: bool, answered: Reach) -> Reach:
         """`answered` is the step of the newest whole turn."""
         log, attempt, now = self._log, self.attempt, self._now(is_heard)
