@@ -12,7 +12,7 @@ export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 export PIP_COMPILE := 0
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-install lint native tools warm bytecode clean
+.PHONY: demo test test-install test-lowest lint native tools warm bytecode clean
 
 demo: $(VENV)/.base native
 	exec $(VENV)/bin/livesteer demo $(DEMO)
@@ -29,6 +29,10 @@ lint: $(VENV)/.dev
 # The wheel, and the last commit by its git URL, in a new environment outside the checkout.
 test-install: tools
 	.ci/check-install $(PYTHON)
+
+# A quick part of the tests, with the lowest release of each dependency that pyproject.toml allows.
+test-lowest: tools
+	.ci/check-lowest $(PYTHON)
 
 tools:
 	.ci/install-tools

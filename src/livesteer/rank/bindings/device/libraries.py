@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import sys
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
@@ -22,9 +23,15 @@ class Library:
 
     module = "numpy"
     is_mutable = False  # If so, `put` writes in place.
+    lowest: tuple[int, ...] = ()  # The first release that has all that is used here.
 
     def __init__(self) -> None:
         self.xp: Any = import_module(self.module)
+        package = self.module.partition(".")[0]
+        release = import_module(package).__version__ if self.lowest else ""
+        if tuple(map(int, re.findall(r"\d+", release))) < self.lowest:
+            lowest = ".".join(map(str, self.lowest))
+            raise Unusable(f"is an array of {package} {release}, and Livesteer needs {package} {lowest} or later")
 
     def dtype(self, array: Any) -> str:
         return array.dtype.name
@@ -108,6 +115,7 @@ class CuPy(Library):
 
 class Torch(Library):
     module = "torch"
+    lowest = (2, 6)
     is_mutable = True
 
     def dtype(self, array: Any) -> str:
@@ -150,6 +158,7 @@ class Jax(Library):
     """It compiles a function for each size of its arguments, so sizes are rounded up to a few."""
 
     module = "jax.numpy"
+    lowest = (0, 8)
     _PLACES_MIN = 1 << 10
 
     def __init__(self) -> None:
