@@ -93,6 +93,7 @@ class Member:
         self._best: Reading | None = None
         self._now = asyncio.get_running_loop().time
         self._said = ""
+        self._round_ticks = len(place.peers) - 2  # All ask all while they wait, and each question is a handshake.
         self._report = MemberReport("reading")
         self._deferred, self._reread_at = 0, 0.0
         self._witnessed: Sighting | None = None  # as the last life ended
@@ -122,6 +123,7 @@ class Member:
                     if await self._sight():
                         self._resting = None
         await cancel(self._task)
+        await self._others.close()
         await self._rest()
         await self._client.close()
 
@@ -232,7 +234,7 @@ class Member:
                     self._say(
                         f"waits for a quorum of the others, or for all of them; unreachable: {', '.join(missing)}"
                     )
-                await asyncio.sleep(TICK_S)
+                await asyncio.sleep(TICK_S * self._round_ticks)
         finally:
             await cancel(reader)
 
@@ -342,8 +344,17 @@ class Member:
         for voice in (self._voices[index] for index, report in reports.items() if report.state == "running"):
             if roll := await voice.roll():
                 self._learn(roll.places)
-                return [] if self._must_defer(reports, roll.members) else await voice.make_learner(roll, self._peer)
+                defers = self._must_defer(reports, roll.members) or await self._would_block(reports, voice, roll)
+                return [] if defers else await voice.make_learner(roll, self._peer)
         return []
+
+    async def _would_block(self, reports: dict[int, MemberReport], voice: Voice, roll: Roll) -> bool:
+        """A learner that can't reach the leader never catches up, and keeps the one place from all who wait."""
+        if not any(it.state in STOPPED for it in reports.values()):
+            return False
+        leader = msgspec.json.decode(await voice.call("maintenance/status", {}) or b"{}").get("leader")
+        slots = self._slots_of_others([it for it in roll.members if it.id == leader])
+        return bool(slots) and not await self._voices[slots[0]].serves()
 
     def _must_defer(self, reports: dict[int, MemberReport], members: list[ListedMember]) -> bool:
         """Members join one by one: etcd allows one learner, and silently drops a change made during another."""
@@ -351,7 +362,7 @@ class Member:
         if any(reports[index].state == "running" for index in others):
             self._deferred = 0
             return True
-        self._deferred += 1
+        self._deferred += self._round_ticks
         earlier = any(reports[index].state in STOPPED for index in range(self._index))
         return (earlier or bool(others)) and self._deferred <= DEFERRALS_MAX
 

@@ -2,6 +2,9 @@
 
 A waiting member *relays* a question to a third, so one cut link hides nobody. It asks afresh each time, so a relayed
 report is as new as a direct one, and the rules of founding.py need not tell them apart.
+
+A member that was silent last time is waited for only briefly, since a restart of the log takes many rounds. A late
+answer is never used as a report. It only earns that member the full wait again.
 """
 
 from __future__ import annotations
@@ -9,6 +12,7 @@ from __future__ import annotations
 import asyncio
 import errno
 import logging
+from collections import Counter
 from collections.abc import Container
 from contextlib import suppress
 from functools import partial
@@ -26,6 +30,7 @@ from livesteer.model.cluster import Cluster
 REPORT_PATH = "/livesteer/member"
 RELAY_PATH = "/livesteer/relay"
 RELAY_AFTER_S = 0.2  # for which a member is asked only directly
+GLANCE_S = 0.1  # for one that was silent last time
 REFUSING_S, SILENT_S = 3.0, 60.0  # after which the third of three members is taken to be gone
 _TRIES = 10
 
@@ -78,9 +83,15 @@ class Others:
         self._refusing: dict[int, tuple[str, float, float]] = {}  # a learner's id, its deadline, and how long it had
         self._start_s = REFUSING_S
         self._relays: list[int] = []  # the members that were stopped when last asked
+        self._misses: Counter[int] = Counter()  # Each makes the next question take another relay.
+        self._silent: set[int] = set()
+        self._asking: dict[int, asyncio.Task[MemberReport]] = {}  # the last question to each
+
+    async def close(self) -> None:
+        await cancel(*self._asking.values())
 
     async def reports(self) -> dict[int, MemberReport]:
-        reports = dict(zip(self.indices, await asyncio.gather(*map(self._ask, self.indices)), strict=True))
+        reports = dict(zip(self.indices, await asyncio.gather(*map(self._hear, self.indices)), strict=True))
         self._relays = [index for index, report in reports.items() if report.state in STOPPED]
         return reports
 
@@ -126,6 +137,19 @@ class Others:
             self._start_s = 2 * known[2]
         return has_ended
 
+    async def _hear(self, index: int) -> MemberReport:
+        async def ask() -> MemberReport:
+            report = await self._ask(index)
+            is_silent = report.state == "unreachable" and not report.refuses
+            (self._silent.add if is_silent else self._silent.discard)(index)
+            return report
+
+        if index in self._silent and not self._asking[index].done():
+            return MemberReport("unreachable")
+        asking = self._asking[index] = asyncio.create_task(ask())
+        await asyncio.wait([asking], timeout=GLANCE_S if index in self._silent else None)
+        return asking.result() if asking.done() else MemberReport("unreachable")
+
     async def _ask(self, index: int) -> MemberReport:
         """By whichever way answers first. Only the direct question can show that the member's port refuses."""
         deadline = self._now() + ASK_S
@@ -133,12 +157,15 @@ class Others:
         ways = [direct := asyncio.create_task(ask())]
         try:
             await asyncio.wait(ways, timeout=RELAY_AFTER_S)
-            if not direct.done() or direct.result().state == "unreachable":
-                ways += [asyncio.create_task(ask(via)) for via in self._relays if via != index]
+            relays = [it for it in self._relays if it != index]
+            if relays and (not direct.done() or direct.result().state == "unreachable"):
+                # To ask through all would swamp busy hosts.
+                ways.append(asyncio.create_task(ask(relays[self._misses[index] % len(relays)])))
             with suppress(TimeoutError):
                 for way in asyncio.as_completed(ways, timeout=deadline - self._now()):
                     if (report := await way).state != "unreachable":
                         return report
+            self._misses[index] += 1
             return await direct
         finally:
             await cancel(*ways)
