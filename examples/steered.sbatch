@@ -22,7 +22,7 @@
 # your MPI needs, through SLURM_MPI_TYPE.
 #
 # The run's folder, and so its command log, may be on NFS or Lustre. A second job is refused while the first is
-# running, and takes over from one that is stopped or unreachable.
+# running or suspended, and takes over from one that has ended or is unreachable. If `init` asks for --gone, set GONE.
 set -euo pipefail
 
 # After `sbatch --export=...`, srun would otherwise pass on only the variables that were named there.
@@ -37,6 +37,7 @@ shm="${SHM:-/dev/shm}/livesteer-job-$SLURM_JOB_ID"
 # Cells and secrets follow from the host list. The gateway goes on the first node.
 options=(--nodes "$SLURM_JOB_NODELIST" --cell-size "${CELL_SIZE:-32}" --port "${PORT:-7400}" --shm-dir "$shm")
 [ ! -e "$LIVESTEER_DIR/cluster.json" ] || options+=(--resume)
+[ -z "${GONE:-}" ] || options+=(--gone "$GONE")
 roles=(gateway station agent)
 if [ "$spares" -gt 0 ]; then
     options+=(--spares "$(scontrol show hostnames "$SLURM_JOB_NODELIST" | tail -n "$spares")")
@@ -57,11 +58,12 @@ kill_wait=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
 linger=$((kill_wait > 10 ? kill_wait - 5 : kill_wait / 2))
 
 # Runs one task on each host of a role, beside the ranks. A task that is lost takes no other with it.
+# Every srun has a session of its own, where `scancel --full` doesn't reach it. It would answer by killing its tasks.
 on_hosts() {
     local hosts="$LIVESTEER_DIR/hosts/$1" count
     count=$(wc -l < "$hosts")
     shift
-    exec srun --overlap --disable-status --mpi=none --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
+    exec setsid srun --overlap --disable-status --mpi=none --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
         --nodelist="$(paste -sd, "$hosts")" --nodes="$count" --ntasks="$count" --ntasks-per-node=1 "$@"
 }
 
@@ -113,13 +115,14 @@ echo "From a login node:  livesteer status --dir $LIVESTEER_DIR"
 echo "For the console:    livesteer console --dir $LIVESTEER_DIR"
 echo "From elsewhere:     ssh -L ${PORT:-7400}:$gateway:${PORT:-7400} LOGIN-NODE"
 
+# `tend` also waits until the gateway has the run's last records and maps.
 if [ "$restarts" -eq 0 ] && [ "$spares" -eq 0 ]; then
-    srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"
+    livesteer tend -- setsid srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"
 else
     # Each start reads the list of nodes again, since a spare may have joined it.
     nodes=$(wc -l < "$LIVESTEER_DIR/hosts/agent")
     livesteer tend --restarts "$restarts" -- \
-        sh -c 'exec srun --nodelist="$(paste -sd, "$LIVESTEER_DIR/hosts/agent")" "$@"' start \
+        sh -c 'exec setsid srun --nodelist="$(paste -sd, "$LIVESTEER_DIR/hosts/agent")" "$@"' start \
         --overlap --kill-on-bad-exit=1 --nodes="$nodes" --ntasks="$((nodes * ${SLURM_NTASKS_PER_NODE:-1}))" \
         "${as_node[@]}" "$@"
 fi

@@ -26,6 +26,8 @@ from livesteer.wire.past import Note, Parcel
 from tests.launch.test_moving import Log, ack, site, tool  # noqa: F401
 from tests.log.test_exports import BLOB, DATA
 from tests.ports import free_ports
+from tests.support import SOLVERS
+from tests.support.deployment import until
 
 # ruff: noqa: F811
 
@@ -118,3 +120,23 @@ def test_moving_the_gateway(site, backup, kind):
         tool(site, *words)
         assert_agrees(site.folder)
         assert load_cluster(site.folder).layout.hosts["gateway"] == ["127.0.0.3"] and ack(site.folder, 1) == [5]
+
+
+def test_a_restored_gateway_that_never_loaded_its_records_costs_the_next_backup_none(site, backup):
+    tool(site, "init", "--resume", "--from", backup)
+    ack(site.folder, 1)
+    cluster = load_cluster(site.folder)
+    Store.open(path_of(site.folder / "runs" / cluster.run_id / "gateway0", cluster.log_id, 0), 1 << 30).close()
+    tool(site, "backup", site.home / "next")
+    assert commands_in(site.home / "next") == 3
+
+
+def test_a_new_local_run_that_was_killed_before_its_first_step_is_not_the_one_to_back_up(site):
+    run = "livesteer", "run", "--shm-dir", site.shm, "--"
+    site.must(*run, sys.executable, SOLVERS / "brief.py")
+    first = load_cluster(site.folder).run_id
+    mistake = site.start("mistake", *run, "sleep", 600)
+    until(lambda: "is ready" in site.output("mistake"), "the second start")
+    site.kill(mistake)
+    tool(site, "backup", site.home / "backup")
+    assert WholeLog.read(site.home / "backup").run_id == first

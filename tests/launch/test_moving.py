@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import os
 import secrets
 import shutil
 import signal
+import socket
 from itertools import count
 from random import Random
 
@@ -17,7 +19,7 @@ from livesteer.cli import main
 from livesteer.launch import moving
 from livesteer.launch.folder import write_cluster
 from livesteer.log.opening import open_for_gateway
-from livesteer.model.cluster import FILE_NAME, load_cluster
+from livesteer.model.cluster import FILE_NAME, load_cluster, split_address
 from livesteer.model.errors import Unavailable
 from tests.log.helpers import command
 from tests.ports import free_ports
@@ -128,6 +130,21 @@ def test_init_refuses_while_a_gateway_runs_that_would_keep_its_address(site):
     tool(site, "init")
     gateway(site, "first")
     assert "still running" in tool(site, "init", "--resume", "--port", load_cluster(site.folder).layout.port, code=2)
+
+
+def test_init_refuses_while_a_gateways_host_takes_calls_that_nobody_answers(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    with socket.create_server(split_address(load_cluster(site.folder).gateways[0].tree)):
+        assert "frozen or suspended" in tool(site, "init", "--resume", code=2)
+
+
+def test_every_file_that_init_renames_into_place_has_been_synced(site, monkeypatch):
+    synced, unsynced, rename = set(), [], os.replace
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.add(os.readlink(f"/proc/self/fd/{fd}")))
+    monkeypatch.setattr(os, "replace", lambda old, new: (unsynced.extend({str(old)} - synced), rename(old, new)))
+    tool(site, "init")
+    assert synced and not unsynced
 
 
 def test_a_later_restores_gateway_must_be_accounted_for_too(site):

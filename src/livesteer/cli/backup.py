@@ -27,9 +27,11 @@ def backup(file: Path, folder: Path, data: Path | None) -> None:
 
     The run may be live or stopped. FILE appears whole or not at all, and replaces only an earlier backup.
     """
+    from livesteer.launch.last_run import put_last_run_back
     from livesteer.log import export_run
     from livesteer.past.backups import add_past
 
+    put_last_run_back(folder)
     asyncio.run(export_run(folder, file, data, add_past=add_past))
     click.echo(f"Wrote {file}")
 
@@ -53,8 +55,10 @@ def branch(
     It repeats the commands after the checkpoint at their steps, but for those that it skips. So it is also the undo.
     """
     from livesteer.launch.branching import make_branch
+    from livesteer.launch.last_run import put_last_run_back
     from livesteer.rank.log.opening import read_indices
 
+    put_last_run_back(folder)
     skipped = sorted(set(read_indices("--skip", " ".join(skip))))
     cluster, copy, step = make_branch(folder, new_dir, checkpoint, skipped, data, port)
     start = f"{copy}{'' if step is None else f', of step {step}'}" if copy else "the beginning"

@@ -230,12 +230,14 @@ def _export(target: str | None, path: Path, data: str | None) -> None:
     import asyncio
 
     from livesteer.client.places import default_target
+    from livesteer.launch.last_run import put_last_run_back
     from livesteer.log import export_run
 
     target = target or default_target()
     if "://" in target:
         raise UsageError("--export reads the log itself; run it on the gateway's machine, with --dir the run's folder")
     folder = Path(target).parent if Path(target).is_file() else Path(target)
+    put_last_run_back(Path(folder))
     asyncio.run(export_run(folder, path, data))
     click.echo(f"Wrote {path}")
 

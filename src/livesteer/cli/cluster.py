@@ -89,6 +89,7 @@ def init(
     Put it on a shared file system, or copy it to every machine. With no hosts, all addresses are on loopback.
     """
     from livesteer.client.places import load_connection
+    from livesteer.launch.last_run import put_last_run_back
     from livesteer.launch.moving import Move
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
 
@@ -96,6 +97,7 @@ def init(
         raise UsageError("--from goes on with the backup's run, so give --resume too")
     cluster = _plan(**given)
     check_replaceable(folder, *(f"{HOSTS}/{kind}" for kind in (*KINDS, "spare")))
+    put_last_run_back(folder)
     claims = click.get_current_context().with_resource(Claims())
     with suppress(FileNotFoundError):  # which loading the run explains
         claims.folder(folder if resume and not source else private_folder(folder))

@@ -29,7 +29,7 @@ from livesteer.launch.local import holds_new_branch, load_saved
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.output import Outlet
 from livesteer.launch.placement import Cores
-from livesteer.launch.restarts import SURVIVORS_S, Restarts, StatusWatch, is_a_death
+from livesteer.launch.restarts import SURVIVORS_S, Restarts, StatusWatch, is_a_death, is_left_open
 from livesteer.launch.simulation import ENDED_BY_SIGTERM, Streams
 from livesteer.launch.supervisor import describe_exit
 from livesteer.launch.system import WARNING_SIGNALS, hide_last_arguments
@@ -203,6 +203,7 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None
     settings = {"shm_dir": str(shm_dir), "gather_dir": given.pop("gather_dir"), "allow_pause": given.pop("allow_pause")}
     cluster = LocalCluster(folder, settings=settings | given.pop("settings", {}), tentative=True, **given)
     click.echo("Starting the steering processes.", err=True)
+    status = 128 + signal.SIGTERM  # if a signal cuts the start short
     with suppress(_Interrupted), _started(cluster, wraps_a_command=True) as terminal:
         _announce(cluster, terminal)
         if restarts is None:
@@ -222,7 +223,8 @@ def run(folder: Path, command: tuple[str, ...], stay: bool, restarts: int | None
                 cluster.wait_simulation()
             except LaunchError as error:
                 terminal.say(f"Error: {error}")
-        raise click.exceptions.Exit(128 - code if code < 0 else code or int(not is_saved))
+        status = 128 - code if code < 0 else code or int(not is_saved)
+    raise click.exceptions.Exit(status)
 
 
 def _follow_with_restarts(
@@ -232,7 +234,8 @@ def _follow_with_restarts(
         while True:
             watch.expect_attempt()
             code = _follow(cluster, command, terminal, restarts.env, watch)
-            if terminal.ending or cluster.was_refused() or not is_a_death(code):
+            has_aborted = code > 0 and cluster.has_attached() and is_left_open(cluster.folder, cluster.cluster.run_id)
+            if terminal.ending or cluster.was_refused() or not (has_aborted or is_a_death(code)):
                 return code
             try:
                 restarts.take(f"the simulation {describe_exit(code)}")

@@ -48,20 +48,24 @@ def check_replaceable(folder: Path, *names: str) -> None:
         raise UsageError(f"{taken[0]} would be replaced, and is not from a run in that folder; choose another --dir")
 
 
-def write_private(path: Path, content: bytes) -> None:
-    """Readers see the old file or the whole new one, and only this user can read either."""
+def write_private(path: Path, content: bytes, lasts: bool = True) -> None:
+    """Readers see the old file or the whole new one, even after a power cut if it `lasts`. It is this user's alone."""
     with tempfile.NamedTemporaryFile(dir=private_folder(path.parent), prefix=".", delete=False) as file:
         try:
             file.write(content)
             file.flush()
+            if lasts:
+                os.fsync(file.fileno())
             os.replace(file.name, path)
         except OSError:
             os.unlink(file.name)
             raise
+    if lasts:
+        sync_files(path.parent)
 
 
-def write_json(path: Path, content: Any) -> None:
-    write_private(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n")
+def write_json(path: Path, content: Any, lasts: bool = True) -> None:
+    write_private(path, msgspec.json.format(msgspec.json.encode(content)) + b"\n", lasts)
 
 
 def sync_files(folder: Path, *names: str) -> None:
@@ -86,7 +90,6 @@ def run_folder(folder: Path, cluster: Cluster, data: Path | None = None) -> Path
 
 def write_cluster(folder: Path, cluster: Cluster) -> None:
     write_json(folder / FILE_NAME, msgspec.structs.replace(cluster, home=folder.stat().st_ino))
-    sync_files(folder, FILE_NAME)
 
 
 def write_connection(folder: Path, urls: list[str], token: str, ca: Path | None = None, run_id: str = "") -> None:

@@ -21,11 +21,11 @@ def main(node: str, reports: str, *command: str) -> None:
         rank = os.posix_spawnp(command[0], command, environment, setsigmask=(), setsigdef=ignored_by_python)
     except OSError as error:
         sys.exit(f"cannot start {command[0]}: {error.strerror}")
-    # mpiexec sees a rank's end by its connection closing, so no copy of that may stay open here.
-    os.closerange(3, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     code = os.waitstatus_to_exitcode(os.waitpid(rank, 0)[1])
     with suppress(OSError), open(reports, "a") as file:
         file.write(f"{code}\n")
+    # mpiexec sees a rank's end by its connection closing, and may then kill this process at once.
+    os.closerange(3, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     if signal.SIGTERM in signal.sigpending() and (code >= 0 or code == -signal.SIGTERM):
         return  # After any other status than 0, mpiexec may kill the ranks that are still saving.
     if code < 0:

@@ -235,7 +235,7 @@ class LocalCluster:
     def _add_job(self, role: Role) -> None:
         if self.route:
             own = self.run_folder / "routes" / role.name
-            write_json(own / FILE_NAME, self._seen_from(role.name))
+            write_json(own / FILE_NAME, self._seen_from(role.name), lasts=False)
             role = replace(role, cluster_folder=str(own))
         role = replace(role, crowded=self.nodes > CELL_SIZE_DEFAULT)
         cores = self.pins.cores(role.kind, role.index, self.ranks, self.nodes)

@@ -61,6 +61,11 @@ class Move:
             names = [*cluster.layout.hosts.get("gateway", [])[index : index + 1], split_address(address)[0]]
             is_given_up = any(same_host(name, host) for name in names for host in self._gone)
             is_harmless = (keeps_etcd and cluster is self._earlier[0]) or self._log_here(cluster)
+            if not is_given_up and isinstance(trouble, _Frozen):  # It may keep the log's lock from its successor.
+                raise UsageError(
+                    f"the run's gateway at {address} seems to be still running, but frozen or suspended; end it, and "
+                    f"its job, first. If some other program has that port, add --gone {names[0]}"
+                )
             is_misspelt = isinstance(trouble, socket.gaierror) and not self._has_been_used(cluster)
             if not (_shows_absence(trouble) or is_given_up or is_harmless or is_misspelt):
                 unheard[names[0]] = trouble
@@ -98,9 +103,18 @@ class Move:
         return has_started or bool(marks.read_marks(marks.marks_in(self._folder, cluster)))
 
 
+class _Frozen(TimeoutError):
+    """Its host takes the connection, and nothing is said there."""
+
+
 def _call(cluster: Cluster, index: int) -> OSError | None:
+    address = cluster.gateways[index].tree
     try:
-        secure.connect_blocking(secure.run_keys(cluster), cluster.gateways[index].tree, ASK_S).close()
+        secure.connect_blocking(secure.run_keys(cluster), address, ASK_S).close()
+    except TimeoutError as error:
+        with suppress(OSError), socket.create_connection(split_address(address), ASK_S / 4):
+            return _Frozen()
+        return error
     except OSError as error:
         return error
     return None

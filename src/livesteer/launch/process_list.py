@@ -45,7 +45,7 @@ def register(folder: Path, process: Process) -> None:
     path = folder / FOLDER / f"{process.name}.process"
     with suppress(OSError):
         if _read_if_live(path) is None:
-            write_json(path, _Record(process, socket.gethostname(), started_at(process.pid) or -1))
+            write_json(path, _Record(process, socket.gethostname(), started_at(process.pid) or -1), lasts=False)
 
 
 def live_pid(folder: Path, name: str) -> int | None:

@@ -39,7 +39,7 @@ def is_left_open(folder: Path, run_id: str) -> bool:
 class Restarts:
     def __init__(self, count_max: int, say: Callable[[str], None]) -> None:
         self.count = 0
-        self._count_max = count_max
+        self.count_max = count_max
         self._say = say
         self._input_at: int | None = None
         with suppress(OSError):  # A pipe can't be read again.
@@ -51,10 +51,10 @@ class Restarts:
 
     def take(self, cause: str) -> None:
         """Raises LaunchError if none is left."""
-        if self.count == self._count_max:
-            raise LaunchError(f"{cause}, and no restart is left of {self._count_max}")
+        if self.count == self.count_max:
+            raise LaunchError(f"{cause}, and no restart is left of {self.count_max}")
         self.count += 1
-        self._say(f"Restart {self.count} of {self._count_max}, since {cause}.")
+        self._say(f"Restart {self.count} of {self.count_max}, since {cause}.")
         if self._input_at is not None:
             os.lseek(0, self._input_at, os.SEEK_SET)
 

@@ -15,6 +15,7 @@ import subprocess
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -23,6 +24,7 @@ import psutil
 
 from livesteer.launch import family, topology
 from livesteer.launch.claims import Claims
+from livesteer.launch.collecting import wait_until_saved
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.losses import ROUND_S, STEPPING, Answer, Losses, Prober, can_tell, free_port, to_probe
 from livesteer.launch.restarts import Restarts, StatusWatch, is_a_death
@@ -95,10 +97,12 @@ class Tender:
             await _end(solver)
             self._solver = None
             if code is not None and await self._is_over(code):
-                return code
+                return code or await self._collect()
             if self._ending:
                 self._say("The simulation has ended without closing its run.")
                 return solver.returncode or -self._ending
+            if code and not restarts.count_max:
+                return code
             how = describe_exit(code) if code else "ended without closing its run"
             loss = await mending
             restarts.take(loss or ("a rank has died" if code is None else f"the simulation {how}"))
@@ -155,6 +159,15 @@ class Tender:
         if code and is_signalled and not (self._has_closed or self._ending):
             await asyncio.sleep(_NEWS_S - (time.monotonic() - began))  # A job's end may reach the ranks before us.
         return self._has_closed and (is_signalled or bool(self._ending))
+
+    async def _collect(self) -> int:
+        """The roles may be ended once this has returned."""
+        from livesteer.client import connect
+
+        unsaved = await asyncio.to_thread(wait_until_saved, partial(connect, self._folder))
+        for sentence in unsaved:
+            self._say(f"Error: {sentence}")
+        return int(bool(unsaved))
 
     async def _mend_until_a_node_is_lost(self) -> str:
         nodes = self._cluster.nodes

@@ -22,7 +22,7 @@ from threading import Thread
 from msgspec.structs import replace
 
 from livesteer.launch.claims import Claims
-from livesteer.launch.folder import CONNECTION, HOSTS, sync_files, write_json, write_private
+from livesteer.launch.folder import CONNECTION, HOSTS, write_json, write_private
 from livesteer.launch.plan import count_up_from
 from livesteer.log.fence import supersedes
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace, Topology, load_cluster, same_host, split_address
@@ -206,7 +206,6 @@ def update_folder(folder: Path, topology: Topology) -> None:
             folder / CONNECTION, connection | {"gateways": [f"{scheme}://{it.public}" for it in cluster.gateways]}
         )
     write_json(folder / FILE_NAME, cluster)
-    sync_files(folder, FILE_NAME)
 
 
 def write_hosts(folder: Path, cluster: Cluster) -> None:

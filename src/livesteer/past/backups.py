@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
+from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable, UsageError
@@ -31,7 +32,7 @@ logger = logging.getLogger(__name__)
 async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: list[Path]) -> str:
     """From each gateway if it is running, or else from its file under one of `homes`. Returns what it may lack.
 
-    It may be called again for the same backup, if the `earlier` one has changed meanwhile.
+    The last home is in the run's folder. This may be called again, if the `earlier` backup has changed meanwhile.
     """
     unread, counting = [], 0
     with closing(sqlite3.connect(f"{backup.as_uri()}?vfs=unix-none", uri=True)) as database:
@@ -46,6 +47,8 @@ async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: l
             held = await taker.from_gateway(Peer(cluster, index)) or taker.from_files(files)
             unread += [f"gateway{index}"] * (not held)
             counting += any(it.counts for it in held)
+        if (seed := seed_path(homes[-1].parent.parent, cluster)).exists():  # A gateway may have failed to load it.
+            taker.from_files([seed])
     if not unread or 2 * counting > len(cluster.gateways):
         return ""
     return (

@@ -1,0 +1,49 @@
+"""`livesteer run` claims no success that it hasn't had, and knows a death whatever its status."""
+
+import sys
+
+from tests.support.deployment import deployment, until
+
+ABORTS_ONCE = """
+import livesteer, os
+with livesteer.attach() as steering:
+    steering.apply(1)
+    steering.publish(1, 1.0)
+    if os.environ["LIVESTEER_RESTART"] == "0":
+        os._exit(143)
+"""
+LAST_RANK_EXITS = """
+import os, signal, time
+from mpi4py import MPI
+MPI.COMM_WORLD.barrier()
+if MPI.COMM_WORLD.rank:
+    keeper = os.getppid()
+    if not os.fork():  # The keeper is slow to run again, as on a busy machine.
+        os.closerange(0, 4096)
+        time.sleep(1)
+        os.kill(keeper, signal.SIGCONT)
+    else:
+        os.kill(keeper, signal.SIGSTOP)
+    os._exit(3)
+MPI.COMM_WORLD.barrier()
+"""
+
+
+def test_an_abort_whose_status_is_like_sigterms_is_a_death(tmp_path):
+    with deployment(tmp_path) as site:
+        run = "livesteer", "run", "--shm-dir", site.shm, "--restarts", 1
+        assert "Restart 1" in site.must(*run, "--", sys.executable, "-c", ABORTS_ONCE)
+
+
+def test_a_signal_while_the_roles_start_is_no_success(tmp_path):
+    with deployment(tmp_path) as site:
+        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", "sleep", 600)
+        until((site.folder / "cluster.json").exists, "the start")
+        job.terminate()
+        assert job.wait(60) == 143
+
+
+def test_the_status_of_a_rank_that_exits_is_taken_before_mpiexec_kills_all(tmp_path):
+    with deployment(tmp_path) as site:
+        run = "livesteer", "run", "--shm-dir", site.shm, "--ranks", 2
+        assert site.call(*run, "--", sys.executable, "-c", LAST_RANK_EXITS, timeout_s=60)[0] == 3
