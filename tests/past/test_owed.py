@@ -79,6 +79,16 @@ def test_an_alarm_with_no_cell_is_refused_or_misses_its_steps():
         assert "no cell" in str(user.call(lambda run: run.status()).problems)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a region's bounds say whether it may hold no cell")
+def test_a_sum_over_a_slanted_sliver_with_no_cell_misses_its_steps():
+    sliver = {"type": "Polygon", "coordinates": [[[1, 0], [5, 0.99], [5.001, 0.99], [1, 0]]]}
+    with World(SHAPE) as world:
+        user = start(world)
+        do(user, "alarm", "thin", "row", "sum", {"field": "level", "region": sliver}, above=0)
+        world.run(1)
+        assert alarms(user)[0].steps_missed or alarms(user)[0].fired
+
+
 @pytest.mark.parametrize("gateways", [1, 3])
 @pytest.mark.parametrize("memory", [1 << 30, 40_000])
 def test_on_a_nearly_full_disk_an_alarm_acts_and_the_past_can_be_read(monkeypatch, gateways, memory):

@@ -1,0 +1,15 @@
+# Bug 745: series and alarms didn't name the last steps that they lacked
+
+State: fixed
+
+A model found it, testing release cdf9a99a.
+
+**How.** With an agent down at the end, an alarm had `steps_missed=0` though some 190 steps were untested. Records by time, rare ones and live ones listed no gap. A fired alarm's series listed a false one.
+
+**Cause.** A gap was inferred from the row after it.
+
+**Fix.** [One function](../owed-steps.md) says what is owed after the last row.
+
+**Test.** The first two in `tests/past/test_owed.py`, and `tests/past/test_days.py`.
+
+**Cost.** After a fault, a solver that publishes at uneven steps may be told of a last gap in which no step was due.

@@ -1,0 +1,16 @@
+# Bug 756: a resume lost a track's earlier steps
+
+State: partly fixed
+
+The project's own records listed it at release cdf9a99a.
+
+**How.** A solver that saved at each step, and resumed from 280 steps back, saw its peak go from 20 to -11.25. So did one that saved on one rank.
+
+**Cause.** Only the newest checkpoints' shares are kept, and a rank that doesn't call `checkpoint()` writes none.
+
+**Fix.** Gateways keep their last copy from before such a resume, and mend replies with it (`tracks/mending.py`). Simply merging it once the run has passed its step would be wrong after a skip, or for a solver that isn't exact to the bit. So each sample is judged by the time of its extreme.
+Three cases still raise `Incomplete`: the steps between an earlier copy and the checkpoint; a `duration` whose copy is later; and extremes that the new attempt never equals. Keeping every share would cure the last two, with no bound on the disk.
+
+**Test.** `tests/tracks/test_mending.py`. The expected failures are `test_a_duration_survives_a_resume_from_an_old_checkpoint` there, and `test_a_checkpoint_on_one_rank_keeps_a_track`.
+
+**Cost.** Up to four stored copies of such a track. Each read of it unpacks one.
