@@ -20,7 +20,10 @@ from livesteer.launch import moving
 from livesteer.launch.folder import write_cluster
 from livesteer.log.opening import open_for_gateway
 from livesteer.model.cluster import FILE_NAME, load_cluster, split_address
-from livesteer.model.errors import Unavailable
+from livesteer.model.entries import Progress
+from livesteer.model.errors import Unavailable, UsageError
+from livesteer.rank.log.log_client import LogClient
+from livesteer.rank.log.takeover import note_attempt
 from tests.log.helpers import command
 from tests.ports import free_ports
 from tests.support.deployment import deployment, until
@@ -145,6 +148,43 @@ def test_every_file_that_init_renames_into_place_has_been_synced(site, monkeypat
     monkeypatch.setattr(os, "replace", lambda old, new: (unsynced.extend({str(old)} - synced), rename(old, new)))
     tool(site, "init")
     assert synced and not unsynced
+
+
+def test_a_live_runs_backup_is_restored_into_a_new_folder_only_once_its_gateway_has_ended(site):
+    tool(site, "init")
+    old = gateway(site, "old")
+    tool(site, "backup", site.home / "backup")
+    site.folder, restore = site.home / "elsewhere", ("init", "--resume", "--from", site.home / "backup")
+    assert "still running" in tool(site, *restore, code=2)
+    site.end(old)
+    tool(site, *restore)
+
+
+def test_a_checkpoint_is_refused_if_its_log_lacks_commands_of_the_restored_one(site):
+    tool(site, "init")
+    for name in ("early", "whole"):
+        ack(site.folder, 1)
+        tool(site, "backup", site.home / name)
+    tool(site, "init", "--resume", "--from", site.home / "early")
+    assert not load_cluster(site.folder).restore.rivals
+    note_attempt(site.folder, run_id := load_cluster(site.folder).run_id, 2)
+    ack(site.folder, 3)
+    tool(site, "init", "--resume", "--from", site.home / "whole")
+    assert load_cluster(site.folder).restore.rivals == [(2, 2)]
+    with pytest.raises(UsageError, match="whose log was another"):
+        LogClient(load_cluster(site.folder), site.folder).begin(Progress(run_id, 9, 4, b"", attempt=2), [], [], 0)
+
+
+def test_a_frozen_gateway_keeps_no_successor_out_and_acks_nothing_when_it_wakes(site):
+    tool(site, "init", "--gateway-hosts", "127.0.0.2")
+    with Log(site.folder) as frozen:
+        frozen.ack()
+        tool(site, "replace", "127.0.0.2", "127.0.0.3")
+        site.kill(gateway(site, "successor"))
+        assert ack(site.folder, 1) == [2]
+        with pytest.raises(Unavailable):
+            frozen.ack()
+    assert ack(site.folder, 1) == [3]
 
 
 def test_a_later_restores_gateway_must_be_accounted_for_too(site):

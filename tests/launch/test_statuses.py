@@ -1,7 +1,14 @@
 """`livesteer run` claims no success that it hasn't had, and knows a death whatever its status."""
 
+import re
+import socket
 import sys
 
+import psutil
+import pytest
+
+from livesteer.launch import family
+from livesteer.model.cluster import split_address
 from tests.support.deployment import deployment, until
 
 ABORTS_ONCE = """
@@ -11,6 +18,14 @@ with livesteer.attach() as steering:
     steering.publish(1, 1.0)
     if os.environ["LIVESTEER_RESTART"] == "0":
         os._exit(143)
+"""
+SAVES_SLOWLY = """
+import os, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+print("rank", os.getpid())
+signal.sigwait([signal.SIGTERM])
+time.sleep(30)
+open("saved", "w").close()
 """
 LAST_RANK_EXITS = """
 import os, signal, time
@@ -47,3 +62,21 @@ def test_the_status_of_a_rank_that_exits_is_taken_before_mpiexec_kills_all(tmp_p
     with deployment(tmp_path) as site:
         run = "livesteer", "run", "--shm-dir", site.shm, "--ranks", 2
         assert site.call(*run, "--", sys.executable, "-c", LAST_RANK_EXITS, timeout_s=60)[0] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="bug 803: the ranks get only 3 s once `run` is killed")
+def test_a_slow_save_outlasts_a_kill_of_run(tmp_path):
+    with deployment(tmp_path) as site:
+        job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "-c", SAVES_SLOWLY)
+        rank = psutil.Process(int(until(lambda: re.search(r"rank (\d+)\n", site.output("run")), "the rank")[1]))
+        job.kill()
+        until(lambda: not family.is_alive(rank), "its end")
+        (tmp_path / "saved").stat()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug 148: no process of the run is there to hold it"
+)
+def test_a_port_that_init_has_chosen_cannot_be_taken(tmp_path):
+    with deployment(tmp_path) as site, pytest.raises(OSError, match="in use"):
+        socket.create_server(split_address(site.init()["gateways"][0]["public"])).close()

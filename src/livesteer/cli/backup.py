@@ -72,7 +72,7 @@ def branch(
 
 def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> Cluster:
     """The run of this backup, laid out like `new`. Its secret is new, which shuts out the processes of `old`."""
-    from livesteer.log import restoring
+    from livesteer.log import dropped, restoring
     from livesteer.log.settings import settings_in
     from livesteer.past.backups import unpack_shares
     from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
@@ -93,7 +93,8 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
         new = replace(new, **{name: it for name, it in settings_in(source).items() if not options.is_given(name)})
     if seed.origin != seed.run_id:
         kept["branch"] = old.branch if old else Branch(seed.origin, seed.revisable)
-    return replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
+    new = replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
+    return replace(new, restore=replace(seed.restore, rivals=list(dropped.rival_attempts(folder, new))))
 
 
 def name_dropped_commands(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> None:

@@ -90,7 +90,7 @@ def init(
     """
     from livesteer.client.places import load_connection
     from livesteer.launch.last_run import put_last_run_back
-    from livesteer.launch.moving import Move
+    from livesteer.launch.moving import Move, check_source_has_ended
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
 
     if source and not resume:
@@ -103,7 +103,10 @@ def init(
         claims.folder(folder if resume and not source else private_folder(folder))
     has_old = resume and (not source or (folder / FILE_NAME).exists())
     old = load_cluster(folder) if has_old else None
-    move = Move(folder, old, expand_hosts(gone) if gone else []) if old else None
+    given_up = expand_hosts(gone) if gone else []
+    move = Move(folder, old, given_up) if old else None
+    if source and not old:
+        check_source_has_ended(source, given_up)
     if resume:
         if https is None and not ca and (folder / CONNECTION).exists():
             before = load_connection(folder)

@@ -30,6 +30,7 @@ from livesteer.launch.folder import write_json
 from livesteer.log import marks
 from livesteer.log.opening import log_path
 from livesteer.log.restoring import kept_clusters, restore_number
+from livesteer.log.settings import live_gateways_in
 from livesteer.log.sqlite_files import disown
 from livesteer.model.cluster import Cluster, same_host, split_address
 from livesteer.model.errors import UsageError
@@ -61,7 +62,7 @@ class Move:
             names = [*cluster.layout.hosts.get("gateway", [])[index : index + 1], split_address(address)[0]]
             is_given_up = any(same_host(name, host) for name in names for host in self._gone)
             is_harmless = (keeps_etcd and cluster is self._earlier[0]) or self._log_here(cluster)
-            if not is_given_up and isinstance(trouble, _Frozen):  # It may keep the log's lock from its successor.
+            if not is_given_up and isinstance(trouble, _Frozen):
                 raise UsageError(
                     f"the run's gateway at {address} seems to be still running, but frozen or suspended; end it, and "
                     f"its job, first. If some other program has that port, add --gone {names[0]}"
@@ -86,7 +87,7 @@ class Move:
         """Just before cluster.json is written."""
         for cluster in self._earlier:
             if log := self._log_here(cluster):
-                disown(log)
+                disown(log.parent)
             if cluster.layout.id and (not log or self._gone):
                 write_json(self._folder / f"former-{cluster.layout.id}.json", cluster)
 
@@ -124,6 +125,24 @@ def _shows_absence(error: OSError) -> bool:
     """Whether the port is free, or some other program has it."""
     is_another = isinstance(error, ssl.SSLError) and not isinstance(error, ssl.SSLEOFError)
     return is_another or isinstance(error, ConnectionRefusedError)
+
+
+def check_source_has_ended(backup: Path, gone: Sequence[str]) -> None:
+    """For a restore into a new folder, which has no secret with which to ask the old gateways or tell them."""
+    for address in live_gateways_in(backup):
+        host, port = split_address(address)
+        if any(same_host(host, it) for it in gone):
+            continue
+        try:
+            socket.create_connection((host, port), ASK_S).close()
+        except OSError as error:
+            if _shows_absence(error):
+                continue
+        raise UsageError(
+            f"{backup} was taken while the gateway at {address} was running, and that may be still running. It would "
+            f"ack commands that the restored run never sees. End it, or if it is gone for good, add --gone {host}. For "
+            "a copy that runs beside it, use `livesteer branch`"
+        )
 
 
 async def tell_former_gateways(folder: Path, cluster: Cluster) -> None:

@@ -22,9 +22,10 @@ from threading import Thread
 from msgspec.structs import replace
 
 from livesteer.launch.claims import Claims
-from livesteer.launch.folder import CONNECTION, HOSTS, write_json, write_private
+from livesteer.launch.folder import CONNECTION, HOSTS, run_folder, write_json, write_private
 from livesteer.launch.plan import count_up_from
 from livesteer.log.fence import supersedes
+from livesteer.log.sqlite_files import disown
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace, Topology, load_cluster, same_host, split_address
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.tree import topology as calls
@@ -141,6 +142,8 @@ async def replace_host(
             cluster.adopt(
                 planned := replace(planned, layout=replace(planned.layout, version=planned.layout.version + 1))
             )
+            if is_lone:
+                disown(run_folder(folder, cluster) / "gateway0")
             update_folder(folder, planned)
             parents = [*cluster.all_stations, *(place.tree for place in cluster.gateways)]
             await asyncio.gather(*(calls.swap(cluster, it, _GLANCE_S) for it in parents))

@@ -1,4 +1,4 @@
-"""Which acked commands a restore drops.
+"""Which acked commands a restore drops, and whose checkpoints it must not go on from.
 
 Each of the run's logs began as a seed, or is the first. It had acked what its seed holds, and what its marks show. It
 shares with the new log only the records up to where the two part.
@@ -20,11 +20,9 @@ from livesteer.model.cluster import Cluster
 
 def commands_dropped(folder: Path, new: Cluster, old: Cluster | None) -> Iterator[tuple[Cluster, range]]:
     """By log. Logs that had been given up before the backup's own began are left out, unless one is `old`."""
-    assert new.restore
     others = [it for it in kept_clusters(folder, new.run_id) if it.log_id != new.log_id]
     with reading(seed_path(folder, new)) as seed:
-        control = decode_record(record_in(seed, new.restore.position) or b"", new.restore.position).control
-        assert control
+        control = _first_control(seed, new)
         first = min([restore_number(it) for it in others if _epoch(it) == control.epochs[-2]], default=0)
         for other in others:
             if restore_number(other) >= first or (old and other.log_id == old.log_id):
@@ -32,6 +30,28 @@ def commands_dropped(folder: Path, new: Cluster, old: Cluster | None) -> Iterato
                 acked = max([*heads, other.restore.head if other.restore else 0])
                 if indices := range(_count_shared(seed, control, other, seed_path(folder, other)) + 1, acked + 1):
                     yield other, indices
+
+
+def rival_attempts(folder: Path, new: Cluster) -> Iterator[tuple[int, int]]:
+    """As `Restore.rivals` has them. Attempts count up through all of a folder's logs."""
+    logs = [it for it in kept_clusters(folder, new.run_id) if not it.restore or seed_path(folder, it).exists()]
+    with reading(seed_path(folder, new)) as seed:
+        last = (control := _first_control(seed, new)).last_old_attempt
+        for other in sorted(logs, key=restore_number, reverse=True):
+            before = 0
+            if other.restore:
+                with reading(seed_path(folder, other)) as theirs:
+                    before = _first_control(theirs, other).last_old_attempt
+            if before < last and _count_shared(seed, control, other, seed_path(folder, other)) < control.restores[-1]:
+                yield before + 1, last
+            last = before
+
+
+def _first_control(seed: sqlite3.Connection, cluster: Cluster) -> Control:
+    assert cluster.restore
+    control = decode_record(record_in(seed, cluster.restore.position) or b"", cluster.restore.position).control
+    assert control
+    return control
 
 
 def _epoch(cluster: Cluster) -> int:

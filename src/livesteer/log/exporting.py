@@ -83,7 +83,7 @@ async def export_run(
 
 class _Source(NamedTuple):
     store: Store
-    acked: int = 0  # It must hold so many commands, by a running gateway's word.
+    acked: int | None = None  # It must hold so many commands, by a running gateway's word.
     doubt: str = ""  # It says why the store may lack some, if no gateway could tell.
 
 
@@ -114,7 +114,7 @@ async def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded:
     store = SqliteStore(log, cluster.origin, read_only=True, marks=heeded)
     stack.push_async_callback(store.close)
     if acked is not None or not marks.is_left_behind(cluster, 0, beside):
-        return _Source(store, acked or 0)
+        return _Source(store, acked)
     doubt = (
         f"the run's gateway has moved to {cluster.gateways[0].tree} since {log} was written, and doesn't answer. If it "
         "has run with its own copy of the folder, or its own --data, back up there"
@@ -128,22 +128,22 @@ async def _open_etcd(
     """The running log, or else the furthest of its members' disks."""
     from livesteer.log import stopped
 
+    acked = await _ask_gateways(cluster, marks_in(folder, cluster))
     store = etcd_store(cluster, 0)
     stack.push_async_callback(store.close)
     try:
         if cluster.log.peers and await store.etcd.all_refuse():
             raise Unavailable("none of the log's members is running")
         await store.read(1, 1)
-        return _Source(store)
+        return _Source(store, acked)
     except Unavailable as error:
         if not cluster.log.peers:
             raise
         if not (disks := stopped.find_disks(cluster, [Path(it) for it in (data, folder / "runs", folder) if it])):
             raise Unavailable(f"{error}, and none has its disk here; give a member's --data, on its machine") from None
-    acked = await _ask_gateways(cluster, marks_in(folder, cluster))
     copy, unread = await stack.enter_async_context(stopped.furthest(cluster, disks, room))
     if acked is not None or 2 * len(unread) < len(cluster.log.peers) or marks.are_current(folder, cluster):
-        return _Source(copy, acked or 0)
+        return _Source(copy, acked)
     doubt = f"the disks of log members {unread} were not read. Start the members, and back up again"
     return _Source(copy, doubt=doubt)
 
@@ -181,7 +181,7 @@ async def _copy(
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
             copied = await _copy_records(source, copy := Path(scratch) / "log", run_id, arrays)
             if cluster:
-                pack_settings(copy, cluster)
+                pack_settings(copy, cluster, source.acked is not None)
             for _ in range(_SWAP_TRIES):
                 (target := Target(path, run_id)).check_records(copy, copied.branched_at)
                 lacking = await asyncio.to_thread(arrays.pack_into, copy, with_arrays, packed.digests(path))
@@ -238,7 +238,7 @@ async def _copy_records(source: _Source, path: Path, run_id: str, arrays: _Array
         await copy.close()
     if Path(f"{path}-wal").exists():
         raise OSError("there was no room to finish the file")
-    if head < source.acked:
+    if head < (source.acked or 0):
         raise UsageError(
             f"the run's gateway has acked {source.acked} commands, and the log here has only {head}, so it is an old "
             "copy. Do this on the gateway's machine, with its folder and its --data"

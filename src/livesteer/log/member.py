@@ -53,7 +53,7 @@ from livesteer.model.errors import SteeringError, Unavailable, UsageError
 TICK_S = 0.1
 CHECK_S = 0.25
 QUORUM_LOST_S = 3.0  # several elections
-DEFERRALS_MAX = 30  # ticks for which an earlier member, or a learner that doesn't run, may hold up a joiner
+DEFERRALS_MAX = 30  # ticks for which each earlier member, or a learner that doesn't run, may hold up a joiner
 AUDIT_S, AUDIT_SHARE = 60.0, 0.02  # a voter reads its own copy this often, and for this share of its time at most
 REREAD_S = 10.0
 FINISH_S = 8.0  # for a witness that is asked to end; a role has 10 s
@@ -363,8 +363,8 @@ class Member:
             self._deferred = 0
             return True
         self._deferred += self._round_ticks
-        earlier = any(reports[index].state in STOPPED for index in range(self._index))
-        return (earlier or bool(others)) and self._deferred <= DEFERRALS_MAX
+        earlier = sum(reports[index].state in STOPPED for index in range(self._index))
+        return bool(earlier or others) and self._deferred <= DEFERRALS_MAX * max(earlier, 1)
 
     def _slots_of_others(self, members: list[ListedMember]) -> list[int]:
         listed = {it.peers[0] for it in members}

@@ -7,6 +7,8 @@
   so that a takeover which was cut short is done again. A gateway that closes the log moves it in the same way.
 - A gateway that can't keep SQLite from deleting the `-wal` file by its name says so in the `-owner` file. Nobody
   takes over from it until it is known to have ended.
+- A gateway that has been replaced may be frozen, and hold the lock. The `-owner` file then says so, and keeps saying it
+  for as long as the lock is held. Meanwhile gateways take over as they do with no locks.
 - SQLite takes a damaged `-wal` file for a shorter one. So nothing is changed until the marked records are found.
 """
 
@@ -32,6 +34,7 @@ HEADER_BYTES = 100  # the log's holds its user_version, and the -wal file's a nu
 _RECORD = "SELECT max(record) FROM records WHERE position = ?"
 _COPY_TRIES = 50
 _NAME_BYTES = 512
+_REPLACED = b"!"  # An owner's name begins so if the lock may be a replaced gateway's.
 _MUST_END = b"-must-end-"  # In an owner's name, this comes before its process id.
 _MODE_AT, _CLOSED, _IN_USE = 18, b"\1\1", b"\2\2"  # in the log's header; SQLite changes it before it makes a -wal file
 
@@ -125,11 +128,12 @@ def owner_path(path: Path) -> Path:
     return Path(f"{os.path.realpath(path)}-owner")
 
 
-def disown(path: Path) -> None:
-    """The log's gateway, if it lives, then acks nothing more, as after a takeover."""
-    with suppress(FileNotFoundError), open(owner_path(path), "r+b", 0) as file:
-        file.write(secrets.token_hex(8).encode())  # Its host, and any word that it must end, stay.
-        os.fsync(file.fileno())
+def disown(data: Path) -> None:
+    """Takes the log and the records in a gateway's data folder from it. If it lives, it then acks nothing more."""
+    for path in [*data.glob("*-owner"), *data.glob("*/*-owner")]:
+        with suppress(FileNotFoundError), open(path, "r+b", 0) as file:
+            file.write(_REPLACED + secrets.token_hex(7).encode())  # Its host, and any word that it must end, stay.
+            os.fsync(file.fileno())
 
 
 class Ownership:
@@ -141,7 +145,7 @@ class Ownership:
         self._name = b"%s%s %s" % (secrets.token_hex(8).encode(), caution, socket.gethostname().encode())
         self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
         try:
-            self.locks = try_lock(self._fd)
+            self.locks = self._lock()
             earlier, settled = (os.pread(self._fd, _NAME_BYTES, at).strip() for at in (0, _NAME_BYTES))
             self._check_may_follow(earlier)
             name = self._name.ljust(_NAME_BYTES)
@@ -157,6 +161,15 @@ class Ownership:
         except BaseException:
             os.close(self._fd)
             raise
+
+    def _lock(self) -> bool:
+        try:
+            return try_lock(self._fd)
+        except BlockingIOError:
+            if os.pread(self._fd, len(_REPLACED), 0) != _REPLACED:
+                raise
+        self._name = _REPLACED + self._name
+        return False
 
     def _check_may_follow(self, earlier: bytes) -> None:
         name, _, host = earlier.partition(b" ")

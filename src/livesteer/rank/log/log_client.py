@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from livesteer.frames.topology import take_from_agent
 from livesteer.log.disk import sync_folder
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import Cluster, Restore
 from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.log.run_folder import COPIED_BYTES_PER_S
@@ -35,6 +35,16 @@ _SOME_SCHEDULE = Command("", SCHEDULE, {})
 _verdicts = codec.decoder(tree.Verdict | tree.Beat)
 
 
+def _check_history(progress: Progress, restore: Restore) -> None:
+    """The log can check only the checkpoints that it reaches. It takes a later one's word."""
+    if progress.index > restore.head and any(first <= progress.attempt <= last for first, last in restore.rivals):
+        raise UsageError(
+            f"the checkpoint is from attempt {progress.attempt}, whose log was another than the one that has been "
+            "restored, and lacks some of its commands. Resume from a checkpoint of the restored log, or from one that "
+            "is older than their parting"
+        )
+
+
 class LogClient:
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         self.cluster, self.folder = cluster, folder
@@ -46,6 +56,8 @@ class LogClient:
         """This attempt's number, and the entries that it must apply at their saved steps."""
         if progress is None and not skip and self._is_first():
             return 1, Script(self.cluster.origin, attempt=1)
+        if progress and self.cluster.restore:
+            _check_history(progress, self.cluster.restore)
         attempt, nonce = 0, secrets.token_hex(8)
         if progress:  # the log has no use for its values and arguments, which can outgrow any message
             progress = replace(
