@@ -153,6 +153,14 @@ def test_a_write_that_is_clipped_is_partial_and_is_repeated_so(boot):
     assert not resume(world).refusal and outcomes(user) == [ended]
 
 
+def test_a_skip_revises_the_shortfall_of_a_write_that_stays_partial(boot):
+    world = boot(toy=Plant)
+    user = world.user("ann").ready()
+    steer(user, "pond", "set", field="silt", value=20)
+    assert steer(user, "pond", "add", field="silt", value=15).shortfall.changed == 0
+    assert not resume(world, skip=(1,), revise=[2]).refusal and outcomes(user)[-1].shortfall.changed == 48
+
+
 class Cycling(Timed):
     """It begins each cycle of 20 steps with a new object, and `cure` is how its resumed start-up is written."""
 
@@ -196,6 +204,16 @@ def test_a_resume_says_whether_its_first_delete_means_the_checkpoints_object(boo
         return
     assert {(it.dye["hue"], it.dye["mass"]) for it in world.job.ranks} == {(hue, 4 * (fate == "applied"))}
     assert outcomes(user)[-1].status == fate
+
+
+def test_a_resume_that_leaves_out_a_delete_stops_at_a_schedule_for_the_next_object(boot, monkeypatch):
+    world = boot(toy=Cycling)
+    run_to(world, 22)
+    user = world.user("ann").ready()
+    checkpoint = next(it for it in world.job.checkpoints if it.step == 20)
+    assert done(user, lambda run: run.schedule("dye", "set", {"mass": 4}, at_step=1000)).step < 40
+    monkeypatch.setattr(Cycling, "cure", "keep it")
+    assert "has left out a delete" in resume(world, checkpoint).refusal
 
 
 def test_a_write_for_a_later_object_does_not_reach_the_one_that_a_skip_has_kept(boot):

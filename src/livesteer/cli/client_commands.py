@@ -66,6 +66,8 @@ def follow(run: Run, send: Callable[[], Ticket], wait: bool, as_json: bool) -> N
 
 def _ran_in_part(outcome: Outcome) -> bool:
     """Some of its input has arrived, so it must not be sent again. If a group has missed, its other commands have."""
+    if outcome.status == "failed":
+        return bool(outcome.changed) or outcome.cause == "reaction" or (outcome.part > 1 and not outcome.undone)
     return outcome.status == "partial" or (outcome.status == "missed" and bool(outcome.part or outcome.pieces))
 
 

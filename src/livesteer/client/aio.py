@@ -20,7 +20,7 @@ from livesteer.client.pipeline import PendingCommand
 from livesteer.client.places import Target, file_of, locate
 from livesteer.client.reply import PACKING, Reply, whole
 from livesteer.client.session import Session, seconds
-from livesteer.client.ticket import Ticket
+from livesteer.client.ticket import Ticket, TicketBase
 from livesteer.client.topology import FileWatch
 from livesteer.model.cluster import split_address
 from livesteer.model.entries import (
@@ -232,7 +232,8 @@ class Run:
     def cancel(self, schedule: Any, timeout: float | None = None) -> asyncio.Future[Ticket]:
         """Cancel a schedule or a `follow`, given its index, ticket or record. That is rejected if it is over."""
         index = _whole_number("a schedule's index", getattr(schedule, "index", schedule))
-        return self._send(api.Call("", CANCEL, {"index": index}), {}, timeout)
+        proof = {"proof": schedule._proof} if isinstance(schedule, TicketBase) else {}
+        return self._send(api.Call("", CANCEL, {"index": index, **proof}), {}, timeout)
 
     def follow(
         self, object: str, parameter: str, times: Any, values: Any, timeout: float | None = None

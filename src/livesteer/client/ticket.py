@@ -34,6 +34,10 @@ class TicketBase:
         return self._order.submit.seq
 
     @property
+    def _proof(self) -> str:
+        return self._order.proof
+
+    @property
     def _name(self) -> str:
         return f"{self._order.submit.object}.{self._order.submit.command}".lstrip(".")
 

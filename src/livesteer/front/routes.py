@@ -7,6 +7,7 @@ import re
 import uuid
 from pathlib import Path
 from typing import Annotated, Any
+from urllib.parse import urlencode
 
 import msgspec
 from aiohttp import web
@@ -74,6 +75,10 @@ class StatusOptions(Options):
 class HistoryOptions(Options):
     after: Count | None = None
     limit: Count = 100
+
+
+class OutcomeOptions(Options):
+    proof: str = ""
 
 
 class ViewOptions(ReadOptions):
@@ -184,11 +189,10 @@ async def _history(request: web.Request) -> web.StreamResponse:
 
 
 async def _outcome(request: web.Request) -> web.StreamResponse:
-    """Waits for a command's `outcome`."""
-    options = read_options(dict(request.query), Options)
-    return await json_response(
-        request, await ask(request, api.Await(0, int(request.match_info["index"]), options.timeout), options)
-    )
+    """Waits for a command's `outcome`. With its ack's `proof`, a restored log can't answer with another's."""
+    options = read_options(dict(request.query), OutcomeOptions)
+    asked = api.Await(0, int(request.match_info["index"]), options.timeout, proof=options.proof)
+    return await json_response(request, await ask(request, asked, options))
 
 
 async def _budget(request: web.Request) -> web.StreamResponse:
@@ -422,6 +426,8 @@ async def _submit(
         else:
             body |= {"attempt": done.attempt, "outcome": done.outcome}
     headers = {"Idempotent-Replayed": "true"} if ack.index <= head_before else {}
+    if status == 202:
+        headers["Location"] = f"/api/commands/{ack.index}?{urlencode({'proof': ack.proof})}"
     return web.Response(body=text.to_json(body) + b"\n", status=status, headers=headers, content_type=JSON)
 
 

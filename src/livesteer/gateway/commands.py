@@ -18,7 +18,7 @@ from livesteer.gateway.run_state import RunState, SentOrder
 from livesteer.gateway.tickets import Tickets
 from livesteer.log import Refusal, Refused, Submission
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import CANCEL, ORDER_KINDS, SCHEDULE, Command
+from livesteer.model.entries import CANCEL, ORDER_KINDS, SCHEDULE, Command, client_in_log
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized, Unavailable
 from livesteer.wire import api, blobs, codec
 
@@ -75,7 +75,7 @@ class Commands:
         is_order = not request.object and request.command in ORDER_KINDS
         if is_order and request.seen.index > self._run_state.applied and not (request.void or self._log.sealed):
             raise Unavailable(f"this gateway has not heard that the run has applied command {request.seen.index}")
-        client = f"{len(caller.user)}:{caller.user}:{request.client}"
+        client = client_in_log(caller.user, request.client)
         command = body = refusal = None
         kinds: frozenset[str] = frozenset()
         if is_order:  # An earlier copy of it must not seem to have taken its name.
@@ -91,8 +91,11 @@ class Commands:
             if self._log.branch:
                 self._recorder.refuse_if_late(made[0])
             command, body = made
+            if not command.key and command.name == CANCEL:
+                self._tickets.check_not_lost(command.args["index"], request.args.get("proof", ""))
             kinds = command.kinds
         except (BadRequest, Overloaded) as error:
+            command = body = None
             refusal = Refusal(error.code, str(error), getattr(error, "retry_after", None))
         digest, size = _digest(request, request.args | request.untyped, request.uploads)
         size += len(body or b"")

@@ -71,6 +71,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     epochs: tuple[int, ...] = (0,)  # the names of those that this log has been through, the present one last
     last_old_attempt: int = 0  # as far as the newest restore knew
     gap: tuple[int, int] = (0, 0)  # the first and last entry of the newest Gap
+    lost_names: tuple[int, ...] = ()  # of the newest entries in Gaps, by `name_of`
     whole_epoch: int = 0  # one in which a client has been told that there is no Gap, so that none may follow
     branch: str = ""  # the run's id, if it is a branch of the one that began the log
     # For each attempt since the first track, record or alarm: its number, and the attempt and step of its checkpoint.

@@ -131,7 +131,8 @@ def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
         if index <= progress.index:
             draft.actions[index] = Outcome(index, None, "skipped" if index in progress.skipped else "lost", action=True)
     if progress.index > state.head:
-        draft.control = replace(draft.control, gap=(state.head + 1, progress.index))
+        names = (*control.lost_names, *progress.names[state.head - progress.index :])[-BACKLOG_MAX:]
+        draft.control = replace(draft.control, gap=(state.head + 1, progress.index), lost_names=names)
         draft.head, draft.saved = progress.index, max(state.saved, progress.first_listed() - 1)
         draft.gap = Gap(draft.head, progress.hash, draft.saved)
         return past._replace(hash=progress.hash)

@@ -17,7 +17,7 @@ from livesteer.log import forgotten, records
 from livesteer.log.records import BORN_FIRST, EPOCH_BITS, Decision, Gap, Record, Refusal
 from livesteer.log.state import State, StoredAnswer
 from livesteer.model.cluster import Layout, Topology
-from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, times_differ
+from livesteer.model.entries import BACKLOG_MAX, ENTRY_BYTES_MAX, Outcome, name_of, times_differ
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 
 MESSAGE_CHARS_MAX = 2000
@@ -77,6 +77,8 @@ def clip(text: str) -> str:
 def _same(known: Outcome | None, outcome: Outcome) -> bool:
     if known is None or times_differ(known.time, outcome.time):
         return False
+    if known.shortfall and outcome.shortfall and str(known.shortfall) != str(outcome.shortfall):
+        return False
     return known.step == outcome.step and known.ends_like(outcome)
 
 
@@ -132,6 +134,12 @@ class Draft:
         is_old = submission.born and submission.born >> EPOCH_BITS != self.control.epochs[-1]
         if is_old and not self._has_answered(client, seq):
             raise self._turn_away_old_name(submission)
+        lost = self.control.lost_names
+        if lost and not submission.born and name_of(client, seq) in lost and not self._has_answered(client, seq):
+            raise Forgotten(
+                "the log has been restored from a backup that lacks a command of this name, and the run's checkpoint "
+                "holds it; look at the run before you send it under a new name"
+            )
         last = self._last_seq(submission)
         if seq > last + 1:
             raise Unavailable(f"command {seq} came before command {last + 1} of the same client; send that one first")

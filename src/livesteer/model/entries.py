@@ -11,6 +11,7 @@ hold, and a reader refuses one that is not in its `KINDS`.
 
 from __future__ import annotations
 
+import zlib
 from collections.abc import Iterable
 from enum import StrEnum
 from hashlib import blake2b
@@ -245,6 +246,7 @@ class Progress(Struct, frozen=True):
     plans: dict[int, Plan] = {}  # by index
     orders: bytes = b""  # an encoded `Orders`, if there has been any
     duties: dict[str, bytes] = {}  # what the ranks have worked out for them
+    names: list[int] = []  # of the newest entries, by `name_of`, for a log that is restored from before them
 
     def known_outcomes(self) -> list[Outcome]:
         """`outcomes`, from a checkpoint of any format."""
@@ -307,6 +309,16 @@ def unknown_kind(kinds: Iterable[str]) -> str:
 def times_differ(one: float | None, other: float | None) -> bool:
     """By more than two ranks' clocks do."""
     return one is not None and other is not None and abs(one - other) > 1e-6 * max(abs(one), abs(other))
+
+
+def client_in_log(user: str, client: str) -> str:
+    """Each user's clients have names of their own."""
+    return f"{len(user)}:{user}:{client}"
+
+
+def name_of(client: str, seq: int) -> int:
+    """32 bits of a command's name. `client` is as the log has it."""
+    return zlib.crc32(f"{seq}:{client}".encode(errors="replace"))
 
 
 def genesis(run_id: str) -> bytes:

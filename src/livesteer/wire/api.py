@@ -230,6 +230,7 @@ class Cancel(Struct, forbid_unknown_fields=True):
     """The arguments of the run's command `cancel`."""
 
     index: Annotated[int, Meta(ge=1, le=2**62)]  # The schedule was logged at this index.
+    proof: str = ""  # It comes from its Ack. A restore from a backup may have given the index to another.
 
 
 class Define(Struct, forbid_unknown_fields=True):

@@ -13,6 +13,7 @@ from __future__ import annotations
 import logging
 import math
 from binascii import crc_hqx
+from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -23,6 +24,7 @@ from livesteer import _native
 from livesteer.budget.orders import room_us
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
+    BACKLOG_MAX,
     CANCEL,
     FOLLOW,
     GROUP,
@@ -37,7 +39,9 @@ from livesteer.model.entries import (
     Outcome,
     Plan,
     Progress,
+    client_in_log,
     genesis,
+    name_of,
     short_hash,
     unknown_kind,
 )
@@ -107,6 +111,7 @@ class Commands:
         self._skipped = {*resumed.skipped, *dropped}
         self._outcomes = Outcomes(self._comm, comm, self._fates, self._repeats, self.timeline, self._skipped)
         self._kinds = set(resumed.kinds)  # The state is made of entries of these kinds.
+        self._names = deque(resumed.names, BACKLOG_MAX)
         self._held_until = -math.inf  # The next entry comes after this step.
         self._repeated_at = -math.inf  # A new command's sender may have seen what ran at this step, effects and all.
 
@@ -314,6 +319,7 @@ class Commands:
                 plans=self._plans.held,
                 orders=codec.encode(self.orders) if self.orders.revision else b"",
                 duties=duties(),
+                names=list(self._names),
             )
         )
 
@@ -501,6 +507,7 @@ class Commands:
         entry = self.ledger.advance()
         index = entry.index
         command = decode_command(entry.body)
+        self._names.append(name_of(client_in_log(command.user, command.client), command.seq))
         step = saved.step if saved and index in self._payloads.skipped else self.timeline.step
         if index in self._payloads.skipped:
             self._skipped.add(index)
@@ -584,7 +591,10 @@ class Commands:
         if "at_time" in schedule.args:
             self.timeline.adopt_least()
         schedule = self._for_present_objects(schedule, saved, self._rules_of(index, schedule))
-        if self._repeats.binds(saved):
+        if saved and self._repeats.binds(saved):
+            # Formats before 4 could miscount deletions, and a skipped command may have made one.
+            if schedule.format and self._repeats.is_firm(saved) and not self._skipped:
+                self._check_deletions(schedule, saved)
             self._schedules.add(index, schedule)
             return Result("applied", True)
         if reason := self._schedules.objection(schedule, self.timeline.before):
@@ -603,6 +613,16 @@ class Commands:
         self._schedules.add(index, schedule)
         self._outcomes.note_action(index, Result("scheduled", True))
         return Result("applied", True)
+
+    def _check_deletions(self, schedule: Command, saved: Outcome) -> None:
+        """A schedule was vetted against objects that existed. If they don't yet, names now stand for other objects."""
+        for name, _, number in [it.key.rpartition("#") for it in schedule.of_objects]:
+            if int(number) > self.incarnations.get(name, 0):
+                self._outcomes.disagree(
+                    saved,
+                    f"is for a later {name!r}, since this attempt has left out a delete that followed its checkpoint. "
+                    "Delete an object before the checkpoint, or else declare and delete it again when resuming",
+                )
 
     def _begin_plan(self, index: int, command: Command) -> Result:
         uploaded = zip([it.param for it in command.uploads], self._payloads.take(index, command.uploads), strict=True)

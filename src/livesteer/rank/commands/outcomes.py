@@ -97,7 +97,9 @@ class Outcomes:
                 )
             if saved.action:
                 continue
-            if differs or receipt.step != saved.step or saved.is_provisional:
+            # No rank knows the whole shortfall, so one that a skip may have changed is sent up again.
+            is_recounted = now.status == "partial" and self._skipped and not self._repeats.is_firm(saved)
+            if differs or receipt.step != saved.step or saved.is_provisional or is_recounted:
                 self.note_revision(receipt)
             elif self._skipped and saved.time is not None:
                 self.to_retime.append((receipt, saved.time))
