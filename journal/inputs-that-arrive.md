@@ -63,7 +63,7 @@ A mean costs more than a sample. For the same million cells:
 
 That is about 50 µs a patch and 20 ns an element, shared among the ranks. It has not been tuned.
 
-A gather goes back as a raster at its finest level, with the `extent` apart from the region. Sending the patches themselves would fail after a regrid.
+A gather goes back as a raster at its finest level, with the `extent` apart from the region. Sending the patches themselves would fail after a regrid. That was [a wrong guess](bugs/bug-701-put-back-invents-values.md).
 
 ## Answers
 

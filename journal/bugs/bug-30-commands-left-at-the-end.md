@@ -36,3 +36,8 @@ A model that did not write the fix confirmed that the second half of the finder'
 The run said so, and 93 acked commands were `not_applied`. The check allows that for a run that hasn't caught up, but knows that only by saved steps, so it counts them as violations. It is unchanged.
 
 **Since format 4,** [the end is an ordinary boundary](../the-last-boundary.md). What is left is a stated limit.
+
+**Acking only once a node has the command was tried, and dropped.** Agents reported each staged entry at once, stations passed that on, and the gateway held its ack until then, unless the run was known to be dead or had ended.
+On one node, an ack's median was 5.9 and 6.2 ms in two runs, against 5.4 and 4.5 without it. But 22 of 221 races then failed, each for want of an ack.
+No command is acked while the tree is cut, the agents are away, shared memory is full or the staging area has no room. Yet it is in the log, so it applies later and can't be withdrawn.
+In the case that was to be cured, the command is still left at the end, and its sender has only a doubt in place of `not_applied`.

@@ -28,3 +28,18 @@ Only a handler's `steering.agree` could be rescued, by ending every own command 
 **Cost.** Each own command of a group but the last costs a reduction. Stock commands before a group's first own one copy their rows twice.
 
 **Since format 4,** [the log states each fact](../history-states-facts.md). The outcome now says which fields were edited. Ranks that wait in `steering.agree` get an error, and a hang in the solver's own collective ends the job after 60 s. What the handler did to its own variables still stays, which is a stated limit.
+
+**Since format 5, fields and parameters are put back.** A model, testing release cdf9a99a, saw a group's `set` taken back while a parameter that the handler had made from it stayed.
+The table above rejects putting back only fields, since they may then be at odds with the solver's own variables. But leaving them put the ranks at odds with each other, in the very state that clients read.
+So each rank now keeps the rows that a handler gives to `edit`, and the parameters that it assigns or whose arrays it takes. If it raises anywhere, all ranks put them back before any reaction runs. A stock write that fails is treated alike.
+If the handler has changed the layout of an object that it edited, the fields stay on all ranks, and `changed` says so. Failures of earlier formats replay as they ran.
+`tests/races/test_failed_groups.py` shows these, and the generated programs hold them against their reference. Those found that a reaction's error earlier in the batch stopped the putting back.
+
+| One command on one rank, 1,024 patches of 32², best of seven | cdf9a99a | Now |
+|---|---|---|
+| A handler that edits nothing | 17 µs | 17 µs |
+| `edit(field, [row])` | 21 µs | 39 µs |
+| `edit(field)`, of 8 MB | 21 µs | 440 to 670 µs |
+| A stock `add` of 100 cells | 69 µs | 65 µs |
+
+The solver's own variables remain, with their expected failure.

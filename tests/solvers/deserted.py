@@ -1,4 +1,7 @@
-"""A handler raises on rank 1 before the collective in which rank 0 waits for it."""
+"""A handler raises on rank 1 before the collective in which rank 0 waits for it. With "slow", there is none."""
+
+import sys
+import time
 
 from mpi4py import MPI
 
@@ -19,7 +22,7 @@ steering = livesteer.Steering(adapt(world), AttemptStart(script), LogSource(None
 def dredge(target):
     if world.rank == 1:
         raise ValueError("there is no dredger")
-    world.Barrier()
+    time.sleep(3) if "slow" in sys.argv else world.Barrier()
 
 
 steering.apply(0)

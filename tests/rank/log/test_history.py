@@ -96,3 +96,9 @@ def test_a_checkpoint_with_a_kind_of_entry_from_a_later_release_is_refused():
 def test_ranks_that_a_failed_handler_has_left_in_its_collective_are_ended():
     ended = subprocess.run(["mpiexec", "-n", "2", *simulation("deserted")], capture_output=True, text=True, timeout=60)
     assert ended.returncode and "rank 1 ends the job" in ended.stderr and "no dredger" in ended.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 719: a slow rank looks like one in a collective")
+def test_ranks_that_are_only_slow_in_a_handler_that_has_failed_are_not_ended():
+    ended = subprocess.run(["mpiexec", "-n", "2", *simulation("deserted"), "slow"], capture_output=True, timeout=60)
+    assert not ended.returncode

@@ -1,0 +1,19 @@
+# Bug 700: with a setter, a handler's write was dropped or undone
+
+State: fixed
+
+Found by a model, testing release cdf9a99a. A handler called `edit` and then `set_rows`, and the write never reached the solver. Another replaced the array itself after `edit`, and lost its own update.
+Writes through a first `edit` vanished after a second. All were `applied`.
+
+**Cause.** With a setter, `edit` gives a copy. Its changes were put into the array that `edit` began with, and were skipped in silence after a new table.
+
+**Fix.** A handler's edits of a field share one draft. Its changed cells go into the array that the solver has by then. The command fails if the handler has changed those same cells itself, or both the array and the meaning of its rows.
+
+| Not chosen | Why |
+|---|---|
+| Send the edits when the table is set | The handler may already have made its new array from the old one, and assign it afterwards |
+| An array that calls the setter at each assignment | A loop over cells would copy the field for each, and `np.copyto` would pass it by |
+
+**Test.** `tests/rank/objects/test_drafts.py`.
+
+**Cost.** Two more fetches of the field for each draft that has changed. A handler that edits, and then both grows its array and sets its rows, now fails, and must edit last. Commands of format 4 keep the old loss.

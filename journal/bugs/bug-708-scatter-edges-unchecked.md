@@ -1,0 +1,17 @@
+# Bug 708: a scatter's integral was not checked along a polygon, or in a part of its array
+
+State: partly fixed
+
+The project's records admitted it. A source on such an edge could be lost, and the outcome was `applied`.
+
+**Cause.** [The check](bug-527-coarse-scatter-changes-its-integral.md) knew only the array's own box.
+
+**Fix.** A box within `extent` is checked as if the array ended there. For a polygon, any rank can integrate the array along lines, both between the polygon's edges and between those of the cells that stand for it. It reports its cells on the edge if the two differ by over 1%.
+At first each strip took its middle for the whole, and one case was wrong by 5% of the integral. Strips now also end where an edge enters another column.
+
+**Test.** `tests/commands/test_resampling.py` holds 300 random cases against Shapely. `test_cell_scatters.py` has the unstructured ones.
+
+**Cost.** A scatter over a triangle of 38,000 cells took about 6 ms, against 4.1 to 5.6. More scatters of terrain need `resample="surface"`.
+
+**What is left.** On an unstructured mesh, a polygon's edge is sampled, and only a cell that alone misplaces 0.1% is reported. No rank sees the whole edge, and the outcome must not depend on the placement.
+Errors under 1%, at an edge or in the rounding of an `add`, stay unreported, as the manual says. Nearly every sum of floats rounds.
