@@ -57,7 +57,7 @@ class Keeping:
         if lost := self._changed_speeds(run):
             yield f"by step {last_step}, {len(lost)} recorded steps from {min(lost)} have been lost or changed"
         times = dict(zip(ages.steps.tolist(), ages.times.tolist(), strict=True))
-        track = run["water"].tracked("lifetime", last_kept=True)
+        track = run["water"].tracked("lifetime", last_kept=True, allow_partial=True)
         lifetime = track.time - times.get(self._first["lifetime"], np.nan)
         if (track.since_step, track.step, track.steps_missed) != (self._first["lifetime"], last_step, 0):
             yield f"by step {last_step} the track has {track.since_step} to {track.step}, less {track.steps_missed}"

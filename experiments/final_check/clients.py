@@ -121,7 +121,9 @@ class Client:
     async def read_tracks(self) -> None:
         for how in TRACKS:
             with self.trying("track"):
-                it = await self.run["grid"].tracked(how, timeout=5)
+                it = await self.run["grid"].tracked(how, timeout=5, allow_partial=True)
+                if it.missing:  # One that lacks only steps is still judged.
+                    continue
                 facts = {name: it.result.get(name) for name in ("when", "since_step", "steps_missed", "problem")}
                 self.record.tracks.append(Note(how=how, attempt=it.attempt, step=it.step, value=it.value, **facts))
 

@@ -184,7 +184,9 @@ class Client:
             self.record.series.append({"attempt": it.attempt, "rows": rows, "gaps": it.gaps})
         for name in ("peak", "clock"):
             with self.trying("track"):
-                it = await self.run["grid"].tracked(name)
+                it = await self.run["grid"].tracked(name, allow_partial=True)
+                if it.missing:  # One that lacks only steps is still judged.
+                    continue
                 names = ("attempt", "step", "since_step", "steps_missed", "value")
                 self.record.tracks.append({"name": name} | {key: getattr(it, key) for key in names})
 
