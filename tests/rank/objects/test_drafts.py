@@ -72,3 +72,13 @@ def test_every_write_arrives(moves, ages):
 def test_an_edit_that_the_handlers_own_array_lacks_is_not_placed_by_a_guess(moves):
     result, _ = run(edit, *moves)
     assert result.fate == "failed" and "call edit last" in result.error
+
+
+@pytest.mark.parametrize("rows", [None, 1, [1], (1, 2), [-2, 7], slice(1, 2), np.array([False, True, False])])
+def test_an_edit_is_put_back_through_the_setter_however_it_names_its_rows(rows):
+    def stumble(target, q):
+        target.edit("age", rows)[1] = 0
+        raise ValueError
+
+    result, found = run(stumble)
+    assert (result.fate, result.changed, found) == ("failed", (), [5, 5, 5])

@@ -76,13 +76,15 @@ class Originals:
         return {f"{owner.spec.name}.{name}" for owner, values in self._values.items() for name in values}
 
     def keep_rows(self, owner: Fielded, field: str, values: Any, rows: Any) -> None:
-        self.keep_cells(owner, field, values, _row_numbers(values, rows), None)
+        if _Field(owner, field, id(owner.table)) not in self._whole:
+            self.keep_cells(owner, field, values, None if rows is None else _row_numbers(values, rows), None)
 
     def keep_cells(self, owner: Fielded, name: str, values: Any, rows: Any, blocks: list[PatchCells] | None) -> None:
-        """Only the `blocks` of these rows, if there are any."""
+        """Only the `blocks` of these rows, if there are any. With no rows, it is the whole field."""
         if (field := _Field(owner, name, id(owner.table))) not in self._whole:
             self._tables[field] = owner.table
-            if blocks is None and len(np.unique(rows)) == len(_row_numbers(values, None)):
+            if rows is None:
+                rows = _row_numbers(values, None)
                 self._whole.add(field)
             parts = _whole_rows(values, rows) if blocks is None else blocks
             before = [(it, it.read(values) if it.is_copied(values) else it.read(values).copy()) for it in parts]
@@ -172,9 +174,13 @@ def _stands(field: _Field) -> bool:
 
 def _row_numbers(values: Any, rows: Any) -> np.ndarray:
     """Of any index that `edit` may be given."""
-    numbers = np.arange(len(values))
-    with suppress(IndexError):  # The solver is about to make more rows.
-        numbers = numbers if rows is None else np.ravel(numbers[list(rows) if type(rows) is tuple else rows])
+    numbers, count = np.ravel(rows), len(values)
+    if numbers.dtype.kind in "iu":  # Those beyond the end are rows that the solver is about to make.
+        numbers = numbers[(-count <= numbers) & (numbers < count)].astype(np.int64) % max(count, 1)
+    else:
+        numbers = np.arange(count)
+        with suppress(IndexError):
+            numbers = numbers[rows].ravel()
     return numbers[[values[it] is not None for it in numbers.tolist()]] if isinstance(values, list) else numbers
 
 
