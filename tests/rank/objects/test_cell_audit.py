@@ -14,6 +14,7 @@ from livesteer.model.topology import Verdict
 from livesteer.model.view import TooSoon
 from livesteer.rank.objects.copies import audit
 from tests.rank.test_misuse import Threads
+from tests.support import unmet
 from tests.views.cells.meshes import Run, make_mesh, plane
 from tests.views.cells.test_views import drawn
 
@@ -127,8 +128,16 @@ def own_copies_that_are_rounded_otherwise(rank, given):
     given.update(ghost=False, coordset=given["coordset"] * (1 - 1e-9 * rank))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 338: it looks like a halo, or like other cells")
-@pytest.mark.parametrize("mistake", [disown_a_cell, own_copies_that_are_rounded_otherwise])
+def test_a_flat_cell_on_another_ranks_edge_is_no_copy():
+    at = [[0, 0], [2, 0], [0, 2], [1, 1], [2, 2]]
+    shares = [{"coordset": at, "connectivity": it} for it in ([[0, 1, 2]], [[1, 3, 2], [1, 4, 3], [3, 4, 2]])]
+    assert verdict((0, 0, 2, 2), shares) == ""
+
+
+@pytest.mark.parametrize(
+    "mistake",
+    [pytest.param(disown_a_cell, marks=unmet("bug 832: it looks like a halo")), own_copies_that_are_rounded_otherwise],
+)
 def test_a_cell_with_no_owner_or_an_inexact_copy_spoils_no_area(mistake):
     with suppress(BadRequest):
         assert halves_with(mistake)[0].ask("area")["value"] == pytest.approx(64)

@@ -2,16 +2,21 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from livesteer import BadRequest
 from livesteer.model import params
+from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.rank.objects.likeness import Likeness
 from livesteer.rank.objects.parameters import Parameters
+from livesteer.views.parameters import Values
+from tests.support import unmet
 
 DECLARED = {"power": params.typed(Param(5.0)), "weights": params.typed(Param(np.ones(3)))}
 
@@ -75,3 +80,11 @@ def test_a_rank_may_lack_an_object_and_is_seldom_asked_again():
 
 def test_the_problem_ends_when_the_ranks_agree_again():
     assert run([[[parameters()], [parameters(power=6.0)]], [[parameters()], [parameters()]]]) == (("", ""), 1)
+
+
+@unmet("bug 833: a reply asks only one rank")
+def test_values_that_differ_between_ranks_are_not_shown_as_one():
+    spec, parts = parameters().spec, [parameters().part(), parameters(power=6.0).part()]
+    with suppress(BadRequest):
+        partial, _ = Values().answer(make_pieces(spec, parts, 1, 1.0), {})
+        assert Values().conclude(spec, [partial], {}, 0, True)["value"]["power"] not in (5, 6)

@@ -1,16 +1,19 @@
 """Finds what a sum would count twice: copies that aren't flagged as ghosts, and folds in a mesh that moves.
 
 If two ranks own some cells, one of those lies on the rim of either's share. So each rank sends only its rim, and only
-to the ranks whose bounds hold it. A centre is the same to the bit in every copy of its cell. Likewise a rank sends only
-those of its vertices that its own cells don't surround.
+to the ranks whose bounds hold it. A centre is the same to the bit in every exact copy of its cell, and a copy that is
+rounded otherwise is found where the two rims meet. Likewise a rank sends only those of its vertices that its own
+cells don't surround.
 """
 
 from __future__ import annotations
 
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
 
+from livesteer.model.errors import BadRequest
 from livesteer.model.topology import REACH, Topology, Verdict, matches
 from livesteer.rank.collectives.comm import Communicator, from_first
 from livesteer.rank.collectives.exchange import exchange, is_so_anywhere
@@ -84,7 +87,27 @@ def _doubled_cell(comm: Communicator, topology: Topology | None, bounds: np.ndar
     if not (received and topology):
         return ""
     counts = received.count_in(topology.own_centres_near(received.places))
-    return received.name_copy(counts > (received.senders == comm.rank), "cell", comm.rank)
+    is_own = received.senders == comm.rank
+    is_overlaid = _amid_rim(topology, received.places)[received.numbers] & ~is_own if not is_own.all() else False
+    return received.name_copy((counts > is_own) | is_overlaid, "cell", comm.rank)
+
+
+def _amid_rim(topology: Topology, places: np.ndarray) -> np.ndarray:
+    """Which places are in the inner half of a cell of the rim. The centre of a flat cell may lie on another's edge."""
+    rows = topology.rim()[0]
+    rim = Topology(topology.connectivity[rows], topology.coordset, np.ones(len(rows), bool), *topology.columns[3:])
+
+    def cells_at(positions: np.ndarray) -> np.ndarray:
+        cells = np.full(len(positions), -1)
+        with suppress(BadRequest):  # Its own cells overlap, which the other checks name.
+            located = rim.locate(positions[:, 0].copy(), positions[:, 1].copy(), False)
+            cells[located.samples()] = located.rows
+        return cells
+
+    is_amid = (cells := cells_at(places)) >= 0
+    held = cells[is_amid]
+    is_amid[is_amid] = cells_at(2 * places[is_amid] - rim.centres(held)) == held
+    return is_amid
 
 
 def _misflagged_vertex(comm: Communicator, topology: Topology | None, bounds: np.ndarray) -> str:
