@@ -48,7 +48,7 @@ def query_key(spec: ObjectSpec) -> str:
     fields = {name: field for name, field in spec.fields.items() if name not in spec.defined}
     basis = (
         replace(spec, incarnation=0, fields=fields, defined={}, params={}, views={}, commands={}),
-        sorted(spec.params),
+        sorted([(name, param.unit) for name, param in spec.params.items()]),
     )
     basis = _canonical(msgpack.decode(msgpack.encode(basis)))
     return f"{spec.name}#{blake2b(msgpack.encode(basis, order='deterministic'), digest_size=6).hexdigest()}"

@@ -73,7 +73,8 @@ def _part(turn: Turn, due: Due, result: bytes | str) -> _Parted:
     elif isinstance(value, list) and all([type(it) in _SCALARS for it in value]):
         form = Form("<f8", (len(value),), unit)
     elif isinstance(value, dict) and (numbers := {str(key): it for key, it in value.items() if type(it) in _SCALARS}):
-        form, value = Form("<f8", (len(numbers),), unit, tuple(numbers)), list(numbers.values())
+        units = zlib.crc32(codec.encode(rest.get("units")))  # Each column has its own, and none may change.
+        form, value = Form("<f8", (len(numbers),), unit, tuple(numbers), ids=units), list(numbers.values())
     else:
         form = Form()
     return _Parted(turn, due, form, value, mask, rest)

@@ -40,7 +40,7 @@ class Form(Struct, frozen=True, array_like=True, gc=False):
     unit: str = ""
     columns: tuple[str, ...] = ()  # if it is numbers by name
     lack: str = ""  # why there is no reply at all
-    ids: int = 0  # a checksum of those of the points that it lists
+    ids: int = 0  # a checksum of those of the points that it lists, or of its columns' units
 
 
 class Stretch(Struct, array_like=True, gc=False):
