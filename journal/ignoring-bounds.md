@@ -1,0 +1,17 @@
+# Ignoring the solver's bounds
+
+A bound that turns false gives a wrong maximum until the audit meets it ([bug 338](bugs/bug-338-false-bounds.md)). The only cure is to use no bounds, and read the cells.
+An early commit served 62% of the standard load that way, so we expected it to starve. With today's kernels it didn't, at the one size that three cores could run.
+
+```sh
+python -m bench table --quick --work 2.1 --step-ms 25 --case lockstep --nodes 1 --ranks-per-node 2 --patches 976 --no-bounds
+```
+
+| Three runs of each, in turn, on a busy machine | Served, % | p99, ms | Added, % | Charged for answers, % |
+|---|---|---|---|---|
+| With bounds | 100 | 50, 47, 44 | 5.5 ± 1.1, 4.7 ± 0.8, 4.5 ± 0.5 | 1.7, 1.7, 1.5 |
+| Without | 100 | 81, 95, 82 | 5.6 ± 1.3, 5.0 ± 0.9, 4.3 ± 0.8 | 1.9, 2.1, 1.9 |
+
+The bench called the first run unsound, as the host kept back 0.37 cores. In the tuned case, with one rank of 1,952 patches, the p99 was 10.2 and 7.3 with bounds, and 10.7 and 8.9 without.
+
+So it nearly doubles an ordinary run's p99. Four ranks on a core have no room in the budget, and that case has to decide.
