@@ -9,6 +9,7 @@ A model found it, testing release cdf9a99a.
 **Cause.** `run` stopped the agents first, and nothing waited for the gateway's copies. A copy had to fit in one note of the store.
 
 **Fix.** The status lists what is `unsaved`, and what stands in its way. `run` and `demo` wait while any of it is being saved, and exit with 1 if some can't be, as when the solver never calls `close()`. A new attempt waits too. Copies are stored in parts of 8 MiB, in a slot that the standing copy doesn't use.
+At first `unsaved` left out a first record that was made in the run's last half second. A later test showed that.
 Waiting inside `close()` would have served every launcher, but closing has 8 s in all, and the solver's last checkpoint comes after it.
 
 **Test.** `test_a_run_exits_with_0_only_if_its_final_maps_are_saved`, in `tests/tracks/test_final_maps.py`.

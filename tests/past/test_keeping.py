@@ -193,3 +193,12 @@ def test_a_logged_track_is_not_denied_while_a_resume_catches_up():
             tracks.read(user, "peak", timeout=0.5)
         reach(world, world.jobs[0].step + 5)
         tracks.check(tracks.read(user, "peak"))
+
+
+def test_a_record_from_a_runs_last_moment_can_be_read_with_no_ranks(monkeypatch):
+    monkeypatch.setattr("livesteer.gateway.past.service._TEND_S", 60.0)
+    with World(POND) as world:
+        do(user := start(world), "record", "quay", *DEPTH)
+        end(world)
+        collect(world, user)
+        assert user.call(lambda run: run.recorded("quay")).step == world.job.step

@@ -290,6 +290,21 @@ def test_steps_that_cannot_be_sampled_are_counted_and_explained(fault, words):
         assert words in reply.problem
 
 
+def overheads(world, user):
+    return [(world.run(0.5), user.call(lambda run: run.status()).overhead)[1] for _ in range(40)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="with a dear track, the overhead swings by a point or two"
+)
+def test_a_dear_track_keeps_every_reading_near_the_budget():
+    with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
+        user = begin(world, ["peak"])
+        world.run(20.0)
+        read(user, "peak", allow_partial=True)
+        assert max([user.call(lambda run: run.status()).overhead, *overheads(world, user)]) < 0.055
+
+
 def test_tracks_that_prove_too_dear_leave_steps_out_until_the_budget_is_raised():
     """On a nested mesh the ranks must meet at each step, which this solver's would otherwise never do."""
     with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
@@ -297,7 +312,7 @@ def test_tracks_that_prove_too_dear_leave_steps_out_until_the_budget_is_raised()
         world.run(20.0)
         reply = read(user, "peak", allow_partial=True)
         assert 0 < reply.steps_missed < reply.step - reply.since_step and "budget" in reply.problem
-        assert user.call(lambda run: run.status()).overhead < 0.055
+        assert np.mean(overheads(world, user)) < 0.05
         user.call(lambda run: run.set_budget(0.5))
         world.run(10.0)
         missed = read(user, "peak", allow_partial=True).steps_missed

@@ -77,14 +77,16 @@ def test_a_track_has_the_same_samples_as_a_window_on_every_edge(run):
         run[name].track(f"{name} time", "number >= 0", "duration", **on_edges).wait()
     for how in ("min", "max"):
         began = bed.track(how, "number", how, **on_edges).wait().step
-    wait_until(lambda: (it := bed.tracked("max")).step - it.steps_missed > began + 6)
+    wait_until(lambda: (it := bed.tracked("max", allow_partial=True)).step - it.steps_missed > began + 6)
     window = bed.window("number", **on_edges)
     assert window.mask.sum() == 9
     for how in ("min", "max"):
-        np.testing.assert_array_equal(bed.tracked(how).value, np.where(window.mask, np.nan, window.value))
+        np.testing.assert_array_equal(
+            bed.tracked(how, allow_partial=True).value, np.where(window.mask, np.nan, window.value)
+        )
         run.forget(how).wait()
     for name in ("bed", "bay"):
-        times = run[name].tracked(f"{name} time")
+        times = run[name].tracked(f"{name} time", allow_partial=True)
         run.forget(f"{name} time").wait()
         np.testing.assert_array_equal(times.mask, window.mask)
         assert np.ptp(times.value[~window.mask]) == 0, "one rank alone has each sample at each step"

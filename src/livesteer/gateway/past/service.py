@@ -89,7 +89,7 @@ class Past:
     async def take_last_turns(self) -> None:
         """Raises Unavailable if they are still coming after a while."""
         try:
-            if self._log.with_orders or self._book.by_name:
+            if self._has_records:
                 await asyncio.wait_for(self.collector.take_last_turns(self._hear_nodes), _LAST_TURNS_S_MAX)
         except TimeoutError:
             raise Unavailable("the gateway is still fetching the last attempt's records from the nodes") from None
@@ -102,7 +102,7 @@ class Past:
         run_state = self._run_state
         if self.copies.problem and self.copies.unwritten:
             return {"the records": self.copies.problem}
-        is_due = self._book.by_name and run_state.published and self._collected != (run_state.attempt, run_state.heard)
+        is_due = self._has_records and run_state.published and self._collected != (run_state.attempt, run_state.heard)
         return {"the records": ""} if is_due else {}
 
     def has_happened(self, attempt: int, step: int) -> bool:
@@ -158,6 +158,11 @@ class Past:
         live = list(listed.live.values()) if listed.revision else [it.as_order() for it in logged if not it.ended_by]
         return live, [it.as_order() for it in logged if book.has_ended(it)]
 
+    @property
+    def _has_records(self) -> bool:
+        """The book may be half a second behind the log, and a restored log may lack some."""
+        return bool(self._log.with_orders or self._book.by_name)
+
     async def _catch_up(self) -> None:
         await self._log.refresh()
         if not self._run_state.is_whole and self.copies.exists:
@@ -191,9 +196,11 @@ class Past:
         """A reply needs its object's declaration, which may have outlived the object and the ranks."""
         if spec := self._run_state.specs.get(name) or self._finisher.specs.get(name):
             return spec
-        if not (note := await self.get(f"object/{name}")):
-            raise Unavailable(f"this gateway has not heard how {name!r} is declared")
-        return codec.decoder(ObjectSpec).decode(note.data)
+        if note := await self.get(f"object/{name}"):
+            return codec.decoder(ObjectSpec).decode(note.data)
+        if spec := next((it for it in self.bearings.objects if it.name == name), None):
+            return spec
+        raise Unavailable(f"this gateway has not heard how {name!r} is declared")
 
     async def _recall(self) -> None:
         with suppress(Unavailable, TimeoutError):  # What a gateway's disk has need not come from the nodes.
