@@ -20,7 +20,7 @@ def main(checkpoint: Path) -> None:
     pond = steering.mesh("pond", domain=(0, 0, 32, 16), cells=(4, 2), fields={"depth": Field("m", low=0, high=10)})
     pond.set_layout(0, (0, 0), (4, 2))
     pond["depth"] = lambda: depth
-    frames = []  # How many had been kept, after each step.
+    frames = {}  # How many had been kept, after each step.
     for step in itertools.count(2 if is_resumed else 0):
         steering.agree(1.0)
         steering.apply(step, step)
@@ -31,9 +31,9 @@ def main(checkpoint: Path) -> None:
             steering.delete("pond")
             pond = None
         time.sleep(1.0 if checkpoint.with_name("slow").exists() else 0.02)
-        if checkpoint.with_name("die unkept").exists():
-            frames.append(steering._boundary._voter.published)
-            if frames.count(frames[-1]) > 3:
+        frames[step] = steering._boundary._voter.published
+        for order in checkpoint.parent.glob("die unkept since *"):  # It names a step that a client has seen.
+            if frames[int(order.name.split()[-1]) - 1] == frames[step]:
                 signal.raise_signal(signal.SIGKILL)
 
 

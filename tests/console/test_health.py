@@ -85,9 +85,15 @@ def test_a_dead_run_can_be_asked_about_its_last_kept_step(start_cluster, command
     cluster = start_cluster(nodes=1, ranks=1, command=command)
     console = Console(page, (32, 16)).open(cluster)
     console.form("pond", "views/max")
-    console.send("Step")
-    (tmp_path / "die unkept").touch()
-    console.shows("#state", "dead")
+
+    def has_died():
+        """The status lags by some steps, so it is a reply that shows the run to have gone past its last frame."""
+        console.send(re.compile("Step|last_kept"))
+        for step in re.findall(r"^Step (\d+)", "".join(page.locator("#answered").all_inner_texts())):
+            (tmp_path / f"die unkept since {step}").touch()
+        return page.wait_for_timeout(200) or page.inner_text("#state") == "dead"
+
+    wait_until(has_died)
     console.send("last_kept")
     page.click("#last-kept")
     with cluster.connect(timeout=60) as run:

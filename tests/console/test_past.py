@@ -171,7 +171,9 @@ def test_a_steering_user_defines_records_tracks_and_forgets(flood, page):
     console.send("Still trying to send forget")
     cluster.release("gateway0")
     console.shows("#fate", "forget applied")
-    expect(page.locator("#kept .name")).to_have_text(["arrival", "hazard map", "hazard gauge", "hazard"])
+    expect(page.locator("#kept li:not(.forgotten) .name")).to_have_text(
+        ["arrival", "hazard map", "hazard gauge", "hazard"]
+    )
     console.shows("#history", re.compile("forgets “peak hazard”.*track “arrival”.*= depth \\* \\(speed"))
     with cluster.connect(timeout=60) as run:
         assert [it.command.name for it in run.history()] == ["define", "record", "record", "track", "track", "forget"]
@@ -192,7 +194,7 @@ def test_an_alarm_set_in_a_pause_fires_and_sends_its_command_though_the_gateway_
     console.press("Proceed")
     console.shows("#run-fate", "proceed applied")
     cluster.restart("gateway0")
-    console.shows("#alarms", f"fired at step {limit + 1}, with {limit + 1}, and sent #5")
+    console.shows("#alarms", f"fired at step {limit + 1}, with {limit + 1} steps, and sent #5")
     console.shows("#alarms", MARKUP[:20])
     console.shows("#history li:first-child", "breach.set inflow=77")
     console.press(f"Forget {MARKUP}")

@@ -3,7 +3,7 @@
 // Its buttons only fill in the form, so that every command is seen before it is sent.
 
 import { byId, make, say } from "./dom.js";
-import { clip, count, number } from "./format.js";
+import { clip, count, quantity } from "./format.js";
 import { hasSeries, isRecordedMap, orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { poll } from "./poll.js";
@@ -18,7 +18,7 @@ const NOUNS = { alarm: "alarm", track: "track", record: "record", define: "field
 export class Kept {
   #objects = [];
   #orders = [];
-  #alarms = new Map(); // by the index of the order
+  #alarms = []; // The log has them all, though a resumed run may have yet to come to some.
   #shown = "";
 
   constructor(link, map, plots, steer) {
@@ -33,18 +33,24 @@ export class Kept {
   setObjects(objects, orders) {
     this.#objects = objects;
     this.#orders = Object.keys(NOUNS).flatMap((kind) => orders.filter((order) => order.kind === kind));
+    this.#orders.sort((a, b) => Boolean(a.isForgotten) - Boolean(b.isForgotten));
+    byId("kept").className = "known";
     for (const button of byId("keeping").children) button.hidden = !this.#objectFor(button.dataset.keep);
     this.#show();
     this.poller.wake();
   }
 
   async #readAlarms() {
-    const orders = this.#orders.filter(({ kind }) => kind === "alarm");
-    const { alarms } = orders.length ? await this.link.ask("ListAlarms") : { alarms: [] };
-    this.#alarms = new Map(orders.map(({ index, name }) => [index, alarms.find((alarm) => alarm.name === name)]));
-    this.plots.setFired([...this.#alarms].filter(([, alarm]) => alarm?.fired).map(([index]) => index));
+    const orders = this.#orders.filter(({ kind, isForgotten }) => kind === "alarm" && !isForgotten);
+    const mayHaveAny = orders.length || this.link.status?.attempt > 1;
+    this.#alarms = mayHaveAny ? (await this.link.ask("ListAlarms")).alarms : [];
+    this.plots.setFired(orders.filter((order) => this.#alarmOf(order)?.fired).map(({ index }) => index));
     say(byId("kept-problem"), "");
     this.#show();
+  }
+
+  #alarmOf({ kind, name, isForgotten }) {
+    return kind === "alarm" && !isForgotten ? this.#alarms.find((alarm) => alarm.name === name) : null;
   }
 
   #show() {
@@ -56,7 +62,7 @@ export class Kept {
     if (shown !== this.#shown) byId("kept").replaceChildren(...rows);
     this.#shown = shown;
     byId("kept-filter").hidden = !wanted && this.#orders.length <= ROWS_MAX;
-    const fired = [...this.#alarms.values()].filter((alarm) => alarm?.fired).sort((a, b) => b.step - a.step);
+    const fired = this.#alarms.filter((alarm) => alarm.fired).sort((a, b) => b.step - a.step);
     const words = fired.slice(0, NAMED_MAX).map((alarm) => `Alarm “${clip(alarm.name, 40)}” ${stateOf(alarm)}.`);
     if (fired.length > NAMED_MAX) words.push(`${fired.length - NAMED_MAX} more fired earlier.`);
     if (byId("alarms").textContent !== words.join(" ")) say(byId("alarms"), words.join(" "));
@@ -64,7 +70,7 @@ export class Kept {
 
   #row(order) {
     const { kind, name, args, index, user, step } = order;
-    const [alarm, words] = [this.#alarms.get(index), clip(orderWords(order, this.#objects[0]?.time_unit), 300)];
+    const [alarm, words] = [this.#alarmOf(order), clip(orderWords(order, this.#objects[0]?.time_unit), 300)];
     const forget = () => this.steer.open(null, "run/forget", { name });
     const line = make(
       "div",
@@ -72,19 +78,27 @@ export class Kept {
       make("span", { className: "kind" }, NOUNS[kind]),
       make("button", { className: "link name", onclick: () => this.#reveal(order) }, name),
       make("span", { className: "quiet words" }, words.replace(`${args.object}.`, "")),
-      make("button", { className: "link steering", onclick: forget, ariaLabel: `Forget ${name}` }, "Forget…"),
+      order.isForgotten
+        ? make("span", { className: "quiet" }, "forgotten")
+        : make("button", { className: "link steering", onclick: forget, ariaLabel: `Forget ${name}` }, "Forget…"),
     );
-    const state = alarm ? [make("div", { className: alarm.fired ? "bad" : "good" }, stateOf(alarm))] : [];
-    return make("li", { title: `#${index}, by ${user}, since step ${step}: ${words}` }, line, ...state);
+    const tone = alarm?.fired ? "bad" : alarm?.steps_missed ? "warn" : "good";
+    const state = alarm ? [make("div", { className: tone }, stateOf(alarm, this.link.status?.state === "paused"))] : [];
+    return make(
+      "li",
+      { className: order.isForgotten ? "forgotten" : "", title: `#${index}, by ${user}, since step ${step}: ${words}` },
+      line,
+      ...state,
+    );
   }
 
   #reveal(order) {
-    const { kind, name, args } = order;
+    const { kind, name, id, args } = order;
     if (kind === "define") this.map.show({ object: args.object, field: name });
-    else if (kind === "track") this.map.show({ object: args.object, track: name });
+    else if (kind === "track") this.map.show({ object: args.object, track: id });
     else if (isRecordedMap(order)) {
       const { field, axis = "z" } = args.args;
-      this.map.show({ object: args.object, field, axis, record: name, step: order.step });
+      this.map.show({ object: args.object, field, axis, record: id, step: order.step });
     } else if (hasSeries(order)) this.plots.addRecord(order);
     else
       this.steer.showRecorded(order, this.map.timeline.step, outdatedWords(this.#orders, { name: args.object }, order));
@@ -134,8 +148,8 @@ export class Kept {
   }
 }
 
-function stateOf({ fired, step, value, steps_missed, index }) {
-  const missed = steps_missed ? `; ${count(steps_missed, "step")} could not be tested` : "";
-  if (!fired) return `armed${missed}`;
-  return `fired at step ${step}, with ${number(value, 6)}${index ? `, and sent #${index}` : ""}${missed}`;
+function stateOf({ fired, step, value, unit, steps_missed, problem, index }, isPaused = false) {
+  const missed = steps_missed ? `; ${count(steps_missed, "step")} could not be tested${problem && `: ${problem}`}` : "";
+  if (!fired) return `armed${isPaused ? ", and next tested when the run goes on" : ""}${missed}`;
+  return `fired at step ${step}, with ${quantity(value, unit, 6)}${index ? `, and sent #${index}` : ""}${missed}`;
 }

@@ -26,9 +26,14 @@ export class Layers {
   offer(spec, orders) {
     const own = orders.filter(({ args }) => args.object === spec?.name);
     const fields = Object.keys(spec?.fields ?? {});
-    const names = [...new Set([...fields, ...own.filter(isRecordedMap).map(({ args }) => args.args.field)])];
+    const names = [
+      ...new Set([
+        ...fields,
+        ...own.filter((order) => isRecordedMap(order) && !order.isForgotten).map(({ args }) => args.args.field),
+      ]),
+    ];
     const tracks = own.filter(({ kind }) => kind === "track");
-    const offered = JSON.stringify([spec?.name, names, tracks.map(({ index }) => index)]);
+    const offered = JSON.stringify([spec?.name, names, tracks.map(({ index, id }) => [index, id])]);
     if (offered === this.#offered) return false;
     const [old, before] = [this.#spec, this.choice];
     this.#spec = spec;
@@ -38,15 +43,15 @@ export class Layers {
     this.#control.offer([...names.map((name) => new Option(name, name)), ...kept], fields);
     const isLost = old?.name !== spec?.name || Object.hasOwn(old?.fields ?? {}, before.field);
     const field = isLost && !fields.includes(before.field) ? "" : before.field;
-    const stays = before.track ? tracks.some(({ index }) => index === before.track.index) : field === before.field;
-    if (isBeingTyped && stays) return false;
-    this.choose({ field, track: before.track?.name, isWhen: before.isWhen });
+    const track = tracks.find(({ index }) => index === before.track?.index);
+    if (isBeingTyped && (before.track ? track : field === before.field)) return false;
+    this.choose({ field, track: track?.id, isWhen: before.isWhen });
     return this.choice.field !== before.field || this.choice.track?.index !== before.track?.index;
   }
 
-  /** `track` is a name. If the run has no such track, the field is shown. */
+  /** `track` is an id. If the run has no such track, the field is shown. */
   choose({ field, track, isWhen = false }) {
-    const option = [...byId("field").options].find((it) => it.track && it.track.name === track && it.isWhen === isWhen);
+    const option = [...byId("field").options].find((it) => it.track && it.track.id === track && it.isWhen === isWhen);
     if (option) {
       this.#control.pick(option);
       this.choice = { field: option.track.args.field, track: option.track, isWhen };
@@ -59,7 +64,7 @@ export class Layers {
 
 function optionsOf(track) {
   return (["max", "min"].includes(track.args.how) ? [false, true] : [false]).map((isWhen) => {
-    const option = new Option(clip(`${trackWords(track, isWhen)} (${track.name})`, 80));
-    return Object.assign(option, { value: `${isWhen ? "when" : "track"}/${track.name}`, track, isWhen });
+    const option = new Option(clip(`${trackWords(track, isWhen)} (${track.id})`, 80));
+    return Object.assign(option, { value: `${isWhen ? "when" : "track"}/${track.id}`, track, isWhen });
   });
 }

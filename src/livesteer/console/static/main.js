@@ -7,7 +7,7 @@ import { History } from "./history.js";
 import { Kept } from "./kept.js";
 import { Link } from "./link.js";
 import { MapView } from "./map.js";
-import { orderOf } from "./orders.js";
+import { asForgotten, orderOf } from "./orders.js";
 import { offerPausing } from "./pausing.js";
 import { Plots } from "./plots.js";
 import { poll } from "./poll.js";
@@ -56,11 +56,12 @@ const records = poll(link, 3000, async () => {
 
 const catalogue = poll(link, 3000, async () => {
   if (!link.status) return 0;
-  const { objects } = await link.ask("Describe", { timeout_s: 5 });
+  // With no ranks, the gateway waits for most of the time that it is given before it turns to its store.
+  const { objects } = await link.ask("Describe", { timeout_s: 2 });
   const timeUnit = objects.find((spec) => spec.time_unit)?.time_unit ?? ""; // A run has one clock.
   for (const spec of objects) Object.assign(spec, { time_unit: timeUnit, traits: link.session.traits[spec.kind] });
   const fresh = await listOrders();
-  const indices = ({ orders }) => orders.map(({ index }) => index).join();
+  const indices = ({ orders }) => orders.map(({ index, isForgotten }) => [index, isForgotten]).join();
   if (encode(objects) !== encode(declared) || indices(fresh) !== indices(listed)) {
     const view = awaitedView;
     awaitedView = null;
@@ -80,8 +81,12 @@ async function listOrders() {
   const { attempt, applied, state } = link.status;
   const version = [attempt, applied, state].join();
   if (version === listed.version) return listed;
-  const { orders } = await link.ask("ListOrders", { timeout_s: 5 });
-  return { version, applied, orders: orders.map(orderOf) };
+  // Those that were forgotten are read from the log, and the page must work without that.
+  const whole = await link.ask("ListOrders", { timeout_s: 2, forgotten: true }).catch(() => null);
+  const live = (whole ?? (await link.ask("ListOrders", { timeout_s: 5 }))).orders.map(orderOf);
+  const hasEnded = ({ kind, index }) => kind !== "define" && !live.some((order) => order.index === index);
+  const forgotten = whole ? whole.forgotten.map(orderOf).toReversed() : listed.orders.filter(hasEnded);
+  return { version: whole && version, applied, orders: [...live, ...forgotten.map(asForgotten)] };
 }
 
 link.addEventListener("up", () => [status, catalogue, map.poller].forEach((poller) => poller.wake()));

@@ -26,7 +26,7 @@ const FRAME_MS = 80;
 const OVERLAYS_MAX = 4;
 const SLENDER = 4; // A flat domain that is so many times as long as it is wide may be stretched, as any slice may.
 
-const problemOf = ({ missing, problem = "" }) => sentences(shortfall(missing), problem);
+const problemOf = ({ missing }) => shortfall(missing);
 const gridOf = ({ domain, cells, levels, ratio }) => [domain, cells, levels, ratio].join("/");
 
 /** The colour scale's low and high ends, where NaN follows the data. What is wrong with them is shown, and not used. */
@@ -148,8 +148,8 @@ export class MapView {
     const changed = (id, usual) => (byId(id).value === usual ? "" : byId(id).value);
     return {
       object: spec.name,
-      ...(track ? { track: track.name, when: isWhen } : { field }),
-      ...(timeline.step !== null && { record: timeline.record.name, step: timeline.step }),
+      ...(track ? { track: track.id, when: isWhen } : { field }),
+      ...(timeline.step !== null && { record: timeline.record.id, step: timeline.step }),
       ...(dimOf(spec) === 3 && { axis: byId("axis").value, layer: byId("offset").valueAsNumber }),
       ...(!camera.isHome && { x, y, zoom: Number(camera.zoom.toPrecision(5)) }),
       ...{ low: byId("low").value, high: byId("high").value, palette: changed("palette", this.#usualPalette) },

@@ -5,14 +5,12 @@ import { EVERY_DIGIT, brief, number, quantity } from "./format.js";
 const WITHOUT_SERIES = ["window", "layout", "rows", "totals"];
 const NAMES = /`([^`]+)`|[\p{L}\p{N}_]+/gu;
 
-export const orderOf = ({ index, step, command: { name: kind, args, user } }) => ({
-  index,
-  step,
-  kind,
-  args,
-  user,
-  name: args.name,
-});
+/** Its `id` is its name while it is in force. A forgotten one's also has its index, since the name is free again. */
+export function orderOf({ index, step, command: { name: kind, args, user } }) {
+  return { index, step, kind, args, user, name: args.name, id: args.name };
+}
+
+export const asForgotten = (order) => ({ ...order, id: `${order.name} #${order.index}`, isForgotten: true });
 
 export const isRecordedMap = ({ kind, args }) =>
   kind === "record" && args.view === "window" && typeof args.args.field === "string";

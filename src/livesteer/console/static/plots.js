@@ -48,13 +48,11 @@ export class Plots {
     this.#orders = orders;
     for (const plot of this.#plots.filter((each) => !each.isFrozen)) {
       const { spec, order } = plot.curve;
-      // A name that is used again starts a new series, and the gateways no longer serve the old one.
-      if (order && orders.some(({ name, index }) => name === order.name && index !== order.index)) this.#remove(plot);
-      else if (!order && this.#specOf(spec.name)?.incarnation !== spec.incarnation) plot.freeze();
+      if (!order && this.#specOf(spec.name)?.incarnation !== spec.incarnation) plot.freeze();
     }
     this.#followOrders();
     this.#gauges = orders.flatMap((order) => {
-      const spec = order.kind === "record" && this.#specOf(order.args.object);
+      const spec = order.kind === "record" && !order.isForgotten && this.#specOf(order.args.object);
       return spec ? placesOf(order, spec).map((at, column) => ({ spec, order, column, at })) : [];
     });
     if (this.#begun) return;
@@ -96,7 +94,7 @@ export class Plots {
 
   /** An address may hold anything. Returns null unless this is a source that the run has. */
   #checked({ object, record, column = 0, id, field, at, line, flux }) {
-    const order = this.#orders.find((each) => each.name === record && hasSeries(each));
+    const order = this.#orders.find((each) => each.id === record && hasSeries(each));
     const spec = this.#specOf(order ? order.args.object : object);
     if (!spec || typeof (field ?? "") !== "string") return null;
     if (order) return Number.isSafeInteger(column) && column >= 0 ? { spec, order, column } : null;
@@ -115,7 +113,8 @@ export class Plots {
       view === "values" &&
       `${args.ids?.data ?? args.ids}` === `${id}` &&
       args.field === (field ?? args.field);
-    const order = id !== undefined && this.#orders.find(({ kind, args }) => kind === "record" && isOfIt(args));
+    const order =
+      id !== undefined && this.#orders.find((it) => it.kind === "record" && !it.isForgotten && isOfIt(it.args));
     return order ? { spec, order } : null;
   }
 

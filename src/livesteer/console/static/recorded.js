@@ -2,7 +2,7 @@
 
 import { make } from "./dom.js";
 import { number, quantity, sentences, withUnit } from "./format.js";
-import { orderWords, outdatedWords } from "./orders.js";
+import { asForgotten, orderWords, outdatedWords } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { arrowAcross, pathOf, pointsOf } from "./results.js";
 import { Series, rowsOf } from "./series.js";
@@ -28,13 +28,13 @@ export class Recorded {
   /** `column` counts from 0, in a record that has several numbers at each step. */
   constructor({ spec, order, column = 0 }, link) {
     Object.assign(this, { spec, order, name: order.name, places: placesOf(order, spec) });
-    this.#series = new Series(link, order.name, column);
-    const onchange = () => (this.#series = new Series(link, order.name, this.control.selectedIndex));
+    this.#series = new Series(link, order, column);
+    const onchange = () => (this.#series = new Series(link, order, this.control.selectedIndex));
     this.control = make("select", { hidden: true, ariaLabel: "Which of its values", onchange });
   }
 
   get source() {
-    return { record: this.name, column: this.#series.column || undefined };
+    return { record: this.order.id, column: this.#series.column || undefined };
   }
 
   get key() {
@@ -63,7 +63,8 @@ export class Recorded {
 
   followOrders(orders, fired) {
     const { index } = this.order;
-    const isForgotten = !orders.some((order) => order.index === index && !order.isForgotten);
+    this.order = orders.find((order) => order.index === index) ?? asForgotten(this.order);
+    const { isForgotten } = this.order;
     this.#ending = isForgotten
       ? "Forgotten, so no longer updating"
       : fired.has(index)

@@ -24,12 +24,18 @@ export class Series {
   #checks = 0;
 
   /** With no `column`, it has only steps and times. */
-  constructor(link, name, column = null) {
-    Object.assign(this, { link, name, column });
+  constructor(link, { name, index }, column = null) {
+    Object.assign(this, { link, name, index, column });
   }
 
   read(since_step = null, more = {}) {
-    return this.link.ask("ReadSeries", { name: this.name, since_step, values: this.column !== null, ...more });
+    return this.link.ask("ReadSeries", {
+      name: this.name,
+      order: this.index,
+      since_step,
+      values: this.column !== null,
+      ...more,
+    });
   }
 
   /** Resolves to whether there is more to read at once. */
@@ -38,7 +44,7 @@ export class Series {
     const last = this.rows.at(-1)?.[0] ?? null;
     const page = await this.read(last);
     const origin = `${page.index}/${page.attempt}`;
-    if (last !== null && origin !== this.#origin) return (this.#clear(), true); // A resume, or another of its name.
+    if (last !== null && origin !== this.#origin) return (this.#clear(), true); // The run was resumed.
     this.#origin = origin;
     if (page.steps.data.length) this.page = page;
     this.gaps = [...this.gaps.filter(([, end]) => last !== null && end < last), ...page.gaps];

@@ -88,11 +88,11 @@ export class Steer {
   }
 
   /** Shows a record's reply as an answer: its newest, or that at a step. */
-  async showRecorded({ name }, step, caution) {
+  async showRecorded({ name, index }, step, caution) {
     this.#edited();
     const turn = this.#turn;
     try {
-      const { reply, question, spec } = await this.link.ask("ReadRecorded", { name, at_step: step });
+      const { reply, question, spec } = await this.link.ask("ReadRecorded", { name, order: index, at_step: step });
       if (turn !== this.#turn) return;
       spec.traits = this.link.session.traits[spec.kind];
       this.answer.show(spec, question.view, question.args, reply, sentences(`From the record “${name}”`, caution));

@@ -1,6 +1,5 @@
 // Scenes of what the run has kept: a recorded map, or a track. Each is one picture, which doesn't follow the camera.
 
-import { count } from "./format.js";
 import { Failure } from "./link.js";
 import { trackWords } from "./orders.js";
 import { Plane } from "./plane.js";
@@ -9,8 +8,10 @@ import { readWindow } from "./scene.js";
 
 const TRACK_SAMPLES_MAX = 1 << 18; // which one reply holds
 
-export async function recordedScene(link, spec, { name, args: { args } }, step) {
-  const { reply } = await link.ask("ReadRecorded", { name, at_step: step });
+export async function recordedScene(link, spec, { name, index, step: first, args: { args } }, step) {
+  if (link.status?.state === "paused" && link.status.step === first)
+    throw new Failure({ code: "unavailable", message: `${name} has no map yet; its first comes when the run goes on` });
+  const { reply } = await link.ask("ReadRecorded", { name, order: index, at_step: step });
   if (!isWindow(reply.result)) throw new Failure({ code: "bad_request", message: `${name} holds no picture` });
   return sceneOf(spec, args, reply, { field: args.field, tolerance: args.tolerance ?? 0, notes: ["recorded"] });
 }
@@ -19,15 +20,18 @@ export async function recordedScene(link, spec, { name, args: { args } }, step) 
 export async function trackedScene(link, spec, track, isWhen) {
   const { name, shape, how } = track.args;
   const stride = Math.ceil(Math.sqrt((shape[0] * shape[1]) / TRACK_SAMPLES_MAX));
-  const reply = await link.tracked({ name, stride });
+  const reply = await link.tracked({ name, order: track.index, stride });
   const { result } = reply;
   if (isWhen && result.when) Object.assign(result, { value: result.when, unit: spec.time_unit });
   const missed = result.steps_missed;
   const scene = sceneOf(spec, track.args, reply, {
     field: trackWords({ args: result }, isWhen),
-    notes: [`since step ${result.since_step}`, ...(stride > 1 ? [`1 in ${stride} rows and columns`] : [])],
+    notes: [
+      `since step ${result.since_step}`,
+      ...(track.isForgotten ? ["forgotten"] : []),
+      ...(stride > 1 ? [`1 in ${stride} rows and columns`] : []),
+    ],
     isOfFirstTimes: how === "first",
-    problem: missed ? `The track has missed ${count(missed, "step")}. ${result.problem}` : "",
     facts: [["since step", result.since_step], ["steps missed", missed], ...(stride > 1 ? [["stride", stride]] : [])],
   });
   if (scene.isOfFirstTimes) scene.window.mask = Uint8Array.from(scene.window.values, Number.isNaN);

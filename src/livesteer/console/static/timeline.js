@@ -33,7 +33,7 @@ export class Timeline {
       object === spec?.name && args.field === field && (args.axis ?? "z") === axis;
     this.#records = track ? [] : orders.filter(isRecordedMap).filter(fits);
     this.#timeUnit = spec?.time_unit;
-    const names = this.#records.map(({ name }) => name);
+    const names = this.#records.map(({ id }) => id);
     offer(byId("record"), names);
     byId("record").hidden = names.length < 2;
     byId("timeline").hidden = !spec?.traits.windows || !field;
@@ -43,16 +43,18 @@ export class Timeline {
     byId("why-no-past").textContent = track
       ? `This map covers the run since step ${track.step}.`
       : `No past maps of ${clip(field, 40)} are being kept.`;
-    this.seek(byId("record").value, this.step);
+    // Whoever is looking at a record's past stays there, even once it has been forgotten.
+    const shown = this.#records.find(({ index }) => index === this.record?.index);
+    this.seek(this.step !== null || !shown?.isForgotten ? shown?.id : null, this.step);
   }
 
-  seek(name, step = null) {
-    const record = this.#records.find((order) => order.name === name) ?? this.#records[0] ?? null;
-    if (record?.index !== this.record?.index) this.#series = record && new Series(this.link, record.name);
+  seek(id, step = null) {
+    const record = this.#records.find((order) => order.id === id) ?? this.#records[0] ?? null;
+    if (record?.index !== this.record?.index) this.#series = record && new Series(this.link, record);
     this.record = record;
     this.step = record && step;
     this.isPlaying &&= this.step !== null;
-    byId("record").value = record?.name;
+    byId("record").value = record?.id;
     this.#show();
     this.poller.wake();
   }
@@ -104,7 +106,15 @@ export class Timeline {
     byId("first-moment").textContent = first ? quantity(first[1], this.#timeUnit) : "";
     byId("live").ariaPressed = this.step === null;
     byId("play").textContent = this.isPlaying ? "Stop" : "Play";
-    say(byId("past-note"), sentences(this.#series?.note, this.#failure), this.#failure ? "bad" : "warn");
+    say(
+      byId("past-note"),
+      sentences(
+        this.record?.isForgotten && "These maps are no longer being recorded",
+        this.#series?.note,
+        this.#failure,
+      ),
+      this.#failure ? "bad" : "warn",
+    );
     byId("past-note").title = byId("past-note").textContent;
   }
 }
