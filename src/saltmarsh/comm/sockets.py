@@ -8,6 +8,7 @@ calls, and drop an idle link at the same one without a word. A link that closes 
 from __future__ import annotations
 
 import hmac
+import secrets
 import select
 import socket
 import struct
@@ -26,15 +27,19 @@ RADIX = 8  # of the reduction tree: four levels for 4,096 ranks, the lowest most
 IDLE_CALLS = 512  # ownership drifts, and without this a rank would end up linked to most others
 STRANGERS_MAX = 1024
 _LENGTH = struct.Struct("<Q")
-_HELLO = struct.Struct("<32sQ")
+_HELLO = struct.Struct("<32s16sQ")  # a proof of the token, a nonce and a rank
 
 
 class TokenListener:
-    """A listening socket that lets in only callers who open with the run's token. Silent ones hold nobody up."""
+    """A listening socket that lets in only callers who prove that they have the token. Silent ones hold nobody up.
+
+    A greeting works once, so it is of no use to somebody who overhears it.
+    """
 
     def __init__(self, listener: socket.socket, token: bytes) -> None:
         self._listener = listener
         self._token = token
+        self._nonces: set[bytes] = set()  # of the greetings that were let in
         self._strangers: dict[int, tuple[socket.socket, bytearray]] = {}
         self._poll = select.poll()
         self._poll.register(listener, select.POLLIN)
@@ -67,8 +72,9 @@ class TokenListener:
             return None
         self._forget(descriptor)
         if more:
-            token, rank = _HELLO.unpack(heard)
-            if hmac.compare_digest(token, self._token):
+            proof, nonce, rank = _HELLO.unpack(heard)
+            if hmac.compare_digest(proof, _derive(self._token, nonce, rank)) and nonce not in self._nonces:
+                self._nonces.add(nonce)
                 return rank, caller
         caller.close()
         return None
@@ -86,8 +92,13 @@ class TokenListener:
 def dial(address: Address, token: bytes, rank: int) -> socket.socket:
     """Open a connection that a `TokenListener` lets in."""
     connection = socket.create_connection(address)
-    connection.sendall(_HELLO.pack(token, rank))
+    nonce = secrets.token_bytes(16)
+    connection.sendall(_HELLO.pack(_derive(token, nonce, rank), nonce, rank))
     return connection
+
+
+def _derive(token: bytes, *context: object) -> bytes:
+    return hmac.digest(token, msgpack.encode(context), "sha256")
 
 
 @dataclass(slots=True)
@@ -160,7 +171,7 @@ class SocketCommunicator(Communicator):
         self.size = len(addresses)
         self._addresses = addresses
         self._token = token
-        self._listener = TokenListener(listener, token) if listener else None
+        self._listener = TokenListener(listener, self._token_for(rank)) if listener else None
         self._links: dict[int, _Link] = {}
         self._callers: dict[int, socket.socket] = {}  # ranks that are ahead of this one, and have dialled already
         self._calls = 0
@@ -282,9 +293,13 @@ class SocketCommunicator(Communicator):
                 except OSError as error:
                     raise self._lost(rank, error) from None
 
+    def _token_for(self, rank: int) -> bytes:
+        """Each listener has its own, so that a greeting opens no other's door."""
+        return _derive(self._token, rank, self._addresses[rank])
+
     def _open(self, rank: int) -> _Link:
         if rank < self.rank:
-            connection = dial(self._addresses[rank], self._token, self.rank)
+            connection = dial(self._addresses[rank], self._token_for(rank), self.rank)
         else:
             while rank not in self._callers:
                 assert self._listener is not None
