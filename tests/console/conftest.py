@@ -6,7 +6,7 @@ import shutil
 from collections.abc import Iterator
 
 import pytest
-from playwright.sync_api import Browser, Page, expect, sync_playwright
+from playwright.sync_api import Browser, BrowserType, Page, expect, sync_playwright
 
 PROGRAMS = ("chromium-headless-shell", "chromium", "chromium-browser", "google-chrome")  # the first is the lightest
 WAIT_MS = 60_000
@@ -15,12 +15,16 @@ HERE = ("http://127.0.0.1:", "https://127.0.0.1:")
 expect.set_options(timeout=WAIT_MS)
 
 
-@pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
+def launch(chromium: BrowserType, *options: str) -> Browser:
     program = next(filter(None, map(shutil.which, PROGRAMS)), None)
     assert program, "Chromium is not on the PATH; `make tools` installs it"
+    return chromium.launch(executable_path=program, args=["--disable-gpu", "--disable-quic", *options])
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=program, args=["--disable-gpu", "--disable-quic"])
+        browser = launch(playwright.chromium)
         yield browser
         browser.close()
 

@@ -20,6 +20,7 @@ from livesteer.model.cluster import split_address
 from tests.console import cloud
 from tests.console.support import Console
 from tests.support import wait_until
+from tests.support.deployment import until
 
 COMMAND = [sys.executable, cloud.__file__, "--no-mesh"]
 
@@ -167,3 +168,16 @@ def test_over_https_a_reload_outlasts_a_restart(cluster, browser):
         page.go_back()
         page.reload()
         console.drawn()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-121: a token is a bearer secret")
+def test_a_token_that_is_pasted_into_a_plain_page_is_of_no_use_to_the_ports_next_holder(start_cluster, page):
+    cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
+    page.goto(cluster.urls[0])
+    page.fill("#token", cluster.token)
+    cluster.close()
+    with listener(cluster, hang_up) as heard:
+        page.press("#token", "Enter")
+        until(lambda: heard, "a login")
+    resumed = start_cluster(cluster.folder, nodes=1, ranks=1, command=COMMAND, resume=True)
+    assert not opens(resumed, json.loads(heard[0])["token"])

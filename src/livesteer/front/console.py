@@ -1,4 +1,7 @@
-"""What the console's page leaves to Python: reading a CSV file's series, and tracing a picture's contours."""
+"""What the console's page leaves to Python: reading a CSV file's series, and tracing a picture's contours.
+
+It also sends a browser that has come through a tunnel to HTTPS.
+"""
 
 from __future__ import annotations
 
@@ -9,12 +12,14 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 import numpy as np
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from msgspec import Meta, Struct
 
 from livesteer.front import http, text
 from livesteer.gateway import Gateway
 from livesteer.model import series
 from livesteer.model.errors import BadRequest, Unauthorized
+from livesteer.wire.public import is_loopback
 
 FILE_BYTES_MAX = 4 << 20
 FILE_LINES_MAX = 120_000
@@ -54,6 +59,7 @@ class ConsoleRoutes:
         self._thread = ThreadPoolExecutor(1, "console")
 
     def add_to(self, app: web.Application) -> None:
+        app.middlewares.append(_secure_tunnels)
         app.router.add_post("/api/console/series", self._series)
         app.router.add_post("/api/console/contours", self._contours)
 
@@ -98,6 +104,20 @@ class ConsoleRoutes:
         body = await asyncio.wrap_future(self._thread.submit(trace))
         with http.reserved(http.connection_of(request), len(body), exists=True):
             return web.Response(body=body, content_type="application/geo+json")
+
+
+@web.middleware
+async def _secure_tunnels(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """A session key dies with the gateway's port. But anybody may get a tunnel's near end while the gateway lives on.
+
+    So the page is served in the clear only at the gateway's own port. Over HTTPS, the browser checks who listens.
+    """
+    if request.path in ("/", "/index.html") and request.transport and not http.connection_of(request).is_tls:
+        own_host, own_port = request.transport.get_extra_info("sockname")[:2]
+        host, _, port = request.host.rpartition(":")
+        if port != str(own_port) or (is_loopback(host.strip("[]")) and not is_loopback(own_host)):
+            raise web.HTTPTemporaryRedirect(f"https://{request.host}/")
+    return await handler(request)
 
 
 async def _read(request: web.Request, kind: type[_Body]) -> _Body:

@@ -26,6 +26,7 @@ from livesteer.model.memory import memory_file
 Key = Ed25519PrivateKey | ec.EllipticCurvePrivateKey
 _PEM = serialization.Encoding.PEM
 _ALWAYS = datetime(1970, 1, 1, tzinfo=UTC), datetime(2200, 1, 1, tzinfo=UTC)  # whatever a machine's clock says
+_RENEWAL = timedelta(180)
 _SIGNS = x509.KeyUsage(True, False, False, False, False, True, False, False, False)
 _SERVES = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
 
@@ -69,30 +70,38 @@ def new_public_authority() -> bytes:
 
 
 def public_certificate(authority_pem: bytes, hosts: Iterable[str]) -> bytes:
-    """A certificate for `hosts` and its key. Browsers refuse one that lasts over 398 days."""
+    """A certificate for `hosts` and its key. Browsers refuse one that lasts over 398 days.
+
+    It is the same to the byte for half a year. So a browser that has been told to accept it stays connected through
+    restarts, and warns again only of another listener.
+    """
     authority: Any = serialization.load_pem_private_key(authority_pem, None)
-    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
-    return _sign("gateway", key, authority, hosts, (now - timedelta(7), now + timedelta(390))) + _private(key)
+    names, now = sorted(set(hosts)), datetime.now(UTC)
+    start = now - (now - _ALWAYS[0]) % _RENEWAL
+    seed = hmac.digest(authority_pem, repr((names, start.isoformat())).encode(), "sha512")
+    key = ec.derive_private_key(1 + int.from_bytes(seed[:31]), ec.SECP256R1())
+    return _sign("gateway", key, authority, names, (start - timedelta(7), start + timedelta(390))) + _private(key)
 
 
 def _sign(purpose: str, key: Key, authority: Key, hosts: Iterable[str], valid: tuple[datetime, datetime]) -> bytes:
+    key_id = x509.SubjectKeyIdentifier.from_public_key(key.public_key())  # Each key has one certificate.
     is_root = key is authority
     issuer = _name(f"{purpose} authority")
     subject = issuer if is_root else _name(f"{purpose} user")
     draft = (
-        x509.CertificateBuilder(issuer, subject, key.public_key(), x509.random_serial_number())
+        x509.CertificateBuilder(issuer, subject, key.public_key(), 1 + int.from_bytes(key_id.digest[:19]))
         .not_valid_before(valid[0])
         .not_valid_after(valid[1])
         .add_extension(x509.BasicConstraints(ca=is_root, path_length=None), critical=True)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(key_id, critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.public_key()), critical=False)
         .add_extension(_SIGNS if is_root else _SERVES, critical=is_root)
     )
-    if names := [_host_name(host) for host in set(hosts)]:
+    if names := [_host_name(host) for host in sorted(set(hosts))]:
         draft = draft.add_extension(x509.SubjectAlternativeName(names), critical=False)
-    return draft.sign(authority, None if isinstance(authority, Ed25519PrivateKey) else hashes.SHA256()).public_bytes(
-        _PEM
-    )
+    if isinstance(authority, Ed25519PrivateKey):
+        return draft.sign(authority, None).public_bytes(_PEM)
+    return draft.sign(authority, hashes.SHA256(), ecdsa_deterministic=True).public_bytes(_PEM)
 
 
 def _private(key: Key) -> bytes:
