@@ -17,7 +17,8 @@ The key is signed with a secret that exists only in the memory of the process th
 **The cost.** A resume is a new supervisor, so an open console at `http://` needs a new link. An unsupervised gateway's restart costs the same. Over `https://`
 the browser checks who listens, so a tab that was given a token keeps it.
 
-People click a printed link twice. So the key that a ticket bought is kept for the browser's other tabs, and a used link falls back on it.
+People click a printed link twice. So the key that a ticket bought was kept for the browser's other tabs, and a used link fell back on it.
+That was [a mistake](console-identity.md). That page and [the one on revocations](revocations.md) also revise what follows on tunnels, the log and printed tokens.
 
 **Plain HTTP.** Refusing lasting tokens there was weighed. curl sends its header before any refusal, so that would protect nothing, and would break tunnels.
 Revoking a token that arrives in the clear would make it useless to a listener, but one mistyped URL would cut off everybody who shares it.

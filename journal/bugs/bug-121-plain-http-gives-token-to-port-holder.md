@@ -1,8 +1,9 @@
 # Bug 121: Plain HTTP gave a token to whoever held the port, or to the network
 
-State: fixed
+State: partly fixed
 
-[Links and browsers now hold only secrets that die with the port's holder](../console-sessions.md). A token that its user sends to `http://` is a stated limit. The rest of this page is from before that.
+[Links and browsers now hold only secrets that die with the port's holder](../console-sessions.md). A token that its user sends to `http://` still goes to whoever holds the port, and [no page can prevent that](../console-identity.md#plain-http).
+A test in `tests/console/test_port_holders.py` shows it, and is expected to fail. The rest of this page is from before that.
 
 Found by a model, reading the project's own records. While a gateway was down, another user could take its port, and an open console
 would reconnect and log in there by itself.

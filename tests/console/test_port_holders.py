@@ -170,7 +170,7 @@ def test_over_https_a_reload_outlasts_a_restart(cluster, browser):
         console.drawn()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-121: a token is a bearer secret")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 121: a token is a bearer secret")
 def test_a_token_that_is_pasted_into_a_plain_page_is_of_no_use_to_the_ports_next_holder(start_cluster, page):
     cluster = start_cluster(nodes=1, ranks=1, command=COMMAND)
     page.goto(cluster.urls[0])

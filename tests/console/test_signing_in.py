@@ -52,8 +52,10 @@ def test_a_revoked_watcher_does_not_become_the_owner(cluster, visit):
     watcher = visit(f"token={tokens.issue(cluster.folder, 'cy', False)}").drawn()
     watcher.page.evaluate("document.getElementById('gis').showModal()")
     tokens.revoke(cluster.folder, "cy")
-    expect(watcher.page.locator("#gis")).to_be_hidden()
+    watcher.shows("#state", "signed out")
+    is_form_covered = watcher.page.is_visible("#gis")
     is_signed_out(watcher, "revoked")
+    assert not is_form_covered
 
 
 def test_a_link_that_is_refused_leads_to_the_form(cluster, visit):

@@ -31,7 +31,7 @@ def test_a_greeting_hides_the_token_and_works_once():
                 admitted[1].close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/bug-879: the links are not encrypted")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 879: the links are not encrypted")
 def test_a_message_cannot_be_overheard():
     with socket.create_server(("127.0.0.1", 0)) as tap:
         comm = SocketCommunicator(1, [tap.getsockname(), ("", 0)], None, TOKEN)

@@ -89,3 +89,12 @@ def test_a_local_run_that_has_moved_to_a_cluster_must_tell_its_gateway(site):
     site.must("livesteer", "token", "add", "ada", "--out", "ada.json")
     code, said = site.call("livesteer", "token", "revoke", "ada")
     assert code == 1 and "but not on gateway0" in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 875: nothing that it reads has changed")
+def test_a_lone_gateway_that_could_not_be_told_refuses_the_token(site):
+    site.init()
+    copy = give_tokens_and_copy(site)
+    site.call("livesteer", "token", "revoke", "ada")
+    serve(site, "gateway", "gateway", "--dir", copy)
+    assert refusal(site, "ada", copy)
