@@ -140,13 +140,14 @@ def test_an_outage_marks_the_map_and_every_plot_as_it_does_the_header(cluster, c
 
 def test_a_discharges_file_has_its_times_its_line_and_the_steps_that_were_missing(cluster, console, page):
     console.draw("Discharge", *ACROSS)
-    console.shows(LAST, re.compile(r"discharge.*step \d"))
+    console.shows(LAST, re.compile(r"discharge.* m3/s.*step \d"))
     start = f"({page.input_value('[name=start]')})"
     console.shows(f"{LAST} b", start)
     cluster.hold("agent1")
     console.shows(f"{LAST} output", "missing")
     first, *_, last = console.table(LAST)
     assert first["line (m)"].startswith(start) and float(last["time (s)"]) >= float(first["time (s)"])
+    assert first["discharge (m3/s)"] and not last["discharge (m3/s)"]
     assert (first["complete"], last["complete"]) == ("true", "false")
 
 

@@ -70,9 +70,21 @@ class Flux(Several):
             flows = (np.where(has_x, x["value"][:-1] * dy, 0) - np.where(has_y, y["value"][:-1] * dx, 0))[crossed]
             total, forward = float(np.nansum(flows)), float(flows[flows > 0].sum())
         result = {"value": total, "forward": forward, "length": float(length[crossed].sum())}
-        across, unit = "m" if crs.globe_of(spec) else spec.unit, x["unit"]
-        unit = f"({unit}) * {across}" if unit and across and unit == y["unit"] else ""
+        units = {_flow_unit(spec, text, it["unit"]) for text, it in zip(args["fields"], results, strict=True)}
+        unit = units.pop() if len(units) == 1 else ""
         return result | {"nonfinite": int(np.count_nonzero(~np.isfinite(flows))), "unit": unit}
+
+
+def _flow_unit(spec: ObjectSpec, text: str, declared: str) -> str:
+    """A component's unit times a length. Of expressions, only a product of fields has a unit that is known."""
+    across = "m" if crs.globe_of(spec) else spec.unit
+    factors = [spec.fields.get(name.strip()) for name in text.split("*")]
+    units = [declared] if declared else [it.unit if it else "" for it in factors]
+    if not (across and all(units)):
+        return ""
+    if sorted(units) == [across, f"{across}/s"]:
+        return f"{across}3/s"
+    return " * ".join([*(f"({it})" for it in units), across])
 
 
 class _Pieces:
