@@ -146,3 +146,23 @@ async def test_a_host_whose_listener_has_a_full_queue_is_not_silent(tmp_path):
     with socket.create_server(("127.0.0.1", port), backlog=1):
         assert [await tender._ask("127.0.0.1", port) for _ in range(4)] == [Answer.ACCEPTED] * 4
         assert await tending.Prober().ask("127.0.0.1", port) is Answer.NONE
+
+
+def test_a_sigterm_to_the_batch_scripts_group_reaches_the_tasks_through_slurm_and_not_through_srun(tmp_path):
+    """As from `scancel --full`. The stand-ins answer as Slurm 22.05 does."""
+    tools = {
+        "srun": "echo $$ > pid; echo ready; until [ -e cancelled ]; do sleep 0.1; done; echo saved",
+        "scontrol": 'echo "StepId=7.0 SrunHost:Pid=c0:1"; echo "StepId=7.5 State=RUNNING SrunHost:Pid=c0:$(cat pid)"',
+        "scancel": 'echo "$@" > cancelled',
+    }
+    for name, text in tools.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o700)
+    with deployment(tmp_path) as site:
+        site.init()
+        env = {"SLURM_JOB_ID": "7", "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+        tender = site.start("tend", "livesteer", "tend", "--", "setsid", "srun", env=env)
+        until(lambda: "ready" in site.output("tend"), "the command")
+        os.killpg(tender.pid, signal.SIGTERM)
+        tender.wait(60)
+        assert "saved" in site.output("tend") and (tmp_path / "cancelled").read_text() == "--signal=TERM 7.5\n"

@@ -22,7 +22,7 @@ from typing import TYPE_CHECKING
 
 import psutil
 
-from livesteer.launch import family, topology
+from livesteer.launch import family, slurm, topology
 from livesteer.launch.claims import Claims
 from livesteer.launch.collecting import wait_until_saved
 from livesteer.launch.folder import LaunchError
@@ -62,24 +62,29 @@ class Tender:
 
     async def serve(self, command: Sequence[str], restarts: Restarts) -> int:
         """The command's last status. With no command, it replaces hosts until a signal."""
-        sentinel = Sentinel(is_apart=False)
+        sentinels = Sentinel(), Sentinel(is_apart=False)
         for number in (signal.SIGINT, signal.SIGTERM, *WARNING_SIGNALS):
-            asyncio.get_running_loop().add_signal_handler(number, self._signalled, number, sentinel)
+            asyncio.get_running_loop().add_signal_handler(number, self._signalled, number, *sentinels)
         try:
             await self._look(None)
             while not command and not self._ending:
                 await self._mend(is_idle=False)
             return await self._keep_running(command, restarts) if command else 0
         finally:
-            sentinel.close()
+            for sentinel in sentinels:
+                sentinel.close()
 
-    def _signalled(self, number: int, sentinel: Sentinel) -> None:
-        """Ctrl-C, and a scheduler's signal to the whole job, have reached the command already."""
-        is_news, is_warning = not sentinel.has_had(number), number in WARNING_SIGNALS
-        if self._solver and is_news and (is_warning or not self._ending):
-            self._solver.send_signal(number if is_warning else signal.SIGTERM)  # srun lives through one SIGINT.
-        elif self._solver and self._ending and number == signal.SIGINT:
-            family.send(_family(self._solver), signal.SIGKILL)
+    def _signalled(self, number: int, of_job: Sentinel, of_group: Sentinel) -> None:
+        """A signal to the whole job has reached the command already, and so has Ctrl-C if it is in this group."""
+        to_job, to_group, is_warning = of_job.has_had(number), of_group.has_had(number), number in WARNING_SIGNALS
+        if (solver := self._solver) and solver.poll() is None:
+            is_news = not (to_job or (to_group and os.getpgid(solver.pid) == os.getpgrp()))
+            if self._ending and number == signal.SIGINT:
+                family.send(_family(solver), signal.SIGKILL)
+            elif is_news and is_warning:
+                solver.send_signal(number)
+            elif is_news and not self._ending and not slurm.end_step_of(solver.pid):
+                solver.terminate()
         self._ending = self._ending or number * (not is_warning)
 
     async def _keep_running(self, command: Sequence[str], restarts: Restarts) -> int:
