@@ -12,11 +12,13 @@ from livesteer.model.spec import ObjectSpec
 
 _SPELLINGS = {"h": "hr", "hours": "hr", "days": "day", "a": "yr", "years": "yr", "minutes": "min", "sec": "s"}
 _SPELLINGS |= {"seconds": "s", "feet": "ft", "metres": "m", "meters": "m"}
+_SPELLINGS |= dict.fromkeys(("degree_C", "degrees_C", "deg_C", "degree_Celsius", "degrees_Celsius"), "degC")
 
 
 def of_field(yt: Any, unit: str) -> str:
     """Never empty, since yt would then give a field such as density a unit of its own."""
-    words = re.sub(r"[A-Za-z]+", lambda word: _SPELLINGS.get(word[0], word[0]), unit.strip())
+    words = re.sub(r"[A-Za-z_]+", lambda word: _SPELLINGS.get(word[0], word[0]), unit.strip())
+    words = re.sub(r"\.(?=[A-Za-z])", " ", words).replace("^", "**")  # as in m.s-1 and m^3
     powers = re.sub(r"(?<=[A-Za-z])(-?\d+)\b", r"**\1", words)  # as in m3 and s-1
     try:
         found = yt.units.Unit(re.sub(r"(?<=\w) +(?=[A-Za-z])", "*", powers))
