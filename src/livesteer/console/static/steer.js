@@ -219,11 +219,7 @@ export class Steer {
     if (turn !== this.#turn) return;
     const { spec, name } = form;
     this.#fates.forgetOwn();
-    const note = lastKept
-      ? "The last step that was kept"
-      : this.map.isLive
-        ? ""
-        : "Of the present, and not of the map shown";
+    const note = lastKept ? "The last step that was kept" : this.map.isLive ? "" : "Not of the map that was shown";
     this.answer.show(spec, name, args, reply, note);
     if (form.isLine && !lastKept) this.map.onPick({ spec, [name]: args });
   }
