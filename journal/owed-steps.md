@@ -18,4 +18,4 @@ So that this estimate names no gap in a healthy run, it is skipped if no turn si
 
 Tracks count their own missed steps on the ranks, which see every step. A copy that is read with `last_kept` is whole up to the step that it names.
 
-**Check.** `tests/past/test_days.py` runs random days of commands, alarms, reused names, lost roles, resumes and branches against a closed form. It reads everything at the end, and again with no ranks. Seeds 0 to 59 passed, and CI runs 8.
+**Check.** `tests/past/test_days.py` runs random days of commands, alarms, reused names, lost roles, resumes and branches against a closed form. It reads everything at the end, and again with no ranks. Seeds 0 to 159 passed, and CI runs 8.

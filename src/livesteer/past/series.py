@@ -236,7 +236,8 @@ def _values(name: str, stretches: list[Stretch]) -> tuple[np.ndarray, Any]:
     forms = list(dict.fromkeys([it.form for it in stretches])) or [Form("<f8")]
     if not all([it.dtype for it in forms]):
         raise BadRequest(f"the value of {name!r} is not a number or an array; read each reply with recorded")
-    if len({(it.shape, it.unit, it.columns, it.ids) for it in forms}) > 1:
+    checksums = {it.ids for it in forms} - {0}  # Format 4 stored none for some kinds of value.
+    if len({(it.shape, it.unit, it.columns) for it in forms}) > 1 or len(checksums) > 1:
         raise BadRequest(
             f"the ids, shape or unit of {name!r} change in these steps; ask for fewer, or read each with recorded"
         )
