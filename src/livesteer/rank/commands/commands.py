@@ -15,6 +15,7 @@ import math
 from binascii import crc_hqx
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -103,6 +104,7 @@ class Commands:
         self._payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
         known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # Format 1's are only roughly known.
         self._fates = Fates(comm, writer.control.receipts if writer else None, known)
+        self._fates.on_overwritten = partial(source.send_revision, opening.attempt)
         self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold, self._fates)
         mailbox = writer.mailbox if writer else None
         self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self._payloads, mailbox)

@@ -78,7 +78,8 @@ class Outcomes:
 
     def note_revision(self, receipt: Receipt) -> None:
         self._actions += 1
-        self._fates.note(replace(receipt, series=ACTIONS, number=self._actions, revises=True))
+        self._fates.note(revision := replace(receipt, series=ACTIONS, number=self._actions, revises=True))
+        self._fates.watch(revision)
 
     def compare_with_log(self) -> None:
         """Compare a batch with the log, and tell it what may be changed. It finds that out by itself for actions."""
@@ -96,6 +97,8 @@ class Outcomes:
                     "%s was %s in an earlier attempt, and is %s now", saved.subject, saved.status, now.status
                 )
             if saved.action:
+                if differs or receipt.step != saved.step:
+                    self._fates.watch(receipt)
                 continue
             # No rank knows the whole shortfall, so one that a skip may have changed is sent up again.
             is_recounted = now.status == "partial" and self._skipped and not self._repeats.is_firm(saved)

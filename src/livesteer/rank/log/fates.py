@@ -10,7 +10,8 @@ A solver that has vouched for its writes takes checkpoints on all ranks, and its
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from heapq import heappop, heappush
 from math import inf
 
 import numpy as np
@@ -47,6 +48,8 @@ class Fates:
         self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
         # All of this attempt's revisions are kept, since nothing limits how many the log may lack.
         self._revisions: list[Receipt] = []
+        self.on_overwritten: Callable[[Outcome], None] = lambda _: None  # It is given those of `watch`.
+        self._watched: list[tuple[int, Receipt]] = []  # A heap, by number.
         for outcome in known:
             self._kept[ACTIONS if outcome.action else ENTRIES].append(outcome)
 
@@ -55,6 +58,10 @@ class Fates:
         (self._revisions if receipt.revises else self._kept[receipt.series]).append(receipt)
         if not receipt.decided:
             self._open.append(receipt)
+
+    def watch(self, receipt: Receipt) -> None:
+        """This one of the actions' series changes a saved outcome. No gateway would miss it if it were lost."""
+        heappush(self._watched, (receipt.number, receipt))
 
     def end_batch(self, may_wait: bool) -> None:
         """Collective."""
@@ -88,6 +95,8 @@ class Fates:
                 receipt.time = time
         if self._rings:
             self._rings.write(receipts)
+            while self._watched and self._watched[0][0] <= self._rings.newest[ACTIONS] - KEPT[ACTIONS]:
+                self.on_overwritten(shared(heappop(self._watched)[1]))
 
     def outcomes(self) -> list[Outcome]:
         """The newest, as all ranks know them once they are settled: revisions, then of actions, then of entries."""

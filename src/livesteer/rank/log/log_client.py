@@ -110,6 +110,11 @@ class LogClient:
         Lookout(self.folder, self.cluster.run_id, attempt).within(_NOTE_S, note)
         self._call(tree.Finish(attempt, outcomes))
 
+    def save(self, attempt: int, outcomes: list[Outcome]) -> None:
+        """In mid-run, from a thread that has this client to itself."""
+        self._patience_s = RESUME_S
+        self._call(tree.Finish(attempt, outcomes))
+
     def _ask_to_begin(self, request: tree.Begin) -> Any:
         """A gateway that hears the last attempt knows best whether it still runs."""
         for _ in self.cluster.gateways if len(self.cluster.gateways) > 1 else ():

@@ -10,6 +10,8 @@ import socket
 import tempfile
 import weakref
 from collections.abc import Callable, Iterable
+from copy import copy
+from functools import partial
 from itertools import chain, islice, takewhile
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, NamedTuple
@@ -34,6 +36,7 @@ from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.collectives.comm import Communicator, from_first
 from livesteer.rank.log.launched import check_launch
 from livesteer.rank.log.ledger import decode_command
+from livesteer.rank.log.revisions import RevisionSender
 from livesteer.rank.log.takeover import Lookout
 from livesteer.wire import codec
 
@@ -115,6 +118,7 @@ class LogSource:
         self._spool: IO[bytes] | None = None  # a file with no name, for arrays that wait for their commands
         self._spooled: dict[str, tuple[int, int]] = {}  # by digest: where, and how long
         self._skipped: set[int] = set()
+        self._revisions: RevisionSender | None = None
         self.run_folder: RunFolder | None = None  # until this attempt has ended the run itself
         self.lookout: Lookout | None = None  # on every rank of a steered run
         self.abandoned = False  # the simulation has left its `with` block by an exception
@@ -166,7 +170,15 @@ class LogSource:
             return Ending(entries, cut_short=last is not None or isinstance(error, Unavailable))
         return Ending(entries)
 
+    def send_revision(self, attempt: int, outcome: Outcome) -> None:
+        """It never waits, and does nothing except on rank 0 of a steered run."""
+        if client := self._client:
+            self._revisions = self._revisions or RevisionSender(partial(copy(client).save, attempt))
+            self._revisions.send(outcome)
+
     def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
+        if self._revisions:
+            self._revisions.close()
         try:
             if self._client:
                 self._client.finish(attempt, outcomes)
