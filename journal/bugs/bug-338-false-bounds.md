@@ -13,6 +13,7 @@ One false bound ends the use of that field's on that rank, and the status says s
 
 **What is left.** A false bound is used until the audit meets it, and one that is false only briefly may never be met. Derived fields are not audited, since that would run their functions on the ranks.
 To be sure of each reply, every patch would have to be read for it, which is all that bounds save. A solver that can't vouch for its bounds should give none.
+[Ignoring all bounds](../ignoring-bounds.md) was built and measured. With four ranks on a core it served about a third of the standard load, so it was not kept.
 
 `test_bounds_that_are_not_true_spoil_no_maximum` in `tests/rank/bindings/test_solvers_own_word.py` failed in three cases, and now passes. `tests/rank/objects/test_audits.py` has larger patches, and what is left, marked as expected to fail.
 **Cost:** a comparison for each tile that is read, and the audit's reads.
