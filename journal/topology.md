@@ -86,5 +86,5 @@ The next step came 8.3 s after a rank was killed, and 11.5 to 16.2 s after a nod
 
 ## Left
 
-A frozen lone gateway that holds a working lock keeps its successor out, and a dead one does until the file system drops the lock. Browsers and HTTP clients don't follow a move.
+A frozen lone gateway kept its successor out, until [bug 801](bugs/bug-801-frozen-gateway-keeps-the-lock.md) was fixed. Browsers and HTTP clients don't follow a move.
 With copied folders, a replaced member is shut out but doesn't end unless its host's gateway hears of the move. Nothing was tried on separate machines.
