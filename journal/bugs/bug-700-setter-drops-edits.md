@@ -1,6 +1,6 @@
 # Bug 700: with a setter, a handler's write was dropped or undone
 
-State: fixed
+State: partly fixed
 
 Found by a model, testing release cdf9a99a. A handler called `edit` and then `set_rows`, and the write never reached the solver. Another replaced the array itself after `edit`, and lost its own update.
 Writes through a first `edit` vanished after a second. All were `applied`.
@@ -17,3 +17,5 @@ Writes through a first `edit` vanished after a second. All were `applied`.
 **Test.** `tests/rank/objects/test_drafts.py`.
 
 **Cost.** Two more fetches of the field for each draft that has changed. A handler that edits, and then both grows its array and sets its rows, now fails, and must edit last. Commands of format 4 keep the old loss.
+
+**What is left.** A model, testing this fix, had a handler call `edit`, replace the array, and then give a cell of the copy the value that it already had. That write is lost, since the copy's bytes are those of a handler that wrote nothing. It is an expected failure in the same file.

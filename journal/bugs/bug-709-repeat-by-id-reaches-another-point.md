@@ -12,3 +12,5 @@ Refusing every such resume would have stopped solvers whose ids are sound.
 **Test.** `tests/races/test_repeats_by_id.py`.
 
 **Cost.** No more messages, and 13 bytes in such an outcome. A command that had not run before the resume has nothing to be compared with, nor has one of format 4. Under `ids=True` the solver's word stands.
+
+**The fix caused a bug.** Positions were first rounded to a share of the domain. A model, testing that, had sound resumes refused, with a wider domain or a checkpoint in float32. They are now rounded to float32, so points that it can't tell apart count as one place.

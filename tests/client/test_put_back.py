@@ -89,3 +89,24 @@ def test_a_gather_that_means_something_else_is_refused(declaration, source, name
 def test_a_region_must_lie_within_the_extent():
     with pytest.raises(BadRequest, match="beyond extent"):
         write(*one_patch(np.zeros((2, 4))), "scatter", field="f", values=[[1.0]], extent=[0, 0, 500, 1000])
+
+
+def test_only_the_cells_near_its_region_are_sent_and_only_those_in_it_must_be_within_limits():
+    spec, parts = one_patch(cells := np.full((100, 100), 2.0), (0, 0, 100, 100), Field("m", low=1))
+    (saved := np.zeros((100, 100)))[:3, 10:12] = 5
+    geometry = {"domain": spec.domain, "cells": spec.cells, "units": {"f": "m"}}
+    whole = [(0, (0, 0), (100, 100))], {"f": [saved]}
+    args = sent(spec, "f", gathered(*whole, region=[10, 0, 12, 3], **geometry))
+    assert args["values"].size < 100 and write(spec, parts, "scatter", **args)[1] is None
+    np.testing.assert_array_equal(cells, np.where(saved, 5, 2))
+    with pytest.raises(BadRequest, match="at least 1"):
+        write(spec, parts, "scatter", **sent(spec, "f", gathered(*whole, region=[10, 0, 13, 3], **geometry)))
+
+
+def test_a_gather_of_points_that_lacks_a_number_is_not_put_back_in_part():
+    spec = ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field("m")})
+    facts = {"object": {"name": "wells", "kind": "points", "domain": spec.domain}, "field": "f", "unit": "m"}
+    facts |= {"region": None, "attempt": 1, "step": 1, "time": 0.0, "index": 0}
+    saved = Gathered(facts, np.array([(9,), (4,)], [("id", "i8")]), {"f": np.array([0.9, np.nan])}, [])
+    with pytest.raises(BadRequest, match="finite"):
+        write(spec, [], "scatter", **sent(spec, "f", saved))

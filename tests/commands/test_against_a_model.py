@@ -183,7 +183,7 @@ def test_no_scatter_over_any_box_fails_on_a_rank_or_writes_what_it_was_not_given
 @pytest.mark.parametrize("seed", range(60))
 def test_a_gather_that_is_put_back_restores_its_cells_and_no_others(seed):
     scene = Scene(seed)
-    region = [1.2, 0.7, 6.9, 5.2] if seed % 2 else [0, 0, SIDE, SIDE]
+    region = [1.7, 0.7, 6.4, 5.2] if seed % 2 else [0, 0, SIDE, SIDE]
     saved = scene.gather(region)
     assert scene.put_back(saved).fate == "applied"
     scene.check()

@@ -176,3 +176,9 @@ def test_any_part_of_an_array_keeps_its_integral_or_is_reported(kind):
         assert got - asked == pytest.approx(short.changed - short.asked if short else 0, abs=asked * 0.011)
         reported.append(bool(short))
     assert 20 < sum(reported) < 90
+
+
+@pytest.mark.parametrize("region", [(160, 100, 230, 600), shapely.box(160, 100, 230, 600).__geo_interface__])
+def test_a_part_that_holds_no_centre_has_missed(region):
+    args = {"values": np.ones((4, 4)), "region": region, "extent": (0, 0, 1000, 1000)}
+    assert write(*one_patch(np.zeros((10, 10))), "scatter", field="f", **args) == (0, None)

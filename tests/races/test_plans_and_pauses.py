@@ -54,7 +54,7 @@ class Regridding(Tidal):
         self.steering.react("regrid", lambda: self.regrids.append(self.steering.step))
 
 
-def test_a_command_waits_while_actions_take_its_reactions_turns_and_others_do_not(boot):
+def test_a_command_waits_a_while_if_actions_take_its_reactions_turns_and_others_do_not(boot):
     world = boot(toy=Regridding)
     user = world.user("ann").ready()
     steer(user, "sea", "refine")  # so that it is known to be cheap
@@ -63,8 +63,11 @@ def test_a_command_waits_while_actions_take_its_reactions_turns_and_others_do_no
         assert done(user, lambda run, step=step: run.schedule("sea", "refine", {}, at_step=step)).status == "applied"
     run_to(world, busy[0])
     assert steer(user, "sea", "set", tide=1).step in busy
+    sent, early = world.job.step, steer(user, "sea", "refine").step
+    assert sent + 8 <= early < busy.stop - 10
+    world.until(lambda: world.job.step >= busy.stop - 7, "the run has not got on")
     assert steer(user, "sea", "refine").step == busy.stop
-    assert all(it.regrids[1:] == [*busy, busy.stop] for it in world.job.ranks)
+    assert all(it.regrids[1:] == sorted([*busy, early, busy.stop]) for it in world.job.ranks)
 
 
 class Coupled(Timed):

@@ -20,9 +20,9 @@ class Wells(Toy):
 
     def declare(self):
         super().declare()
-        wells = self.steering.points("wells", domain=(0, 0, 12, 1), fields={"flow": "m3/s"})
+        wells = self.steering.points("wells", domain=(0, 0, 12 + self.comm.size, 1), fields={"flow": "m3/s"})
         self.places = np.arange(self.rank, 12, self.comm.size)
-        wells.set_rows(self.ids(), [(it + 0.5 + 1e-15 * self.comm.size, 0.5) for it in self.places])
+        wells.set_rows(self.ids(), [(it + 0.5 + 1e-15 * self.comm.size, 1e-17 * self.comm.size) for it in self.places])
         self.flow = np.zeros(len(self.places))
         wells["flow"] = lambda: self.flow
 

@@ -9,6 +9,7 @@ import numpy as np
 
 from livesteer.client import meanings
 from livesteer.client.reply import Reply
+from livesteer.commands.values import limits
 from livesteer.export.fields import Fields, array_labels, check_whole, enlarged, in_memory
 from livesteer.export.raster import check_size
 from livesteer.model import crs
@@ -17,7 +18,9 @@ from livesteer.model.grid import geometry_of, grid_of
 from livesteer.model.params import offer
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.staggering import stagger_of
+from livesteer.model.staggering import extras, stagger_of
+
+_MARGIN = 4  # So many cells around a region go with it, for the coarser ones that a regrid may make on its edge.
 
 
 def unwrapped(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
@@ -64,7 +67,7 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
     if not len(gather.patches):
         raise BadRequest("values is a gather that holds nothing")
     if spec.traits.roams:
-        return _with_numbers(np.asarray(gather.values[name][...]), "ids", gather.patches["id"])
+        return {"values": np.asarray(gather.values[name][...]), "ids": gather.patches["id"]}
     meanings.check_unit("the mesh of values", SimpleNamespace(units=source.unit), spec.unit)
     if source.crs and spec.crs:
         if not crs.same(source.crs, spec.crs):
@@ -75,7 +78,7 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
     gather = in_memory(gather[name])  # type: ignore[index]
     stagger = stagger_of(spec, field) if field in spec.fields else gather.stagger
     if geometry_of(spec) == geometry_of(source) and stagger == gather.stagger:
-        return _by_patch(spec, gather, name)
+        return _by_patch(spec, field, gather, name)
     if not gather.grid.is_regular:
         raise BadRequest(
             "a gather of stretched or staggered values goes back only to the same places; scatter a window of it"
@@ -84,30 +87,55 @@ def _of_gather(spec: ObjectSpec, field: str, gather: Fields, args: dict[str, Any
     return _raster(gather, name) | {"resample": args.get("resample") or ("surface" if is_float else None)}
 
 
-def _by_patch(spec: ObjectSpec, gather: Fields, name: str) -> dict[str, Any]:
+def _by_patch(spec: ObjectSpec, field: str, gather: Fields, name: str) -> dict[str, Any]:
     """The ranks know which patches there are by now, so they find each cell's value (`commands.saved`)."""
     table = np.column_stack([gather.patches[it] for it in ("level", "lo", "hi")]).astype(np.int64)
-    values = gather.values[name].reshape(1, -1)
-    return _with_known(values, np.isfinite(values)) | {"patches": table, "region": gather.region or list(spec.domain)}
+    values, wire = gather.values[name].reshape(-1), gather.region or list(spec.domain)
+    if gather.region:
+        table, values = _cropped(gather, name, table, Region.from_wire(wire))
+    known = np.isfinite(values)
+    if declared := spec.fields.get(field):
+        low, high = limits(declared, np.dtype(declared.dtype))
+        beyond = np.flatnonzero(known & ((values < low) | (values > high)))
+        known[beyond] = _are_in(Region.from_wire(wire), gather, table, beyond)  # Only those are cause for a refusal.
+    return _with_known(values[None], known[None]) | {"patches": table, "region": wire}
+
+
+def _cropped(gather: Fields, name: str, table: np.ndarray, region: Region) -> tuple[np.ndarray, np.ndarray]:
+    """The patches' parts that are near a region, and their cells end to end."""
+    grid, (lo, hi) = gather.grid, np.hsplit(table[:, 1:], 2)
+    spans = np.array([grid.span(region.bounds, it) for it in range(len(grid.scales))])[table[:, 0]]
+    first, end = np.maximum(lo, spans[:, 0] - _MARGIN), np.minimum(hi, spans[:, 1] + _MARGIN)
+    if (first == lo).all() and (end == hi).all():
+        return table, gather.values[name].reshape(-1)
+    kept = np.flatnonzero((first < end).all(1)).tolist()
+    starts, stops = (first - lo)[:, ::-1], (end - lo + extras(grid.stagger, grid.dim))[:, ::-1]
+    cells = [gather.cells(name, it)[tuple(map(slice, starts[it], stops[it]))] for it in kept]
+    return np.column_stack([table[:, 0], first, end])[kept], np.concatenate(cells or [np.empty(0)], axis=None)
+
+
+def _are_in(region: Region, gather: Fields, table: np.ndarray, places: np.ndarray) -> np.ndarray:
+    """For some of a table's cells, which are numbered end to end."""
+    grid, (lo, hi) = gather.grid, np.hsplit(table[:, 1:], 2)
+    sides = hi - lo + extras(grid.stagger, grid.dim)
+    starts = np.append(0, sides.prod(1).cumsum())
+    patches = starts.searchsorted(places, "right") - 1
+    strides = (sides.cumprod(1) // sides)[patches]
+    cells = lo[patches] + (places - starts[patches])[:, None] // strides % sides[patches]
+    inside = np.zeros(len(places), bool)
+    for level in np.unique(table[patches, 0]).tolist():
+        own = table[patches, 0] == level
+        inside[own] = region.contains(*[grid.centres(level, axis, it) for axis, it in enumerate(cells[own].T)])
+    return inside
 
 
 def _with_known(values: np.ndarray, known: np.ndarray) -> dict[str, Any]:
     """A gateway checks the range of all elements, so those that no cell will take repeat one that is known."""
-    _check_any(known)
+    if not known.any():
+        raise BadRequest("values is a gather that holds nothing: all of it is masked, or is not finite")
     if known.all():
         return {"values": values}
     return {"values": np.where(known, values, values.flat[known.argmax()]), "known": known}
-
-
-def _with_numbers(values: np.ndarray, key: str, places: np.ndarray) -> dict[str, Any]:
-    """Only the points or places for which there is a value."""
-    _check_any(known := np.isfinite(values).reshape(len(values), -1).any(1))
-    return {"values": values[known], key: places[known]}
-
-
-def _check_any(known: np.ndarray) -> None:
-    if not known.any():
-        raise BadRequest("values is a gather that holds nothing: all of it is masked, or is not finite")
 
 
 def _by_place(spec: ObjectSpec, field: str, gather: Fields, values: np.ndarray) -> dict[str, Any]:
@@ -123,7 +151,7 @@ def _by_place(spec: ObjectSpec, field: str, gather: Fields, values: np.ndarray) 
     _, firsts, numbers = np.unique(np.ascontiguousarray(at).view(complex).ravel(), True, True)
     if not np.array_equal(values[firsts][numbers], values, equal_nan=True):
         raise BadRequest("values differ between vertices that are at one place, so they can't be told apart")
-    return _with_numbers(values[firsts], "at", at[firsts])
+    return {"values": values[firsts], "at": at[firsts]}
 
 
 def _raster(gather: Fields, name: str) -> dict[str, Any]:

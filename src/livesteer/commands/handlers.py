@@ -176,6 +176,8 @@ def scatter_cells(
         return _stage_cells(target, field, found, put, partial(array.sample, forgives_rounding=target.rules > 2))
     is_whole = region.is_box and (extent is None or array.lies_in(region))
     is_checked = resample == MEAN and (is_whole or target.rules >= WHOLE_FORMAT)
+    if is_checked and region.is_box and not is_whole:  # One that holds no centre has missed.
+        is_checked = any(np.diff(grid.span(region.bounds, it), axis=0).all() for it in range(len(grid.scales)))
     if is_checked and region.is_box:
         asked = array if is_whole else Stretched(grid, values, box, radians, grid.box(region.bounds))
         for block in _find(target, field, region, overlapping):

@@ -46,7 +46,16 @@ class InPolygon:
                     height = np.diff(grid.edges(level, 2, np.array([lo[2], hi[2]]))).item() if grid.dim == 3 else 1
                     asked, changed = (own.sum(1) * height).tolist()
                     found += Shortfall(straddling=own.shape[1] * layers, asked=asked, changed=changed)
-        return found if found and found.straddling else None
+        return found if found and found.straddling and self._holds_a_centre(grid) else None
+
+    def _holds_a_centre(self, grid: Grid) -> bool:
+        """Of any level. If not, the write has missed."""
+        for level in range(len(grid.scales)):
+            spans = grid.span(self._bounds.ravel().tolist(), level).T
+            xs, ys = [grid.centres(level, axis, np.arange(*spans[axis])) for axis in (0, 1)]
+            if np.diff(xs.searchsorted(self._stretches(ys)[1]), axis=0).any():
+                return True
+        return False
 
     def _edge(self, grid: Grid, level: int, first: np.ndarray, end: np.ndarray) -> tuple[np.ndarray, np.ndarray] | None:
         """The cells that the edge runs through, by rows, and each one's share of what its row is asked and gets."""

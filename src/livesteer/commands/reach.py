@@ -23,9 +23,8 @@ from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.staggering import stagger_of
 
-_MARKS = 1 << 24  # Points are told apart if so many of them would fit across the domain.
-_OFF_ROUND = 0.381966  # No round number lies on the border between two marks.
-_MIXERS, _PRIME = np.array([1, 1 << 26, 0x3779B97F4A7C15]), (1 << 53) - 111
+_ZERO = 1e-12  # A coordinate that is less than this share of the domain's is rounding.
+_MIXERS, _PRIME = np.array([1, 1 << 32, 0x3779B97F4A7C15]), (1 << 53) - 111
 
 
 def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Sequence[Blob] = ()) -> bool:
@@ -130,7 +129,7 @@ def shadows(spec: ObjectSpec, layout: Layout, region: Region, stagger: int, leve
 
 def _places_of(points: Any, ids: np.ndarray) -> np.ndarray:
     """1 for each id that this rank doesn't own. The others get 0 or, unless ids are known to last, a negative number
-    that stands for the point's position. That is rounded, since other ranks may work it out with other last bits.
+    that stands for the point's position. That is taken in 32 bits, as a solver's checkpoint may keep it.
     """
     table, votes = points.rows, np.ones(len(ids))
     rows = np.flatnonzero(np.isin(table.ids, ids) & ~table.ghost)
@@ -138,9 +137,9 @@ def _places_of(points: Any, ids: np.ndarray) -> np.ndarray:
     votes[is_own] = 0
     if len(rows) and not points.ids_last:
         rows = rows[np.argsort(table.ids[rows])]
-        low, high = np.reshape(points.spec.domain, (2, -1))
+        positions = table.positions[rows]
         with np.errstate(all="ignore"):
-            marks = np.floor((table.positions[rows] - low) / (high - low) * _MARKS + _OFF_ROUND).astype(np.int64)
-        places = marks @ _MIXERS[: len(low)] % _PRIME
+            positions[~(np.abs(positions) > _ZERO * np.abs(points.spec.domain).max())] = 0
+            places = positions.astype(np.float32).view(np.int32) @ _MIXERS[: positions.shape[1]] % _PRIME
         votes[is_own] = -1 - places[table.ids[rows].searchsorted(ids[is_own])]
     return votes

@@ -57,11 +57,26 @@ class SavedPatches:
         found = []
         for patch, spans in zip(block.patches, np.array(block.spans()), strict=True):
             # A face that two patches share goes back to each as that patch had it.
-            if (same := self._unchanged.get(self._own[patch].tobytes())) is not None:
+            if (same := self._same(self._own[patch], *spans.T)) is not None:
                 found.append(self._cut(same, *spans.T))
             else:
                 found.append(self._regridded(block.level, *spans.T))
         return np.stack([it[0] for it in found]), np.stack([it[1] for it in found]) != 0
+
+    def _same(self, own: np.ndarray, first: np.ndarray, end: np.ndarray) -> int | None:
+        """The saved patch that is this one of the rank's, or a part of it that has all these cells."""
+        if (same := self._unchanged.get(own.tobytes())) is not None or own[0] not in self._by_level:
+            return same
+        near, (lo, hi) = self._near(own.item(0), first, end), np.split(own[1:], 2)
+        has_all = (self._lo[near] <= first) & (self._end[near] >= end)
+        is_part = (self._lo[near] >= lo) & (self._table[near, -len(hi) :] <= hi)
+        return next(iter(near[(has_all & is_part).all(1)].tolist()), None)
+
+    def _near(self, level: int, first: np.ndarray, end: np.ndarray) -> np.ndarray:
+        """The saved patches of a level that meet a box."""
+        patches, lefts, width = self._by_level[level]
+        near = patches[slice(*lefts.searchsorted([first[0] - width + 1, end[0]]))]
+        return near[((self._lo[near] < end) & (self._end[near] > first)).all(1)]
 
     @cached_property
     def _unchanged(self) -> dict[bytes, int]:
@@ -85,9 +100,7 @@ class SavedPatches:
 
     def _within(self, level: int, first: np.ndarray, end: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray, Taken]]:
         """The corners and cells of each part of a box that a saved patch of its level holds."""
-        patches, lefts, width = self._by_level[level]
-        near = patches[slice(*lefts.searchsorted([first[0] - width + 1, end[0]]))]
-        for patch in near[((self._lo[near] < end) & (self._end[near] > first)).all(1)].tolist():
+        for patch in self._near(level, first, end).tolist():
             low, high = np.maximum(self._lo[patch], first), np.minimum(self._end[patch], end)
             yield low, high, self._cut(patch, low, high)
 

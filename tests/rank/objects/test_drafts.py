@@ -82,3 +82,14 @@ def test_an_edit_is_put_back_through_the_setter_however_it_names_its_rows(rows):
 
     result, found = run(stumble)
     assert (result.fate, result.changed, found) == ("failed", (), [5, 5, 5])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 700: a write of the old value leaves no trace")
+def test_an_edit_to_the_old_value_of_a_cell_that_the_handler_has_changed_is_not_dropped():
+    def push(target, q):
+        ages = target.edit("age")
+        double(target, q)
+        ages[0] = 5
+
+    result, found = run(push)
+    assert result.fate == "failed" or found == [5, 10, 10]
