@@ -81,12 +81,14 @@ class Model:
                 return "rejected"
             if place < first_own and self._hides(part):
                 return "rejected"
-        statuses = []
-        for part in parts:
+        statuses, before = [], dict(self.loads)
+        for place, part in enumerate(parts):
             if self._hides(part):  # A handler may change the patches, so a write after one is judged in its turn.
                 return "failed"
             statuses.append(self._change(part["key"].partition("#")[0], part["name"], part["args"]))
             if statuses[-1] == "failed":  # which ends its group
+                if place == first_own:  # The stock commands that it began with are taken back.
+                    self.loads = before
                 break
         return next(status for status in ("failed", "partial", "missed", "applied") if status in statuses)
 
@@ -102,10 +104,10 @@ class Model:
         else:
             chosen = shapes.inside(name, self._step, args["region"])
         changed = {"set": value, "add": load + value, "fold": (3 * load + value) % shapes.PRIME}[command]
-        self.loads[name] = np.where(chosen, np.maximum(changed, 0), load)
         if command == "fold" and value % shapes.FAILED_EVERY == 0:
-            return "failed"
-        if (chosen & (changed < 0)).any():
+            return "failed"  # What it has written is put back.
+        self.loads[name] = np.where(chosen, np.maximum(changed, 0), load)
+        if (chosen & (changed < 0)).any() or (name == "nest" and _has_gap(self._step, args["region"])):
             return "partial"
         return "applied" if chosen.any() else "missed"
 
@@ -121,6 +123,14 @@ def _is_hidden(step: int, region: tuple[float, ...]) -> bool:
     chosen = held & (size == size[held].min(initial=math.inf))
     shown = _finest("nest", step - step % shapes.MOVE_STEPS)[y[chosen].astype(int), x[chosen].astype(int)]
     return bool((size[shown] < size[chosen]).any())
+
+
+def _has_gap(step: int, region: tuple[float, ...]) -> bool:
+    """Whether the region holds a cell of `nest` under finer ones, and falls between the centres of those."""
+    (x, y, size), held = shapes.cells("nest", step), shapes.inside("nest", step, region)
+    shown = size[_finest("nest", step - step % shapes.MOVE_STEPS)[y[held].astype(int), x[held].astype(int)]]
+    first, end = np.ceil(np.reshape(region, (2, 2, 1)) / shown - 0.5)
+    return bool((first == end).any())
 
 
 @lru_cache(1024)
