@@ -93,3 +93,13 @@ def test_an_edit_to_the_old_value_of_a_cell_that_the_handler_has_changed_is_not_
 
     result, found = run(push)
     assert result.fate == "failed" or found == [5, 10, 10]
+
+
+def test_a_rank_with_no_patches_may_edit_its_empty_list():
+    def declare(steering, rank):
+        sea = steering.mesh("sea", domain=(0, 0, 1, 1), cells=(1, 1), fields={"u": ""})
+        sea["u"] = list, lambda new: None
+        sea.command(lambda target: len(target.edit("u")), name="count")
+        return sea
+
+    assert Ranks(declare).run("count").fate == "applied"

@@ -116,7 +116,9 @@ class Replaced(Function):
         self._wrap = wrap
 
     def read(self) -> Any:
-        return self._wrap(self.ask())
+        given = self.ask()
+        has_no_patch = isinstance(given, list | tuple) and all([it is None for it in given])
+        return given if has_no_patch else self._wrap(given)
 
     def ask(self) -> Any:
         return super().read()
