@@ -78,7 +78,7 @@ class FakeGateway:
         self.lag_s = 0.0
         self.presence = Presence(self.cluster, 0)
         self.subscriptions = Subscriptions(
-            self.run_state, SimpleNamespace(is_possible=False), self.handle, self.counters
+            self.run_state, SimpleNamespace(is_possible=False, admission=None), self.handle, self.counters
         )
         self.requests: list = []
         self.callers: list[Caller] = []

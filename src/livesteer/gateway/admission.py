@@ -6,13 +6,17 @@ import asyncio
 import math
 from collections.abc import Hashable
 
+from msgspec.structs import replace
+
 from livesteer.budget.controller import RECENT_S
 from livesteer.budget.fading import Fading
 from livesteer.budget.lines import Lines, Turn
 from livesteer.budget.scheduler import DEAR, PATIENT, PROMPT, UNTIMED, Income, Job, Scheduler
 from livesteer.budget.weights import Weights
 from livesteer.budget.window import BoundaryWindow, Window
-from livesteer.gateway.flight import BOARDING, Bill, Flight
+from livesteer.gateway.caller import Caller
+from livesteer.gateway.flight import BOARDING, DONE, Bill, Flight
+from livesteer.gateway.planning import Planner
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.status import explain_budget
 from livesteer.model.errors import Overloaded
@@ -41,6 +45,7 @@ class Admission:
     def __init__(self, run_state: RunState, gateways: int) -> None:
         self.scheduler = Scheduler(DEPTH_S, DEAR_DEPTH_S)
         self.lines: Lines[Flight] = Lines()
+        self.planner = Planner()
         self._run_state = run_state
         self._gateways = gateways
         self._clock = asyncio.get_running_loop().time
@@ -161,6 +166,15 @@ class Admission:
         """Start a bill for one answer to a standing query, and say whether its user can afford another."""
         self.begin(flight, mark, now)
         return flight.bill.job.tier is PATIENT and not flight.slow and self.scheduler.has_room(flight.bill.job)
+
+    def can_afford(self, caller: Caller, job: Job) -> bool:
+        """Whether the budget would let this caller ask now for what the job was."""
+        return job.rate == math.inf or self.scheduler.has_room(replace(job, user=caller.user, connection=caller))
+
+    def drop(self, queued: set[Flight]) -> None:
+        """Take these out of their lines, with no response."""
+        for flight in self.lines.withdraw(queued.__contains__):
+            flight.enter(DONE)
 
     def charge(self, flight: Flight, cost_s: float, size: int) -> None:
         """Settle that bill."""

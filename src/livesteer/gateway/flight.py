@@ -25,6 +25,7 @@ from msgspec import Struct, field
 from livesteer.budget.scheduler import Job
 from livesteer.budget.window import Window
 from livesteer.gateway.caller import Caller, Respond
+from livesteer.gateway.planning import NotReady, Planner
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tally
 from livesteer.model.catalogue import check_key
@@ -40,12 +41,13 @@ _ASKED = attrgetter("object", "view", "args")
 _LIGHT_WEIGHT_MAX = 32  # A dearer expression could hold a rank up, so an agent's thread works it out.
 _LARGE_BYTES = 1 << 20  # A reply of more than this is large.
 _PLAIN_BYTES = 256  # An ordinary question is encoded in less than this.
+_LONG_WORDINESS, _LONG_BYTES = 3, 16 << 10  # Arguments are long from 1 KiB for each question, or from so much in all.
 logger = logging.getLogger(__name__)
 
 
 class State(IntEnum):
     NEW = auto()
-    PLANNING = auto()  # A view is making the query's plan, in a thread.
+    PLANNING = auto()  # A view is making the query's plan in a thread, or it waits for its turn at the `Planner`.
     PARKED = auto()  # There is no step yet that its client may be shown.
     QUEUED = auto()  # It is in its connection's line, until `admission` has room for it.
     BOARDING = auto()  # It has been let in, and waits for the next batch of its lane.
@@ -72,10 +74,6 @@ TRANSITIONS: dict[State, set[State]] = {
     RETURNED: _PLACED,
     DONE: set(),
 }
-
-
-class NotReady(Exception):
-    """A view is still making its plan, in a thread."""
 
 
 class Item(Struct, eq=False, gc=False):
@@ -139,6 +137,7 @@ class Flight(Struct, eq=False, gc=False):
     held_up: bool = False  # True if it started again long after it was let in. Then it gives way to new queries.
     slow: bool = False  # True if it may hold up an agent's event loop. Then it has a batch and a thread to itself.
     needs_frame: bool = False
+    awaits_turn: bool = False  # True from when the `Planner` is asked until it has given all of the plans.
     losses: int = 0  # So many frames have vanished under it.
     lost_serial: int = 0  # This is the newest frame that won't do.
     pin: int = tree.UNPINNED  # The agents must hold its frame in this way.
@@ -168,17 +167,20 @@ class Flight(Struct, eq=False, gc=False):
     def is_large(self) -> bool:
         return self.reply_bytes > _LARGE_BYTES
 
-    def plan(self, run_state: RunState, nodes: int, can_wait: bool = False) -> None:
-        """Check it against the declarations as they are now. Raises BadRequest, or whatever a view's `plan` does."""
+    def plan(self, run_state: RunState, nodes: int, planner: Planner, can_wait: bool = False) -> None:
+        """Check it against the declarations as they are now. Raises NotReady, BadRequest, or what a view does."""
+        if self.awaits_turn:
+            planner.check_turn(self.caller.user)
         request: Any = self.request
         questions = (request,) if type(request) is api.Query else request.questions
-        items = []
+        items: list[Item] = []
         size = 0
         stock = True
         opaque = False
         name = b"" if self.path else codec.encode([run_state.undefinings, *map(_ASKED, questions)])
         # Long arguments, such as a polygon's corners, make a query dearer.
         wordiness = (len(name) // (_PLAIN_BYTES * len(questions) or 1)).bit_length()
+        is_long = self.awaits_turn = wordiness >= _LONG_WORDINESS or len(name) > _LONG_BYTES
         for question in questions:
             spec, key, path, view = run_state.find_view(question.object, question.view, self.path)
             if question.key != key:
@@ -186,7 +188,15 @@ class Flight(Struct, eq=False, gc=False):
             if view.plans_slowly and can_wait and not view.is_ready(spec, question.args, nodes):
                 self.items = []
                 raise NotReady
-            plan = view.among(spec, view.plan(spec, args := question.args, nodes), run_state.everyone.bit_count())
+            args = question.args
+            if is_long and not (items or view.in_ranks):
+                planner.check_turn(self.caller.user)
+            plan = (
+                planner.plan(self.caller.user, spec, path, view, args, nodes)
+                if is_long
+                else view.plan(spec, args, nodes)
+            )
+            plan = view.among(spec, plan, run_state.everyone.bit_count())
             size += plan.reply_bytes
             # A field's function is the simulation's own code, and so is its own view: no plan knows what they cost.
             if not view.in_ranks:
@@ -209,6 +219,7 @@ class Flight(Struct, eq=False, gc=False):
             if derived and (not spec.traits.boxes or plan.reply_bytes > _LARGE_BYTES):
                 self.slow = True
         self.items = items
+        self.awaits_turn = False
         self.name = name
         self.stock = stock
         self.opaque = opaque or not stock

@@ -20,6 +20,7 @@ from livesteer.gateway.commands import Commands
 from livesteer.gateway.confirmed import Confirmed
 from livesteer.gateway.errands import Errands
 from livesteer.gateway.feed import LogFeed, OwnFeed
+from livesteer.gateway.flight import Flight
 from livesteer.gateway.gathers import Gathers
 from livesteer.gateway.history import read_history
 from livesteer.gateway.log_server import LogServer
@@ -126,17 +127,20 @@ class Gateway:
         for task in self._tasks:
             task.cancel()
 
-    def handle(self, caller: Caller, request: Any, respond: Respond) -> None:
-        """Never waits or raises. `respond` is called once, perhaps at once, unless the caller has gone."""
+    def handle(self, caller: Caller, request: Any, respond: Respond) -> Flight | None:
+        """Never waits or raises. `respond` is called once, perhaps at once, unless the caller has gone.
+
+        A query's flight is returned, by which a subscription can see what it waits for.
+        """
         try:
             timeout_s = getattr(request, "timeout_s", 10.0)
             if not 0 < timeout_s <= api.TIMEOUT_S_MAX:
                 raise BadRequest(f"the timeout must be above 0 and at most {api.TIMEOUT_S_MAX:g} seconds")
             if type(request) is api.Query or type(request) is api.QueryAll:
                 request.seen = self._confirmed.added_to(request.seen)
-                if type(request) is api.Query and not request.object:
-                    return self.spawn(self._serve(caller, request, respond, timeout_s))
-                self.queries.submit(caller, request, respond)
+                if type(request) is not api.Query or request.object:
+                    return self.queries.submit(caller, request, respond)
+                self.spawn(self._serve(caller, request, respond, timeout_s))
             elif type(request) is api.Submit:
                 run_state = self.run_state
                 if (
@@ -161,6 +165,7 @@ class Gateway:
             respond(api.Failure.of(request.id, error))
         except Exception as error:
             respond(_unforeseen(request, error))
+        return None
 
     @property
     def fit(self) -> bool:

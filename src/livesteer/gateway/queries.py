@@ -17,9 +17,10 @@ from livesteer.budget.lines import Turn
 from livesteer.gateway.admission import Admission
 from livesteer.gateway.boarding import AGENTS, RANKS, Boarding
 from livesteer.gateway.caller import Caller, Respond
-from livesteer.gateway.flight import BOARDING, DONE, PARKED, PLANNING, QUEUED, RETURNED, Flight, NotReady
+from livesteer.gateway.flight import BOARDING, DONE, PARKED, PLANNING, QUEUED, RETURNED, Flight
 from livesteer.gateway.flights import CUT_OFF, Flights
 from livesteer.gateway.lanes import NEXT_BOUNDARY, Lanes
+from livesteer.gateway.planning import NotReady
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies
 from livesteer.model.cluster import Cluster
@@ -201,10 +202,10 @@ class Queries:
                 self._park(flight)
                 return None
             if not flight.items:
-                flight.plan(run_state, self._nodes, can_wait=True)
-        except NotReady:
+                flight.plan(run_state, self._nodes, self.admission.planner, can_wait=True)
+        except NotReady as wait:
             flight.enter(PLANNING)
-            self._loop.call_later(SWEEP_S, self._try_again, flight)
+            self._loop.call_later(max(SWEEP_S, min(wait.wait_s, flight.deadline - now)), self._try_again, flight)
             return None
         except VIEW_ERRORS as error:
             self.fail(flight, error)

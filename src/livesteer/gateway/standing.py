@@ -59,7 +59,7 @@ class Standing:
     ) -> None:
         self.orders: dict[Order, None] = {}
         self._gateway, self._nodes = gateway, nodes
-        self._children, self._run_state, self._tallies, self._admission = children, run_state, tallies, admission
+        self._children, self._run_state, self._tallies, self.admission = children, run_state, tallies, admission
         self._clock = asyncio.get_running_loop().time
         self._version = int(time.time() * 1e6)  # of the set that was last sent. An earlier life's were others
         self._is_changed = False
@@ -75,7 +75,7 @@ class Standing:
 
     @property
     def is_affordable(self) -> bool:
-        return not self._admission.is_short
+        return not self.admission.is_short
 
     def place(
         self,
@@ -88,10 +88,10 @@ class Standing:
         """None if the ranks can't answer it, or the set is full. It goes down with the next `send`."""
         flight = Flight(caller, query, respond, now := self._clock(), math.inf, None)
         try:
-            flight.plan(self._run_state, self._nodes)
+            flight.plan(self._run_state, self._nodes, self.admission.planner)
         except VIEW_ERRORS:
             return None
-        if not flight.stock or flight.is_large or not self._admission.may_stand(flight, NEXT_BOUNDARY, now):
+        if not flight.stock or flight.is_large or not self.admission.may_stand(flight, NEXT_BOUNDARY, now):
             return None
         for item in flight.items:
             item.number = next(self._tallies.question_numbers)
@@ -117,7 +117,7 @@ class Standing:
 
     def send(self) -> None:
         """Call it about once a second."""
-        now, is_short = self._clock(), self._admission.is_short
+        now, is_short = self._clock(), self.admission.is_short
         if self._is_changed or (self.orders and (is_short or now > self._sent_at + tree.STANDS_S / 3)):
             stand = tree.Stand(self._gateway, self._run_state.attempt, self._next_set() if self._is_changed else None)
             stand.short, self._is_changed, self._sent_at = is_short, False, now
@@ -164,8 +164,8 @@ class Standing:
         """False if the order is to stand no longer."""
         flight, mark, replies = order.flight, step.mark, []
         answers = [answer for item in flight.items if (answer := step.answers.get(item.number))]
-        may_stand = self._admission.may_stand(flight, NEXT_BOUNDARY, self._clock())
-        self._admission.charge(flight, sum([it.cost_s for it in answers]), sum([it.size for it in answers]))
+        may_stand = self.admission.may_stand(flight, NEXT_BOUNDARY, self._clock())
+        self.admission.charge(flight, sum([it.cost_s for it in answers]), sum([it.size for it in answers]))
         if len(answers) < len(flight.items):  # An object has been deleted.
             return False
         for item, answer in zip(flight.items, answers, strict=True):

@@ -4,6 +4,9 @@ A subscriber's first update is an ordinary query of its own, so its mistakes and
 joins a topic, which is evaluated with the budget that queries leave. Unless the topic stands on the nodes, the gateway
 asks for it once when a step is due. It also asks whenever the run changes in a way that brings no step: a node is lost
 or returns, or the run resumes or ends.
+
+A topic is asked for at the pace of the most eager subscriber who can afford it, and is charged to that one. So nobody
+waits for another's debt, or pays for another's pace.
 """
 
 from __future__ import annotations
@@ -19,6 +22,7 @@ from weakref import WeakValueDictionary
 from msgspec.structs import replace
 
 from livesteer.gateway.caller import Caller, Respond
+from livesteer.gateway.flight import QUEUED, Flight
 from livesteer.gateway.memory import Allowance, Memory
 from livesteer.gateway.offers import Offers
 from livesteer.gateway.run_state import RunState
@@ -35,7 +39,7 @@ _ASKS_IN_A_PASS = 8  # Other clients are served between passes of the loop.
 _LATEST_S, _LATEST_BYTES_MAX = 2.0, 16 << 20
 _RECENT_S = 0.1
 
-Ask = Callable[[Caller, Any, Respond], None]
+Ask = Callable[[Caller, Any, Respond], Flight | None]
 
 
 class Subscriptions:
@@ -43,6 +47,7 @@ class Subscriptions:
         self.topics: dict[bytes, Topic] = {}
         self._run_state = run_state
         self._ask = ask
+        self._admission = standing.admission
         self._counters = counters
         self._loop = asyncio.get_running_loop()
         self._cadences: dict[Cadence, None] = {}
@@ -195,8 +200,35 @@ class Subscriptions:
                 topic.is_in_doubt, topic.rests_until = True, now  # Its ranks may only have been slow.
         if now > self._reviewed_at + REVIEW_S:
             self._reviewed_at = now
+            self._change_payers()
             self._standing.review(self.topics.values(), self._run_state.vitals.step_s, self._run_state.regular)
         self.run_state_changed()
+
+    def _payer(self, topic: Topic) -> tuple[str, tuple[int, float]]:
+        """A user, and the pace that they want. If nobody can afford the topic, it waits in its usual payer's line."""
+        if topic.job:
+            broke = set()
+            for pace in sorted(topic.cadences):
+                for subscriber in topic.cadences[pace].subscribers:
+                    user = subscriber.caller.user
+                    if user not in broke and self._admission.can_afford(self._patient(user), topic.job):
+                        return user, pace
+                    broke.add(user)
+        return topic.payer, min(topic.cadences)
+
+    def _change_payers(self) -> None:
+        """Ask anew for the topics that wait in one user's line, though another of their subscribers could pay."""
+        dropped = set()
+        for topic in self.topics.values():
+            if (flight := topic.flight) and flight.state is QUEUED:
+                job = topic.job = flight.bill.job
+                affords = self._admission.can_afford
+                if not affords(flight.caller, job) and affords(self._patient(self._payer(topic)[0]), job):
+                    dropped.add(flight)
+                    topic.is_in_doubt |= flight.request.step_min < 0
+                    topic.asking = topic.flight = None
+        if dropped:
+            self._admission.drop(dropped)
 
     def _look(self) -> None:
         """Ask for the topics that are in doubt, or nearly due."""
@@ -234,6 +266,8 @@ class Subscriptions:
             elif step < cadence.due_step + cadence.patience:
                 continue
             elif not topic.asking and now >= topic.rests_until and cadence.is_wanted:
+                if len(topic.cadences) > 1 and (cadence.every, cadence.interval_s) < self._payer(topic)[1]:
+                    continue
                 if cadence.patience:  # Its answers have stopped coming.
                     self._standing.withdraw(topic)
                 due[topic] = min(max(cadence.due_step, 0), due.get(topic, 1 << 62))
@@ -245,13 +279,17 @@ class Subscriptions:
         seen = api.Seen(topic.newest.attempt, topic.newest.step)
         query = topic.asking = query_for(topic.questions, topic.is_single, topic.timeout_s, seen, step_min)
         topic.is_in_doubt &= step_min >= 0
-        self._ask(self._patient(topic.payer), query, partial(self._evaluated, topic, query, self._condition))
+        topic.flight = None
+        respond = partial(self._evaluated, topic, query, self._condition)
+        topic.flight = self._ask(self._patient(self._payer(topic)[0]), query, respond)
+        if not topic.asking:  # It was answered at once.
+            topic.land()
 
     def _evaluated(self, topic: Topic, query: Any, condition: tuple[object, ...], response: Any) -> None:
         now, is_plain = self._loop.time(), query.step_min < 0
         if topic.asking is not query:
             return
-        topic.asking = None
+        topic.land()
         self.run_state_changed()
         if type(response) is api.Failure:
             return self._failed(topic, response, is_plain, condition)

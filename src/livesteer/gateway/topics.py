@@ -12,7 +12,9 @@ import math
 from collections.abc import Hashable
 from typing import Any, Protocol
 
+from livesteer.budget.scheduler import Job
 from livesteer.gateway.caller import Caller
+from livesteer.gateway.flight import Flight
 from livesteer.wire import api, updates
 
 
@@ -119,6 +121,8 @@ class Topic:
         self.latest: Update | None = None  # kept for a moment, for those who can't take it at once
         self.timeout_s = 0.0  # the longest that a subscriber has allowed
         self.asking: object = None  # the query that is under way for it
+        self.flight: Flight | None = None  # that query, as the gateway holds it
+        self.job: Job | None = None  # what the budget took the last such query for
         self.is_in_doubt = False  # Something may have changed without a step, so it is to be asked for as it is now.
         self.stride = 0.0  # between the numbers of two steps, once that is known
         self.barred_until = -math.inf  # from standing on the nodes
@@ -130,8 +134,14 @@ class Topic:
 
     @property
     def payer(self) -> str:
-        """The user whose budget it is charged to: the earliest of those who want it most often."""
+        """The user who is charged for it while they can afford it: the earliest of those who want it most often."""
         return next(iter(self.cadences[min(self.cadences)].subscribers)).caller.user
+
+    def land(self) -> None:
+        """Its query has been answered or refused."""
+        if self.flight and self.flight.bill.job.connection:  # Otherwise it was never weighed.
+            self.job = self.flight.bill.job
+        self.asking = self.flight = None
 
     def takes(self, update: Update) -> bool:
         """False if a later step has overtaken it."""

@@ -1,0 +1,36 @@
+"""A subscriber neither waits for another's debt, nor pays for another's pace."""
+
+from __future__ import annotations
+
+import pytest
+
+from livesteer.budget.scheduler import Scheduler
+from tests.races.test_subscriptions import LANES, gaps, watching
+from tests.simulator.traffic import Team
+
+
+@pytest.mark.parametrize("lane", LANES)
+@pytest.mark.parametrize("anns_every", [1, 10])
+def test_a_shared_view_goes_on_at_the_pace_of_whoever_can_pay(boot, monkeypatch, lane, anns_every):
+    broke, charged, has_room, admit = set(), [], Scheduler.has_room, Scheduler.admit
+    monkeypatch.setattr(
+        Scheduler, "has_room", lambda it, job, **more: job.user not in broke and has_room(it, job, **more)
+    )
+    monkeypatch.setattr(Scheduler, "admit", lambda it, job: (charged.append(job.user), admit(it, job)))
+    world = boot(lane=lane)
+    anns = watching(Team(world, "ann", 1).clients[0], every=anns_every)
+    world.run(1)
+    bobs = watching(Team(world, "bob", 1).clients[0], every=10)
+    world.run(3)
+
+    broke.add("ann")
+    world.run(3)
+    first = world.job.step
+    del bobs[:], charged[:]
+    world.run(10)
+    due = (world.job.step - first) / 10
+    assert len(bobs) >= due - 2 and charged.count("bob") <= due + 2 and "ann" not in charged
+
+    broke.clear()
+    world.run(3)
+    assert gaps(anns)[-1] == anns_every
