@@ -24,10 +24,12 @@ def laid_out(spares: int = 2) -> Cluster:
     return plan_cluster(nodes, hosts["gateway"], ["c1"], count_up_from(7400), LogPlace(), ["c3"], layout=layout)
 
 
-def watch(losses: Losses, seconds: float, state: str, troubles: dict[str, Answer], unheard: str = "lost"):
+def watch(
+    losses: Losses, seconds: float, state: str, troubles: dict[str, Answer], unheard: str = "lost", step: int = 0
+):
     cluster = laid_out()
     nodes = [NodeStatus(it, [], None, unheard if it in troubles else "ok") for it in cluster.nodes]
-    status = SimpleNamespace(state=state, nodes=nodes, stations={"station0": "ok"}) if state else None
+    status = SimpleNamespace(state=state, step=step, nodes=nodes, stations={"station0": "ok"}) if state else None
     for _ in range(round(seconds / ROUND_S)):
         losses.take_round(cluster, status, {it: troubles.get(it, Answer.ACCEPTED) for it in to_probe(cluster, status)})
     return cluster, status
@@ -75,6 +77,13 @@ def test_ranks_that_have_closed_get_time_to_save_though_a_node_is_silent():
     watch(losses := Losses(LOST_S), ROUND_S, "", {})
     for seconds, lost in ((EMPTY_FACTOR * LOST_S - ROUND_S, []), (ROUND_S, ["c2"])):
         assert losses.lost(*watch(losses, seconds, "ended", {"c2": Answer.NONE}), False, has_closed=True) == lost
+
+
+def test_a_node_whose_silence_the_steps_have_outlasted_is_not_lost_in_a_later_long_step():
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    for step in range(2):
+        watch(losses, LOST_S, "running", {"c2": Answer.NONE}, step=step)
+    assert losses.lost(*watch(losses, 600.0, "stalled", {"c2": Answer.NONE}, step=1), is_idle=False) == []
 
 
 def test_a_node_that_the_gateway_hears_is_not_silent_even_in_a_long_step():

@@ -18,12 +18,14 @@ from msgspec.structs import replace
 from livesteer.cli import main
 from livesteer.launch import moving
 from livesteer.launch.folder import write_cluster
+from livesteer.log import marks
 from livesteer.log.opening import open_for_gateway
 from livesteer.model.cluster import FILE_NAME, load_cluster, split_address
 from livesteer.model.entries import Progress
 from livesteer.model.errors import Unavailable, UsageError
 from livesteer.rank.log.log_client import LogClient
 from livesteer.rank.log.takeover import note_attempt
+from livesteer.wire import link, tree
 from tests.log.helpers import command
 from tests.ports import free_ports
 from tests.support.deployment import deployment, until
@@ -185,6 +187,35 @@ def test_a_frozen_gateway_keeps_no_successor_out_and_acks_nothing_when_it_wakes(
         with pytest.raises(Unavailable):
             frozen.ack()
     assert ack(site.folder, 1) == [3]
+
+
+@pytest.mark.parametrize("is_of_format_4", [False, True])
+def test_a_second_move_needs_to_know_that_the_last_gateway_used_this_folder(site, is_of_format_4):
+    tool(site, "init", "--gateway-hosts", "127.0.0.2")
+    ack(site.folder, 1)
+    if is_of_format_4:
+        marks.name_host([*site.folder.glob("log-marks/*"), *site.folder.glob("runs/*/*/*-mark")], 0)
+    tool(site, *(move := ("init", "--resume", "--gateway-hosts")), "127.0.0.3")
+    assert "has never used" in tool(site, *move, "127.0.0.4", code=2)
+    ack(site.folder, 0)
+    tool(site, "backup", site.home / "backup")
+    tool(site, *move, "127.0.0.4")
+
+
+def test_a_job_that_ends_before_its_gateway_has_started_leaves_the_log_in_no_doubt(site, monkeypatch):
+    tool(site, "init")
+    ack(site.folder, 1)
+    for host in ("127.0.0.2", "127.0.0.3"):
+        monkeypatch.setenv("LIVESTEER_NODE", host)
+        tool(site, "init", "--resume", "--gateway-hosts", host)
+        tool(site, "backup", site.home / "backup")
+
+
+def test_a_backup_fails_if_the_gateway_says_that_its_log_has_gone_back(site, monkeypatch):
+    tool(site, "init")
+    ack(site.folder, 1)
+    monkeypatch.setattr(link, "exchange", lambda *_: tree.Denied("it was rolled back", final=True))
+    assert "it was rolled back" in tool(site, "backup", site.home / "backup", code=2)
 
 
 def test_a_later_restores_gateway_must_be_accounted_for_too(site):

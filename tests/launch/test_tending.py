@@ -20,6 +20,7 @@ from livesteer.launch.losses import ROUND_S, Answer
 from livesteer.launch.mpi import find_mpiexec
 from livesteer.launch.plan import count_up_from, plan_cluster
 from livesteer.model.cluster import Layout, LogPlace
+from livesteer.rank.log.takeover import note_attempt
 from tests.launch.support import PROGRAMS
 from tests.launch.test_losses import laid_out
 from tests.ports import free_ports
@@ -92,6 +93,23 @@ def test_an_attempt_that_has_not_closed_is_a_death_whatever_its_launcher_says(tm
         mpiexec.chmod(0o700)
         code, said = site.call("livesteer", "tend", "--restarts", 1, "--", mpiexec, *BRIEF)
         assert code == 0 and "Restart 1 of 1" in said, said
+
+
+def test_a_close_with_no_step_is_a_clean_end_even_if_the_log_has_gone_back_some_attempts(tmp_path):
+    with deployment(tmp_path) as site:
+        note_attempt(site.folder, site.init()["run_id"], 9)
+        site.roles()
+        site.must("livesteer", "ready")
+        site.must("livesteer", "tend", "--", *BRIEF)
+        site.must("livesteer", "tend", "--", sys.executable, "-c", "import livesteer; livesteer.attach().close()")
+
+
+async def test_records_that_were_heard_to_be_saved_stay_so_once_the_roles_have_ended(tmp_path):
+    write_cluster(tmp_path, laid_out())
+    (watch := restarts.StatusWatch(print)).claim(1)
+    watch._take(SimpleNamespace(attempt=1, state="ended", unsaved={}))
+    watch.status = None
+    assert await tending.Tender(tmp_path, watch, ROUND_S, print)._collect() == 0
 
 
 def test_a_command_that_never_attaches_is_no_success(tmp_path):

@@ -1,4 +1,6 @@
-"""Two restores of one run go different ways, each in a folder of its own."""
+"""Whether a restored log goes on from a checkpoint of another restore."""
+
+import shutil
 
 import pytest
 
@@ -27,3 +29,26 @@ def test_a_new_folder_refuses_a_checkpoint_whose_history_lacks_a_restored_comman
     start(site, 1, "--resume", "--from", "backup30")
     if not isinstance(Job(site, "third", last=100, resume="step85").result(), str):
         pytest.fail("it was accepted")
+
+
+UNREAD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 806: `init` can't read that log")
+
+
+@pytest.mark.parametrize("is_at_hand", [True, pytest.param(False, marks=UNREAD)])
+def test_a_restore_that_took_every_command_from_a_checkpoint_is_no_other_history(site, is_at_hand):
+    roles, job = start(site, 1), Job(site, "first", last=70, checkpoints=[65], pauses=[10, 30, 50])
+    job.reach(10)
+    with connect(site) as run:
+        for step in (10, 30, 50):
+            add(job, step, run, 1.0)
+            site.must("livesteer", "backup", f"backup{step}", "--dir", site.folder)
+    job.state()
+    site.end(*roles)
+    roles = start(site, 1, "--resume", "--from", "backup10")
+    Job(site, "second", last=90, resume="step65", checkpoints=[85]).state()
+    site.end(*roles)
+    if not is_at_hand:
+        shutil.rmtree(site.folder / "runs")
+    start(site, 1, "--resume", "--from", "backup30")
+    if isinstance(said := Job(site, "third", last=100, resume="step85").result(), str):
+        pytest.fail(said)

@@ -115,6 +115,8 @@ def init(
             cluster = move.after_them(cluster if source else _moved(old, cluster))
             keeps_etcd = not source and bool(old.log.endpoints) and old.log.endpoints == cluster.log.endpoints
             move.check(keeps_etcd)
+            if not source:
+                move.check_log_is_here(cluster)
         cluster = restored(source, folder, old, cluster) if source else cluster
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
@@ -132,6 +134,8 @@ def init(
     if move:
         move.fence()
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
+    if move and any(same_host(cluster.layout.hosts["gateway"][0], it) for it in (this_node(), LOOPBACK)):
+        move.hand_marks_to(cluster)
     if cluster.restore:
         keep_cluster_file(folder, cluster)
     if source:

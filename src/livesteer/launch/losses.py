@@ -6,7 +6,8 @@
    that takes much longer to lose a host.
 3. Steering never ends a simulation that works. While one runs, a node is lost only if it is silent, and a gateway
    says that it hears neither that node nor any step. With no status, a silent node only gives up its other roles, so
-   that one can be had. Ranks that have closed may be saving, so they get as long as an empty host.
+   that one can be had. Ranks that have closed may be saving, so they get as long as an empty host. If steps
+   go on through a node's silence, that silence counts no more.
 4. No restart comes until a gateway hears every node's agent, or that node has been replaced.
 5. While no spare answers, silence takes as long as emptiness. Haste gains nothing, and this host may be cut off.
 
@@ -99,6 +100,7 @@ class Losses:
         self._silent_s: dict[str, float] = {}
         self._empty_s: dict[str, float] = {}
         self._still_s = 0.0
+        self._step: int | None = None
 
     def expect_roles(self, spare: str) -> None:
         self._starting_s[spare] = 0.0
@@ -107,7 +109,9 @@ class Losses:
         self._answered.update(host for host, it in answers.items() if it is not Answer.NONE)
         listeners = _listeners(cluster)
         self._served.update(host for host in listeners if answers[host] is Answer.ACCEPTED)
-        heard = heard_nodes(status)
+        heard, before, self._step = heard_nodes(status), self._step, status.step if status else None
+        if None not in (before, self._step) and before != self._step:  # So their ranks live, and are only cut off.
+            self._answered -= {*self.silent_nodes(cluster)}
         silent = {host for host, it in answers.items() if it is Answer.NONE} & self._answered - heard
         self._still_s = self._still_s + ROUND_S if can_tell(status) and status.state not in STEPPING else 0.0
         empty = [host for host in listeners if answers[host] is Answer.REFUSED and host in self._served]

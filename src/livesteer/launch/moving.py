@@ -78,6 +78,25 @@ class Move:
                 f"its host is gone for good, and then add --gone {hosts}"
             )
 
+    def check_log_is_here(self, new: Cluster) -> None:
+        """For a move that goes on with a lone gateway's log."""
+        old = self._earlier[0]
+        if old.log.endpoints or not old.layout.id or marks.host_code(old, 0) == marks.host_code(new, 0):
+            return
+        host, (mark,) = old.layout.hosts["gateway"][0], marks.marks_in(self._folder, old)
+        is_known = any(it.host for it in marks.read_marks([mark]).values())
+        is_given_up = any(same_host(host, it) for it in self._gone)
+        if is_known and marks.is_left_behind(old, 0, mark) and not is_given_up:
+            raise UsageError(
+                f"the gateway on {host} has never used {self._folder}. If it has run with a copy, that has the newest "
+                f"commands, so move the run from there. If it never ran, or its copy is lost, add --gone {host}"
+            )
+
+    def hand_marks_to(self, new: Cluster) -> None:
+        """For a lone gateway that is known to use this folder, so that its log is not in doubt if it never starts."""
+        if (log := self._log_here(self._earlier[0])) and new.log_id == self._earlier[0].log_id:
+            marks.name_host([marks.mark_beside(log), *marks.marks_in(self._folder, new)], marks.host_code(new, 0))
+
     def after_them(self, new: Cluster) -> Cluster:
         """The clock only helps where the folder has gone back, and so has forgotten a move."""
         generation = max(int(time.time()), *(it.layout.generation + 1 for it in self._earlier))
@@ -88,6 +107,8 @@ class Move:
         for cluster in self._earlier:
             if log := self._log_here(cluster):
                 disown(log.parent)
+                paths = [marks.mark_beside(log), *marks.marks_in(self._folder, cluster)]
+                marks.name_host(paths, marks.host_code(cluster, 0))  # Those of formats 1 to 4 name none.
             if cluster.layout.id and (not log or self._gone):
                 write_json(self._folder / f"former-{cluster.layout.id}.json", cluster)
 

@@ -64,6 +64,7 @@ class StatusWatch:
 
     def __init__(self, connect: Callable[..., Any]) -> None:
         self.status: Status | None = None  # None while no gateway answers
+        self.is_saved = False  # The present start's attempt was last heard to have ended, with all its records stored.
         self._connect = connect
         self._over: int | None = None  # the newest attempt that is not of the present start
         self._known = 0  # That attempt is this one, or a later one.
@@ -82,12 +83,14 @@ class StatusWatch:
     def expect_attempt(self, known: int = 0) -> None:
         """Call this just before each start. The run is `known` to have had so many attempts."""
         self._known, self._is_late, self._over = max(self._known, self._over or 0, known), False, None
+        self.is_saved = False
         self._heard.clear()
         self._is_late = not self._heard.wait(4 * ASK_EVERY_S)
         self._dead_at = math.inf
 
     def claim(self, attempt: int) -> None:
         """This attempt is known to be of the present start."""
+        self._known = min(self._known, attempt)
         self._over = attempt - 1 if self._over is None else min(self._over, attempt - 1)
 
     @property
@@ -121,5 +124,6 @@ class StatusWatch:
             self._dead_at = min(self._dead_at, time.monotonic())
         else:
             self._dead_at = math.inf
+        self.is_saved = status.state == "ended" and status.attempt > over and not status.unsaved
         self.status = status
         self._heard.set()

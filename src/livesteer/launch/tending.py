@@ -56,7 +56,7 @@ class Tender:
         self._said: set[str] = set()
         self._ending = 0  # the signal that has told it to
         self._heirs: dict[str, str] = {}  # The spare that has a silent node's other roles gets its ranks too.
-        self._before = 0  # the newest attempt that the folder showed before this start
+        self._before = (0, 0)  # what the folder showed of the newest attempt, before this start
         self._has_begun = self._has_closed = False
         self._solver: subprocess.Popen[bytes] | None = None
 
@@ -89,15 +89,15 @@ class Tender:
 
     async def _keep_running(self, command: Sequence[str], restarts: Restarts) -> int:
         while not self._ending:
-            self._before = attempt_in(started_file(self._folder, self._cluster.run_id))
+            self._before = self._begun()
             self._has_begun = self._has_closed = False
             self._said.clear()
-            await asyncio.to_thread(self._watch.expect_attempt, self._before)
+            await asyncio.to_thread(self._watch.expect_attempt, self._before[0])
             if self._ending:
                 break
             environment = os.environ | restarts.env | {"LIVESTEER_DIR": str(self._folder)}
             solver = self._solver = subprocess.Popen(command, env=environment)
-            mending = asyncio.create_task(self._mend_until_a_node_is_lost())
+            mending = asyncio.create_task(self._mend_until_a_node_is_lost(may_restart=restarts.count_max > 0))
             code = await self._follow(solver, mending)
             await _end(solver)
             self._solver = None
@@ -139,10 +139,19 @@ class Tender:
             return "the simulation to attach; if a rank has died before that, end the command"
         return "" if self._watch.state in STEPPING else f"a step, as the run is {self._watch.state}"
 
+    def _begun(self) -> tuple[int, int]:
+        """The folder's newest attempt, and when that was noted. A number alone recurs if the log has gone back."""
+        path = started_file(self._folder, self._cluster.run_id)
+        with suppress(OSError):
+            noted_at = path.stat().st_mtime_ns
+            return attempt_in(path), noted_at
+        return 0, 0
+
     def _read_record(self) -> bool:
         """Returns whether the ranks use this folder. If they have a copy, only the status tells of their attempt."""
-        begun, closed = (attempt_in(it(self._folder, self._cluster.run_id)) for it in (started_file, closed_file))
-        if is_here := begun > self._before:
+        begun, _ = noted = self._begun()
+        closed = attempt_in(closed_file(self._folder, self._cluster.run_id))
+        if is_here := bool(begun) and noted != self._before:
             self._watch.claim(begun)
         state = self._watch.state
         self._has_begun |= is_here or state not in ("", "waiting")
@@ -169,18 +178,26 @@ class Tender:
         """The roles may be ended once this has returned."""
         from livesteer.client import connect
 
-        unsaved = await asyncio.to_thread(wait_until_saved, partial(connect, self._folder))
+        def pause() -> bool:
+            time.sleep(2 * _POLL_S)
+            return self._watch.is_saved
+
+        if self._watch.is_saved:  # If the whole job has been told to end, the roles may be gone by now.
+            return 0
+        unsaved = await asyncio.to_thread(wait_until_saved, partial(connect, self._folder), pause)
+        unsaved = [] if self._watch.is_saved else unsaved
         for sentence in unsaved:
             self._say(f"Error: {sentence}")
         return int(bool(unsaved))
 
-    async def _mend_until_a_node_is_lost(self) -> str:
+    async def _mend_until_a_node_is_lost(self, may_restart: bool) -> str:
+        """If it was never to restart the simulation, it leaves a lost node to the launcher and the scheduler."""
         nodes = self._cluster.nodes
         while self._solver:
             lost = await self._mend(is_idle=False)
             if self._watch.state not in STEPPING:  # A person may have replaced one.
                 lost += [it for it in nodes if nodes != self._cluster.nodes and it not in self._cluster.nodes]
-            if lost:
+            if lost and (may_restart or nodes != self._cluster.nodes):
                 return f"{lost[0]} is lost"
         return ""
 

@@ -9,10 +9,13 @@ from __future__ import annotations
 import sqlite3
 from bisect import bisect_left
 from collections.abc import Iterator
+from contextlib import suppress
+from itertools import starmap
 from pathlib import Path
 
 from livesteer.log import marks
-from livesteer.log.records import Control, decode_record
+from livesteer.log.opening import log_path
+from livesteer.log.records import Control, Damaged, decode_record
 from livesteer.log.restoring import kept_clusters, restore_number, seed_path
 from livesteer.log.sqlite_files import reading, record_in
 from livesteer.model.cluster import Cluster
@@ -42,9 +45,22 @@ def rival_attempts(folder: Path, new: Cluster) -> Iterator[tuple[int, int]]:
             if other.restore:
                 with reading(seed_path(folder, other)) as theirs:
                     before = _first_control(theirs, other).last_old_attempt
-            if before < last and _count_shared(seed, control, other, seed_path(folder, other)) < control.restores[-1]:
+            held = max(_count_shared(seed, control, other, seed_path(folder, other)), _end_of_gap(folder, other))
+            if before < last and held < control.restores[-1]:
                 yield before + 1, last
             last = before
+
+
+def _end_of_gap(folder: Path, other: Cluster) -> int:
+    """How far a restored log went on with its predecessor's commands, by a checkpoint. 0 unless it is in the folder."""
+    path = log_path(other, folder / "runs" / other.run_id / "gateway0")
+    if other.restore and path.exists():
+        with suppress(sqlite3.Error, Damaged), reading(path) as log:
+            query = "SELECT record, position FROM records WHERE position > ? ORDER BY position"
+            for record in starmap(decode_record, log.execute(query, (other.restore.position,))):
+                if record.gap or record.head > other.restore.head:
+                    return record.gap.head if record.gap else 0
+    return 0
 
 
 def _first_control(seed: sqlite3.Connection, cluster: Cluster) -> Control:

@@ -87,8 +87,9 @@ class _Source(NamedTuple):
     doubt: str = ""  # It says why the store may lack some, if no gateway could tell.
 
 
-async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> int | None:
-    """How many commands have been acked, if a gateway can tell. Only those beyond the marks are fetched."""
+async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | None, str]:
+    """`acked` and `doubt`, as `_Source` has them. Only the commands beyond the marks are fetched."""
+    doubts: list[str] = []
     marked = max([it.head for it in marks.read_marks(heeded).values()], default=0)
     decoder, keys = codec.decoder(tree.Verdict | tree.Beat), secure.run_keys(cluster)
 
@@ -97,6 +98,8 @@ async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> int | None:
         with suppress(OSError):
             while True:
                 page = link.exchange(address, [tree.Hello(""), tree.Fetch(head)], decoder, _GATEWAYS_S, keys)
+                if isinstance(page, tree.Denied) and page.final:
+                    doubts.append(f"the gateway at {address} says: {page.reason}")
                 if not isinstance(page, tree.Page):
                     break
                 if not page.script.entries:
@@ -105,19 +108,19 @@ async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> int | None:
         return None
 
     answers = await asyncio.gather(*(asyncio.to_thread(ask, it.tree) for it in cluster.gateways))
-    return max([it for it in answers if it is not None], default=None)
+    return max([it for it in answers if it is not None], default=None), min(doubts, default="")
 
 
 async def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded: list[Path]) -> _Source:
     check_not_parted(log, heeded)
-    acked = await _ask_gateways(cluster, [*heeded, beside := marks.mark_beside(log.resolve())])
+    acked, doubt = await _ask_gateways(cluster, [*heeded, beside := marks.mark_beside(log.resolve())])
     store = SqliteStore(log, cluster.origin, read_only=True, marks=heeded)
     stack.push_async_callback(store.close)
     if acked is not None or not marks.is_left_behind(cluster, 0, beside):
-        return _Source(store, acked)
+        return _Source(store, acked, doubt)
     doubt = (
         f"the run's gateway has moved to {cluster.gateways[0].tree} since {log} was written, and doesn't answer. If it "
-        "has run with its own copy of the folder, or its own --data, back up there"
+        "has run with its own copy of the folder, or its own --data, back up there. If not, start it once here"
     )
     return _Source(store, doubt=doubt)
 
@@ -128,14 +131,14 @@ async def _open_etcd(
     """The running log, or else the furthest of its members' disks."""
     from livesteer.log import stopped
 
-    acked = await _ask_gateways(cluster, marks_in(folder, cluster))
+    acked, doubt = await _ask_gateways(cluster, marks_in(folder, cluster))
     store = etcd_store(cluster, 0)
     stack.push_async_callback(store.close)
     try:
         if cluster.log.peers and await store.etcd.all_refuse():
             raise Unavailable("none of the log's members is running")
         await store.read(1, 1)
-        return _Source(store, acked)
+        return _Source(store, acked, doubt)
     except Unavailable as error:
         if not cluster.log.peers:
             raise
@@ -143,7 +146,7 @@ async def _open_etcd(
             raise Unavailable(f"{error}, and none has its disk here; give a member's --data, on its machine") from None
     copy, unread = await stack.enter_async_context(stopped.furthest(cluster, disks, room))
     if acked is not None or 2 * len(unread) < len(cluster.log.peers) or marks.are_current(folder, cluster):
-        return _Source(copy, acked)
+        return _Source(copy, acked, doubt)
     doubt = f"the disks of log members {unread} were not read. Start the members, and back up again"
     return _Source(copy, doubt=doubt)
 

@@ -10,7 +10,7 @@ from __future__ import annotations
 import os
 import zlib
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -95,6 +95,15 @@ def lost(what: str, unmet: dict[Path, Mark]) -> Damaged:
         f"again. If it is gone, use `livesteer init --resume --from BACKUP`. "
         f"To give up what is lost, stop all roles and delete {' and '.join(map(str, unmet))}"
     )
+
+
+def name_host(paths: Iterable[Path], host: int) -> None:
+    """Makes these marks say that they are this host's gateway's."""
+    for path, mark in read_marks(paths).items():
+        with closing(MarkFile(path, os.fsdecode(mark.place), os.fsdecode(mark.data), host)) as file:
+            for _ in range(2 * (mark.host != host)):
+                file.write(mark.position, mark.tag, mark.head)
+                file.sync()
 
 
 class MarkFile:

@@ -6,6 +6,7 @@ import asyncio
 import logging
 import os
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -120,6 +121,9 @@ async def open_log(
         raise
     host = marks.host_code(cluster, gateway_index)
     log.marker = Marker(kept, place, os.path.abspath(folder) * store.shared, host, fence) if kept else None
+    if fence and not store.shared and log.position:
+        with suppress(Unavailable):
+            await log.refresh()  # The marks then show that this gateway uses this folder.
     return log
 
 

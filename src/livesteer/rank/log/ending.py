@@ -96,6 +96,8 @@ class Sealer:
 
     def finish(self, outcomes: list[Outcome]) -> None:
         """Wait until the log has these outcomes, even if the agents are dead."""
+        if self._source.lookout and self._comm.rank == 0:
+            self._source.lookout.note_closing()
         if self.sealed:
             self._source.finish(self._attempt, outcomes)
 

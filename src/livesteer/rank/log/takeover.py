@@ -39,6 +39,8 @@ def attempt_in(path: Path) -> int:
 
 def note_attempt(folder: Path, run_id: str, attempt: int, file_of: Callable[[Path, str], Path] = started_file) -> None:
     """It is written in place, where NFS clients look. It is never emptied first, as a kill would leave it so."""
+    if file_of is started_file:  # Numbers recur if the log has gone back.
+        closed_file(folder, run_id).unlink(missing_ok=True)
     with open(os.open(file_of(folder, run_id), os.O_CREAT | os.O_WRONLY, 0o600), "w") as file:
         file.write(str(attempt))
         file.truncate()
@@ -49,12 +51,15 @@ class Lookout:
     """A folder that hangs is waited for only briefly."""
 
     def __init__(self, folder: Path, run_id: str, attempt: int) -> None:
-        self.folder = folder.absolute()
+        self.folder, self._run_id = folder.absolute(), run_id
         self._started, self._attempt = started_file(self.folder, run_id), attempt
         self._looking: Thread | None = None
 
     def is_taken_over(self) -> bool:
         return bool(self.within(_GLANCE_S, self.finds_later_attempt))
+
+    def note_closing(self) -> None:
+        self.within(_GLANCE_S, lambda: note_attempt(self.folder, self._run_id, self._attempt, closed_file))
 
     def finds_later_attempt(self) -> bool:
         """However long that takes."""
