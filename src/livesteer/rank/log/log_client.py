@@ -11,7 +11,6 @@ import os
 import secrets
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from time import monotonic, sleep
 from typing import Any
@@ -24,12 +23,11 @@ from livesteer.model.cluster import Cluster, Restore
 from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.rank.log.run_folder import COPIED_BYTES_PER_S
-from livesteer.rank.log.takeover import Lookout, closed_file, note_attempt, started_file
+from livesteer.rank.log.takeover import note_attempt, started_file
 from livesteer.wire import blobs, codec, link, secure, tree
 
 RESUME_S, CLOSE_S, FIRST_S = 60.0, 8.0, 0.5
 _FINISH_S = 1.5  # of closing's time, which a lost array must leave for saving the outcomes
-_NOTE_S = 0.25  # for the folder, which may hang
 _BEYOND_ANY_LOG = 1 << 52
 _SOME_SCHEDULE = Command("", SCHEDULE, {})
 _verdicts = codec.decoder(tree.Verdict | tree.Beat)
@@ -106,8 +104,6 @@ class LogClient:
             self._patience_s -= min(max(monotonic() - started - copying_s, 0.0), spare_s)
 
     def finish(self, attempt: int, outcomes: list[Outcome]) -> None:
-        note = partial(note_attempt, self.folder, self.cluster.run_id, attempt, closed_file)
-        Lookout(self.folder, self.cluster.run_id, attempt).within(_NOTE_S, note)
         self._call(tree.Finish(attempt, outcomes))
 
     def save(self, attempt: int, outcomes: list[Outcome]) -> None:
