@@ -12,4 +12,4 @@ A model found it, testing release cdf9a99a.
 
 **Test.** The first two in `tests/past/test_owed.py`, and `tests/past/test_days.py`.
 
-**Cost.** After a fault, a solver that publishes at uneven steps may be told of a last gap in which no step was due.
+**Cost.** After a fault, a solver that publishes at uneven steps may be told of a last gap in which no step was due. So may a record by time that format 4 stored, since the run's last time wasn't kept.

@@ -8,7 +8,7 @@ A model found it, testing release cdf9a99a.
 
 **Cause.** A firing is a result, and was logged and repeated as an input. New entries wait behind all that are left to repeat.
 
-**Fix.** See [alarms in a branch](../alarms-in-a-branch.md).
+**Fix.** See [alarms in a branch](../alarms-in-a-branch.md). A model that tested this found that a schedule for a model time was still acked, and rejected much later. It is now refused too.
 
 **Test.** `tests/past/test_what_ifs.py`, and `tests/past/test_days.py`.
 

@@ -93,13 +93,13 @@ def test_a_sum_over_a_slanted_sliver_with_no_cell_misses_its_steps():
 @pytest.mark.parametrize("memory", [1 << 30, 40_000])
 def test_on_a_nearly_full_disk_an_alarm_acts_and_the_past_can_be_read(monkeypatch, gateways, memory):
     monkeypatch.setattr(peers, "UNWRITTEN_BYTES_MAX", memory)
-    with World(replace(POND, gateways=gateways)) as world:
+    with World(replace(POND, gateways=gateways)) as world, monkeypatch.context() as patch:
         user = start(world)
         do(user, "record", "quay", *DEPTH)
         do(user, "alarm", "high", *DEPTH, above=100, then=SHUT)
         shown = read(user).steps.tolist()
         world.run(2)
-        monkeypatch.setattr("livesteer.past.store.FREE_BYTES_MIN", 1 << 62)
+        patch.setattr("livesteer.past.store.FREE_BYTES_MIN", 1 << 62)
         reach(world, (opened := pour(user, inflow=1).step) + 150)
         assert [(it.step, it.steps_missed) for it in alarms(user)] == [(opened + 101, 0)] and water(world.job) < 107
         if gateways == 1:

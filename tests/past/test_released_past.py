@@ -17,6 +17,8 @@ def test_the_past_of_format_4_reads_whole(tmp_path):
         site.role("gateway")
         with livesteer.connect(site.folder, timeout=60) as run:
             series, (high, never) = run.series("quay"), run.alarms()
+            assert [it.name for it in run.orders()] == ["peak", "quay", "high", "never"]
+            assert [it.name for it in run.orders(forgotten=True)] == ["wet"]
             peak, wet = (run.tracked("water", it) for it in ("peak", "wet"))
     assert series.values.tolist() == list(range(series.steps[0], peak.step + 1)) and not series.gaps
     assert (high.step, never.fired, never.steps_missed) == (high.above + 1, False, 0)

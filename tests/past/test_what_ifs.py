@@ -8,8 +8,9 @@ import pytest
 
 import livesteer
 from livesteer.rank.log import ledger
-from tests.past.ponds import DEPTH, POND, SHUT, branch, pour, reach, resume, water
-from tests.past.test_records import alarms, do, start
+from tests.past.ponds import DEPTH, POND, SHUT, branch, end, pour, reach, resume, water
+from tests.past.test_records import alarms, do, read, start
+from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
 
 
@@ -91,8 +92,35 @@ def test_a_persons_command_applies_soon_or_is_refused():
         user = resume(world, None)
         with pytest.raises(livesteer.Resumed, match=f"until step {later.step}"):
             pour(user, gate=7)
+        with pytest.raises(livesteer.Resumed):
+            user.call(lambda run: run.schedule("pond", "set", {"gate": 9.0}, at_time=9.0))
         user.call(lambda run: run.schedule("pond", "set", {"gate": 9.0}, at_step=later.step + 30))
         reach(world, later.step - 10)
         assert pour(user, gate=8).step <= later.step + 2
         reach(world, later.step + 32)
         assert world.job.ranks[0].pond["gate"] == 9
+
+
+def test_a_branch_that_has_taken_no_step_shows_only_the_past_before_its_skip():
+    with World(POND) as world:
+        user = tracks.begin(world, ["peak"])
+        first, cause = do(user, "record", "quay", *DEPTH).step, pour(user, inflow=1)
+        world.run(1)
+        end(world)
+        branch(world, [cause.index])
+        world.run(3)
+        assert (series := read(user)).steps.tolist() == list(range(first, cause.step)) and not series.gaps
+        with pytest.raises(livesteer.Unavailable):
+            tracks.read(user, "peak", last_kept=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a branch adds skips of its own")
+def test_a_resume_that_skips_a_cause_does_not_repeat_the_action():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=5, then=SHUT)
+        reach(world, (cause := pour(user, inflow=1)).step + 20)
+        world.job.kill()
+        world.launch(skip=(cause.index,))
+        reach(world, cause.step + 20)
+        assert not alarms(user)[0].fired

@@ -48,7 +48,9 @@ async def orders(
         if not request.forgotten:
             return api.OrderList(request.id, list(run_state.orders.live.values()))
     live, forgotten = await past.orders()
-    if request.forgotten and past.copies.exists:
-        forgotten += [*await tracks.forgotten(), *windows.kept_by_ranks(run_state.orders)]
+    copied = await tracks.orders() if past.copies.exists else []
+    forgotten += [*[it for it in copied if it.ended_step is not None], *windows.kept_by_ranks(run_state.orders)]
+    if not past.bearings.orders.revision:  # Format 4 stored no list.
+        live = sorted([*live, *[it for it in copied if it.ended_step is None]], key=lambda it: it.index)
     by_index = {it.index: it for it in forgotten if request.forgotten}
     return api.OrderList(request.id, live, [by_index[it] for it in sorted(by_index.keys() - {it.index for it in live})])

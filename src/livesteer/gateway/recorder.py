@@ -89,7 +89,7 @@ class Recorder:
         if self._repeated[0] != log.attempt:
             raise Unavailable("this gateway has yet to read how far the branch repeats its parent's commands")
         until = max(self._repeated[1], log.acted_step)
-        is_for_later = not command.key and command.name == SCHEDULE and command.args.get("at_step", math.inf) > until
+        is_for_later = not command.key and command.name == SCHEDULE and command.args.get("at_step", -math.inf) > until
         if until > step + LATE_STEPS and not is_for_later:
             raise Resumed(
                 f"this branch is at step {step}, and repeats logged commands until step {until}, so this one could "

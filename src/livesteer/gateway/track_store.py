@@ -70,9 +70,11 @@ class TrackStore:
         own = [it for name, it in notes.items() if name.startswith(_SHEET) and _index_in(name) == order.index]
         return max(own, default=(0, 0))
 
-    async def forgotten(self) -> list[Order]:
-        heads = await self._copies.read(_heads)
-        return [it.order for it in heads if it.order.ended_step is not None and self._has_happened(it)]
+    async def orders(self) -> list[Order]:
+        """Those that have a copy, each as its newest copy has it."""
+        heads = await self._copies.read(lambda store: [*_heads_of_format_4(store), *_heads(store)])
+        heads.sort(key=lambda it: (it.attempt, it.account.step))
+        return list({it.order.index: it.order for it in heads if self._has_happened(it)}.values())
 
     async def read(self, name: str, index: int | None) -> Sheet | None:
         """With no index it is the newest track of that name, and an earlier one's copy never stands in for that."""
@@ -155,6 +157,12 @@ def _index_in(name: str) -> int:
 def _heads(store: Store) -> list[_Head]:
     notes = [store.note(name) for name in store.filled_notes(_SHEET)]
     return [_decode_head(it.data) for it in notes if it]
+
+
+def _heads_of_format_4(store: Store) -> list[_Head]:
+    decode = codec.decoder(tuple[Order, int, Account, bool, memoryview]).decode
+    copies = (decode(it.data) for it in map(store.note, store.filled_notes("track/")) if it)
+    return [_Head(order, attempt, account, ended, 0, 0) for order, attempt, account, ended, _ in copies]
 
 
 def _parts(head: _Head, store: Store) -> list[bytes] | None:

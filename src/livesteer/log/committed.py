@@ -118,6 +118,10 @@ class Committed:
         return self._state.control.origins
 
     @property
+    def parted(self) -> tuple[int, int] | None:
+        return self._state.control.parted
+
+    @property
     def retested(self) -> frozenset[int]:
         return self._state.control.retested
 

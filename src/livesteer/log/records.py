@@ -77,6 +77,9 @@ class Control(Struct, frozen=True, omit_defaults=True):
     # For each attempt since the first track, record or alarm: its number, and the attempt and step of its checkpoint.
     origins: tuple[tuple[int, int, int], ...] = ()
     retested: frozenset[int] = frozenset()  # Alarms' firings that were skipped with what may have caused them.
+    parted: tuple[int, int] | None = (
+        None  # In a branch, the attempts up to this one hold only for the steps before this.
+    )
     revoked: frozenset[str] = frozenset()  # the digests of tokens, which no copy of the run's folder can bring back
 
     def kept_from(self, epoch: int) -> float:

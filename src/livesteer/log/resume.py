@@ -92,7 +92,12 @@ async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[i
     _check_logged(draft, skip)
     later = [it for it in draft.state.with_orders if it > min(skip, default=draft.head)]
     entries = [entry for index in later for entry in await history.entries(index - 1, 1, 0)]
-    retested = _caused_by(draft, await _read_past(history, None, skip), entries)
+    retested = _caused_by(draft, past := await _read_past(history, None, skip), entries)
+    attempt, parted = draft.control.attempt, draft.control.parted
+    if (
+        step := min(_first_changed(draft, past), parted[1] if parted and parted[0] == attempt else math.inf)
+    ) < math.inf:
+        draft.control = replace(draft.control, parted=(attempt, int(step)))
     skip = sorted(retested.union(skip))
     if len(draft.control.skipped.union(skip)) > SKIPPED_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
@@ -102,15 +107,22 @@ async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[i
     draft.save_skips(draft.head)
 
 
-def _caused_by(draft: Draft, past: Past, entries: Iterable[Entry]) -> frozenset[int]:
-    """Those of `entries` that are alarms' firings, at a step that the commands which are to be skipped had changed."""
-    with_orders, first = set(draft.state.with_orders), math.inf
-    commands = {it.index: codec.decoder(Command).decode(it.body) for it in entries if it.index in with_orders}
-    for entry, outcome in past.skipping if commands else ():
+def _first_changed(draft: Draft, past: Past) -> float:
+    """The first step that the commands which are to be skipped had changed."""
+    first = math.inf
+    for entry, outcome in past.skipping:
         command = codec.decoder(Command).decode(entry.body)
         is_idle = entry.index in draft.state.scheduled or (not command.key and command.name in _CHANGING_NOTHING)
         if not is_idle and (ran := draft.state.actions.get(entry.index, outcome)) and ran.status in RAN:
             first = min(first, ran.step or 0)
+    return first
+
+
+def _caused_by(draft: Draft, past: Past, entries: Iterable[Entry]) -> frozenset[int]:
+    """Those of `entries` that are alarms' firings, at a step that the commands which are to be skipped had changed."""
+    with_orders = set(draft.state.with_orders)
+    commands = {it.index: codec.decoder(Command).decode(it.body) for it in entries if it.index in with_orders}
+    first = _first_changed(draft, past) if commands else math.inf
     return frozenset(
         [at for at, it in commands.items() if not it.key and "alarm" in it.args and it.args["step"] >= first]
     )

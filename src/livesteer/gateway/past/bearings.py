@@ -19,7 +19,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.past.owed import Reach
 from livesteer.past.peers import Copies
 from livesteer.past.series import Lineage, lineage_of
-from livesteer.past.store import Store
+from livesteer.past.store import STEP_MAX, Store
 from livesteer.wire import codec
 from livesteer.wire.past import Note, Parcel, Version
 
@@ -53,7 +53,7 @@ class Bearings:
 
     @property
     def lineage(self) -> Lineage:
-        return self._lineage_of(self.attempt)
+        return [(attempt, min(last, self._last_shared)) for attempt, last in self._lineage_of(self.attempt)]
 
     def shares_past(self, one: int, other: int, step: int) -> bool:
         """Whether two attempts have the steps up to this one from the same attempts."""
@@ -92,6 +92,8 @@ class Bearings:
         )
         if is_going:
             return replace(now, step=furthest.step, time=furthest.time)
+        if furthest.step > self._last_shared:
+            return Reach(attempt, self._last_shared, is_heard=furthest.is_heard)
         return replace(furthest, has_stopped=True)
 
     async def load(self) -> None:
@@ -130,6 +132,12 @@ class Bearings:
                 notes.append(Note(_OBJECTS, version, codec.encode(list(specs.values()))))
             await self._copies.here(lambda store: store.take(Parcel(notes=notes)))
             self._noted_specs = specs
+
+    @property
+    def _last_shared(self) -> int:
+        """Until a branch has taken a step, it has its parent's past, up to the first step that its skips change."""
+        parted = self._log.parted
+        return parted[1] - 1 if parted and self.attempt <= parted[0] else STEP_MAX
 
     @property
     def _has_stepped(self) -> bool:
