@@ -131,5 +131,6 @@ class TrackCopies:
         if sheet.missing:
             raise SteeringError(f"{sheet.missing[0].node or 'a node'} has not sent its share")
         step = sheet.account.step if order.ended_step is None else order.ended_step
-        if not sheet.account.is_paused:
-            await self._store.write(sheet, version_of(sheet.attempt, step, is_final))
+        if sheet.account.is_paused:
+            raise SteeringError("its last step is not finished")
+        await self._store.write(sheet, version_of(sheet.attempt, step, is_final))
