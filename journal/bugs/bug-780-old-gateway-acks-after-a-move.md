@@ -8,6 +8,6 @@ Found by a model, testing release cdf9a99a. Acked adds came to 111, and the fiel
 
 **Fix.** `init` [accounts for every old gateway](../old-gateways.md), and one that lives all the same ends as soon as it can know.
 
-**Test.** The first seven in `tests/launch/test_moving.py`.
+**Test.** `tests/launch/test_moving.py`.
 
 **Cost.** One `stat` before each ack, of 3 µs on a local disk. Some moves need `--gone`.

@@ -10,6 +10,6 @@ Found by a model, testing release cdf9a99a. After two restores, an add was `appl
 
 That needs the folder to know both logs. In a new folder, or with a sibling branch's checkpoint, the word is still taken. A checkpoint that named its log's epoch would close that, and has not been tried.
 
-**Test.** `test_a_checkpoint_is_refused_if_its_log_lacks_commands_of_the_restored_one`, in `tests/launch/test_moving.py`. `tests/system/test_other_history.py` is expected to fail.
+**Test.** `test_a_checkpoint_is_refused_if_its_log_lacks_commands_of_the_restored_one`, in `tests/launch/test_moving.py`. The first in `tests/system/test_other_history.py` is expected to fail.
 
 **Cost.** None.

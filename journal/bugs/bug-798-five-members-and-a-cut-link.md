@@ -10,4 +10,4 @@ Found by a model, testing release cdf9a99a. Nothing was acked for 41 to 85 s, ag
 
 **Test.** The last two in `tests/log/test_others.py`.
 
-**Cost.** Only partial versions were timed. The first change alone left 132 s on two cores. With bug 799's, it took 20 s on four. With all but the staggering, two cores still took over 35 s.
+**Cost.** None seen. The whole fix took 9 s on four cores, once. The first change alone left 132 s on two cores. With bug 799's, it took 20 s on four. With all but the staggering, two cores still took over 35 s, and the whole was not timed there.

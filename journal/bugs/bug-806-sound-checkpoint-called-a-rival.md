@@ -8,6 +8,6 @@ Found by a model, testing the fixes of bugs 780 to 803, which caused it. The fir
 
 **Fix.** Commands that it took over from a checkpoint count as held. That is read from its log, so only if that is a file in the folder.
 
-**Test.** Only the finder's script.
+**Test.** The second in `tests/system/test_other_history.py`, of which one case is expected to fail.
 
 **Cost.** With etcd or `--data`, such a checkpoint is still refused.
