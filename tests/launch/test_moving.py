@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from livesteer.cli import main
 from livesteer.launch import moving
 from livesteer.launch.folder import write_cluster
-from livesteer.log import marks
+from livesteer.log import export_run, marks
 from livesteer.log.opening import open_for_gateway
 from livesteer.model.cluster import FILE_NAME, load_cluster, split_address
 from livesteer.model.entries import Progress
@@ -269,3 +269,11 @@ def test_any_series_of_restores_names_the_commands_that_each_drops(site, seed):
         else:
             assert "which were acked." not in said
         held = backups[backup]
+
+
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="bug 805: that gateway may be running in a copy")
+def test_a_whole_log_is_backed_up_though_the_moved_gateway_has_never_started(site):
+    tool(site, "init", "--gateway-hosts", "127.0.0.2")
+    ack(site.folder, 1)
+    tool(site, "init", "--resume", "--gateway-hosts", "127.0.0.3")
+    asyncio.run(export_run(site.folder, site.home / "backup"))
