@@ -172,3 +172,47 @@ def test_a_stated_unit_must_be_known_to_be_the_runs(declared, stated, complaint)
     spec = ObjectSpec("breach", "parameters", params=params, commands=commands, time_unit=declared[0])
     with pytest.raises(BadRequest, match=complaint) if complaint else contextlib.nullcontext():
         forcing.check_units([], spec, "inflow", *stated)
+
+
+@pytest.mark.parametrize("name", ["q_in", "solar_rad", "k_m", "bar"])
+@pytest.mark.parametrize(("more", "unit"), [("", ""), (" (W/m2)", "W/m2"), (" observed", ""), (" cfs", "cfs")])
+def test_no_part_of_a_parameters_own_name_is_a_unit(name, more, unit):
+    data = f"time,{name}{more}\n0,1\n".encode()
+    found = parse_series("a", data, name, ("1", "2") * (unit == "cfs"), None, Cures())[1].unit
+    assert found.endswith(unit) if unit == "cfs" else found == unit
+
+
+def test_in_before_a_unit_is_not_inches(tmp_path):
+    assert read(tmp_path, "time,Q_in (m3/s)\n0,1\n", ("1", "2"))[1].unit == "m3/s"
+    assert read(tmp_path, "time,rain_in\n0,1\n", ("1", "2"))[1].unit == "in"
+
+
+@pytest.mark.parametrize("below", ["time,inflow", "# Mill Bridge", "# ----"])
+@pytest.mark.parametrize(
+    ("note", "units"),
+    [
+        ("# Time units: hours", ["hours", ""]),
+        ("# Flow units: m3/s\n# time_units: s", ["s", "m3/s"]),
+        ("# Units: m3/s\n# inflow_units: cfs", ["", "m3/s, cfs"]),
+        ("# time: hours\n# inflow = cfs", ["hours", "cfs"]),
+        ("# time (h), inflow (cfs)", ["h", "cfs"]),
+        ("# time [h] inflow [cfs]", ["h", "cfs"]),
+        ("# Unit hydrograph\n# Hydrologic Unit: 02070008", ["", ""]),
+        ("# Year,2024\n# Inflow: 100 year flood\n# Time: 12:30", ["", ""]),
+    ],
+)
+def test_a_note_states_the_unit_of_the_column_that_it_names(tmp_path, note, units, below):
+    assert [it.unit for it in read(tmp_path, f"{note}\n{below}\n0,1\n")] == units
+
+
+def test_units_in_the_rows_are_read_or_refused(tmp_path):
+    assert read(tmp_path, "time,time_unit,inflow,Units\n0,h,1,cfs\n1,h,2,l/s\n") == [
+        ([0, 1], "h"),
+        ([1, 2], "cfs, l/s"),
+    ]
+    with pytest.raises(BadRequest, match="--columns"):
+        read(tmp_path, "0 h 10 cfs\n")
+
+
+def test_the_title_of_a_time_series_is_no_heading(tmp_path):
+    assert read(tmp_path, "# inflow time series\n0,1\n") == [([0], ""), ([1], "")]

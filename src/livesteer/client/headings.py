@@ -14,6 +14,7 @@ _VALUE_UNITS = (
     r"(?:centi|milli|kilo)?met(?:re|er)s?|lit(?:re|er)s?|k?cfs|cms|cumecs?|cusecs?|mgd|mld|gpm|lps|knots?|kts?|[mk]ph|"
     r"[mf]ps|[hkm]?pa|m?bar|psi|deg[cfk]?|degrees?|rad|celsius|fahrenheit|kelvin|percent|pct|pp[mbt]|psu|kg|[kmg]w"
 )
+_NO_UNITS = "(?!)"
 _TIME_NAMES = re.compile(r"t|times?|elapsed|(elapsed|model|simulation|sim|run) ?time|time elapsed")
 _DATE_NAMES = re.compile(r"\b(dates?|date ?time|time ?stamp|utc|gmt|epoch|unix)\b|yymm|hhmm")
 _REMARKS = re.compile(
@@ -38,8 +39,10 @@ def of_time(text: str) -> Heading:
     return _read(text, _TIME_UNITS, r"\s_/.")
 
 
-def of_value(text: str) -> Heading:
-    return _read(text, _VALUE_UNITS, r"\s_.")
+def of_value(text: str, parameter: str = "") -> Heading:
+    """No part of the parameter's own name is a unit, though it be `q_in`."""
+    is_own = spelled(_REMARKS.sub(" ", text)) == spelled(_REMARKS.sub(" ", parameter))
+    return _read(text, _NO_UNITS if is_own else _VALUE_UNITS, r"\s_.")
 
 
 def names_time(text: str) -> bool:
@@ -49,7 +52,7 @@ def names_time(text: str) -> bool:
 
 
 def names_value(text: str, parameter: str) -> bool:
-    return not {spelled(text), of_value(text).name}.isdisjoint((spelled(parameter), "value", "values"))
+    return not {spelled(text), of_value(text, parameter).name}.isdisjoint((spelled(parameter), "value", "values"))
 
 
 def names_date(text: str) -> bool:
@@ -67,4 +70,5 @@ def _read(text: str, units: str, gaps: str) -> Heading:
     word = re.compile(rf"(?i)(?:^|[{gaps}])(?:in[ _])?({units})(?![^{gaps},;])")
     text = _BRACKETS.sub(" ", text).strip()
     stated = [it.removeprefix("in ") for it in (*stated, *word.findall(text)) if it not in ("", "-")]
+    stated = [it for it in stated if it != "in"] or stated  # It means inches only if it stands alone.
     return Heading(spelled(word.sub(" ", text)), ", ".join(dict.fromkeys(stated)))

@@ -18,11 +18,12 @@ from livesteer.model.errors import BadRequest
 
 FILE_BYTES_MAX = 128 << 20
 _HEAD_LINES_MAX = 1000
+_NOTE_PARTS_MAX = 50
 _DELIMITERS = ("\t", ";", "|", ",", " ")  # A comma comes late, since it may be part of a number.
 _FIGURE = re.compile(r"[-+\u2212]?[.,]?\d")  # A number or a date begins so.
 _COMMENT = re.compile(r'[\s"]*#(?!N/A|[A-Z/0]+[!?])[#\s]*')  # but not a spreadsheet's error
 _SUMMARY = re.compile(r"(?i)((sub|grand )?totals?|sum|mean|average|count)\W*")
-_UNITS_NOTE = re.compile(r"(?i)\bunits?\"?\s*[:=,;\t][\s,;]*(\S.*)")
+_UNITS_NOTE = re.compile(r"(?i)(?<![a-z])units?\"?\s*[:=,;\t][\s,;]*(\S.*)")
 
 
 class Row(NamedTuple):
@@ -105,12 +106,10 @@ def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> li
     cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
     numbers = numbers_of(cells, decimal, cures.decimal, is_continental=delimiter not in ", ")
     time, value = [f"{''.join(names[at : at + 1])} [{''.join(units[at : at + 1])}]" for at in places]
-    times = Column(numbers[::2], headings.of_time(time).unit)
-    values = Column(numbers[1::2], headings.of_value(value).unit)
-    if not values.unit:
-        values = values._replace(
-            unit=_noted_unit([*lines[:start], *(it for it in lines[start:first] if it.is_comment)])
-        )
+    notes = [*lines[:start], *(it for it in lines[start:first] if it.is_comment or not names)]
+    noted = _noted_units([it.text for it in notes] + _columns_of_units(names, rows, places), wanted.parameter)
+    times = Column(numbers[::2], headings.of_time(time).unit or noted[0])
+    values = Column(numbers[1::2], headings.of_value(value, wanted.parameter).unit or noted[1])
     if not times.unit:
         check_no_dates(cells[::2], times.numbers)
     check_no_marks(cells[1::2], values.numbers)
@@ -191,7 +190,7 @@ def _headings(head: list[Line], delimiter: str, wanted: _Wanted, width: int) -> 
 
 
 def _describes_columns(text: str) -> bool:
-    words = re.split(r"[\s,;|]+", text)
+    words = re.split(r"(?i)time series|[\s,;|]+", text)
     return any(headings.names_time(it) or headings.names_date(it) or headings.of_value(it).unit for it in words)
 
 
@@ -200,9 +199,27 @@ def _are_units(cells: list[str], width: int) -> bool:
     return len(cells) == width and any(it.unit and not it.name for it in times)
 
 
-def _noted_unit(notes: list[Line]) -> str:
-    """From a title or a comment such as `Units: cfs`."""
-    return next((found[1].strip(' \t,;"') for it in notes if (found := _UNITS_NOTE.search(it.text))), "")
+def _columns_of_units(names: list[str], rows: list[Row], read: list[int]) -> list[str]:
+    """What the columns with headings such as `unit` say, as notes."""
+    places = [at for at, it in enumerate(names) if at not in read and _UNITS_NOTE.search(f"{it}: ?")]
+    return sorted({f"{names[at]}: {cell}" for at in places for _, row in rows for cell in row[at : at + 1]})
+
+
+def _noted_units(notes: list[str], parameter: str) -> list[str]:
+    """Of the times and of the values, from notes such as `Units: cfs`, `Time units: h` or `time (h), inflow (cfs)`."""
+    times: list[str] = []
+    values: list[str] = []
+    for note in notes:
+        if found := _UNITS_NOTE.search(note):
+            if not (unit := found[1].strip(' \t,;"')).isdecimal():
+                (times if headings.names_time(note[: found.start()]) else values).append(unit)
+            continue
+        for part in re.split(r'[,;|\t"]|(?<=[)\]])', re.sub(r"[:=]\s*", " ", note), maxsplit=_NOTE_PARTS_MAX):
+            if headings.names_value(part, parameter):
+                values.append(headings.of_value(part, parameter).unit)
+            elif headings.names_time(part) and (time := headings.of_time(part)).name:
+                times.append(time.unit)
+    return [", ".join(dict.fromkeys(filter(None, it))) for it in (times, values)]
 
 
 def _called(name: str, names: list[str]) -> list[int]:
@@ -216,8 +233,7 @@ def _places(names: list[str], rows: list[Row], wanted: _Wanted) -> list[int]:
     listed = ", ".join(brief("".join(names[at : at + 1]) or at + 1) for at in used[:12])
     found = wanted.matches(names)
     if not wanted.columns and not names:
-        numeric = [at for at in used if any(_FIGURE.match("".join(row[at : at + 1])) for _, row in rows)]
-        found = [numeric[:1], numeric[1:]]
+        found = [used[:1], used[1:]]
     for places, name in zip(found, wanted.columns, strict=False):
         if not places and name.isdecimal() and int(name) - 1 in used:
             places.append(int(name) - 1)
