@@ -54,3 +54,11 @@ def test_a_sample_beside_a_missing_one_fills_its_pixel(seed):
     assert wet.is_valid and deep.is_valid and wet.area == pytest.approx(0.1 * (~mask).sum())
     np.testing.assert_array_equal(shapely.contains_xy(deep, x, y), ~mask & (values > 2))
     assert shapes(values, 0.05, lines=True, mask=mask)[0].is_empty
+
+
+def test_a_level_beside_float32_samples_is_a_float32():
+    film = np.full((4, 4), 0.001, np.float32)
+    assert [it.area for it in shapes(film, [0.001, 0.0009, 1e60, -1e60])] == [0, 16, 0, 16]
+    assert shapes(0 * film, -1e-60)[0].area == 16
+    found = contours(SPEC, {"value": film, "extent": SPEC.domain}, 0.001, False, {})
+    assert found["features"][0]["properties"]["level"] == 0.001

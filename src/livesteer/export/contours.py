@@ -13,6 +13,7 @@ from livesteer.export.files import PathLike, write_whole
 from livesteer.model import crs
 from livesteer.model.coordinates import NUMBERS
 from livesteer.model.errors import BadRequest
+from livesteer.model.expressions import beside_float32
 from livesteer.model.geojson import naming
 from livesteer.model.params import check_array
 from livesteer.model.spec import ObjectSpec, Param
@@ -54,18 +55,20 @@ def contours(
         raise BadRequest("only a picture, such as a window, has contours")
     values = np.where(picture.get("mask", False), np.nan, np.asarray(picture["value"], float)).clip(-1e300, 1e300)
     x0, y0, x1, y1 = picture["extent"]
-    passes = sum([np.count_nonzero(np.diff(values > level, axis=axis)) for level in levels for axis in (0, 1)])
+    levels = levels.astype(float).tolist()
+    traced = list(map(beside_float32, levels)) if np.asarray(picture["value"]).dtype == np.float32 else levels
+    passes = sum([np.count_nonzero(np.diff(values > level, axis=axis)) for level in traced for axis in (0, 1)])
     if passes > VERTICES_MAX:
         raise BadRequest(f"the contours would have over {VERTICES_MAX} vertices; ask for fewer samples or levels")
     x, across = _with_rims(values.T, x0, x1)
     y, values = _with_rims(across.T, y0, y1)
     tracer = contourpy.contour_generator(x, y, np.ma.masked_invalid(values, copy=False), corner_mask=False)
-    shapes = [_lines(tracer, level) if lines else _polygons(tracer, level) for level in levels.astype(float)]
+    shapes = [_lines(tracer, level) if lines else _polygons(tracer, level) for level in traced]
     shapes, system = _on_the_map(spec, shapes)
     facts = {**facts, "unit": picture.get("unit", "")}
     features = [
         {"type": "Feature", "properties": {"level": level, **facts}, "geometry": shape.__geo_interface__}
-        for level, shape in zip(levels.astype(float).tolist(), shapes, strict=True)
+        for level, shape in zip(levels, shapes, strict=True)
     ]
     return Contours(type="FeatureCollection", **naming(system), features=features)
 

@@ -108,6 +108,11 @@ def within_masks(spec: ObjectSpec, where: Formula | None, masks: Iterable[str]) 
     return resolve(spec, builder.program(root, masks, builder.number(0)).pack())
 
 
+def beside_float32(value: float) -> float:
+    """What to compare float32 values with in place of a number. It is rounded too, but not to 0 or infinity."""
+    return _as_float32(value) or value
+
+
 def _as_float32(value: float) -> float | None:
     """None if it is too large for one."""
     return struct.unpack("f", struct.pack("f", value))[0] if abs(value) < _FLOAT32_END else None
@@ -245,7 +250,7 @@ class _Builder:
         """What to compare in place of a term and a number, so that `==` finds the cells that were set to it."""
         name, value = self._terms[term][1], self._terms[number][2]
         if term in self._singles:
-            return term, self.number(_as_float32(value) or value)
+            return term, self.number(beside_float32(value))
         if (dtype := self._stored_type(self._terms[term])) in _WIDE and value % 1 == 0:
             kind, op, code, least = _WIDE[dtype]
             if abs(value) >= 1 << 53 and least <= value < least + (1 << 64):
