@@ -128,3 +128,14 @@ def test_depths_are_not_written_as_heights(system, attrs):
     assert sent("scatter", "bed", soundings, spec=replace(WATER, crs=DEPTHS))["values"].tolist() == [[1, 2], [3, 4]]
     with pytest.raises(BadRequest, match="counts downwards"):
         sent("scatter", "bed", soundings, spec=replace(WATER, crs=system))
+
+
+def test_on_a_globe_z_has_the_unit_of_the_mesh_or_of_its_system():
+    sea = replace(WATER, domain=(0, 0, 0, 2, 2, 2), cells=(2, 2, 2), crs="EPSG:4326")
+    places = {"z": ("z", [0.5, 1.5], {"units": "m"}), "lat": [0.5, 1.5], "lon": [0.5, 1.5]}
+    values = xarray.DataArray(np.ones((2, 2, 2)), places, tuple(places))
+    for spec in (sea, replace(sea, unit="", crs="EPSG:4979")):
+        assert sent("scatter", "bed", values, spec=spec)["values"].sum() == 8
+    for unit, complaint in [("km", "must be in 'km'"), ("", "EPSG:4979"), ("degrees", "EPSG:4979")]:
+        with pytest.raises(BadRequest, match=complaint):
+            sent("scatter", "bed", values, spec=replace(sea, unit=unit))

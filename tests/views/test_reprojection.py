@@ -12,6 +12,9 @@ from livesteer import BadRequest, Region, commands
 from livesteer.model import params
 from livesteer.model.geojson import naming
 from livesteer.model.spec import Field, ObjectSpec, Param
+from livesteer.views.flux import Flux
+from livesteer.views.reductions import Max, Sum
+from livesteer.views.window import Window
 
 DEGREES = "OGC:CRS84"
 ROTATED = "+proj=ob_tran +o_proj=longlat +o_lon_p=0 +o_lat_p=39.25 +lon_0=18 +datum=WGS84"
@@ -128,3 +131,19 @@ def test_a_box_is_refused_if_it_would_miss_what_is_beyond_the_seam(kind, system)
     for west, east in [(0, 10), (350, 360), (-5, 365), (-1e30, 10)]:
         assert params.check(spec, declared, {"region": [west, 50, east, 59]})
     assert params.check(replace(spec, domain=(0, 40, 20, 60)), declared, {"region": [-8, 50, 2, 59]})
+
+
+@pytest.mark.parametrize("view", [Sum(), Max()])
+@pytest.mark.parametrize(("west", "east"), [(-8, 2), (-30, -20), (350, 370)])
+def test_a_stock_view_with_plain_arguments_minds_the_seam(view, west, east):
+    spec, args = mesh(*GLOBE), {"field": "f", "region": [west, 50, east, 59]}
+    with pytest.raises(BadRequest, match="would miss"):
+        view.plan(spec, args, 1)
+    assert Window().plan(spec, args, 1) and view.plan(replace(spec, crs=""), args, 1)
+
+
+def test_a_line_may_not_pass_the_seam_by_part_of_a_cell():
+    spec, args = mesh(*GLOBE), {"x": "f", "y": "f", "start": [355, 31]}
+    with pytest.raises(BadRequest, match="would miss"):
+        Flux().plan(spec, args | {"end": [360.3, 31]}, 1)
+    assert Flux().plan(spec, args | {"end": [360 + 1e-9, 31]}, 1)

@@ -299,7 +299,12 @@ def check_bare(name: str, value: Any) -> None:
 def _check_units(spec: ObjectSpec, found: list[Axis]) -> None:
     for it, spellings in zip(found, _unit_spellings(spec), strict=False):
         if it.centres is not None:
-            meanings.check_unit(name := f"the {it.centres.name} of values", it.centres, *spellings)
+            try:
+                meanings.check_unit(name := f"the {it.centres.name} of values", it.centres, *spellings)
+            except BadRequest as error:
+                if spellings[0] or not crs.globe_of(spec):
+                    raise
+                raise BadRequest(f"{error}. On a globe, a crs with heights declares it, such as EPSG:4979") from None
             meanings.check_packing(name, it.centres, it.centres.attrs)
 
 
@@ -312,7 +317,7 @@ def _unit_spellings(spec: ObjectSpec) -> tuple[list[str], ...]:
         flat = [axis.unit_name, f"{axis.unit_conversion_factor!r} {base}"]
         flat += ["m"] * (base == "m" and axis.unit_conversion_factor == 1)
         flat += ["degrees", "degrees_east", "degrees_north"] * (crs.turn(spec.crs) == 360)
-        upright = [""] if system.is_geographic else upright if spec.unit else flat
+        upright = [crs.upright_unit(spec)] if system.is_geographic else upright if spec.unit else flat
         if (heights := crs.heights(spec.crs)) and (system.is_geographic or not spec.unit):
             upright = ["m" if heights.metres == 1 else f"{heights.metres!r} m"]
     elif spec.domain and crs.globe_of(spec):

@@ -117,6 +117,11 @@ def _globe(text: str) -> Globe | None:
     return Globe(found.axis_info[0].unit_conversion_factor, major, math.sqrt(1 - (minor / major) ** 2))
 
 
+def upright_unit(spec: ObjectSpec) -> str:
+    """An object's own unit is that of its z too, unless it is an angle."""
+    return "" if spec.unit.lower() in _DEGREE_WORDS else spec.unit
+
+
 def turn(text: str) -> float:
     """The x that goes once round the globe, or 0 if x is not an angle."""
     found = system(text)
@@ -129,19 +134,19 @@ def turn_of(spec: ObjectSpec) -> float:
     return round(math.tau / globe.radians, 6) if globe else 0.0
 
 
-def check_off_seam(name: str, low: float, high: float, spec: ObjectSpec) -> None:
+def check_off_seam(name: str, low: float, high: float, spec: ObjectSpec, is_line: bool = False) -> None:
     """Refuses a range of longitudes that stands for places which the object has only a whole turn away."""
     west, east = spec.domain[0], spec.domain[spec.dim]
     if (west <= low and high <= east) or not (turn := turn_of(spec)):
         return
-    slack = 0.501 * grain_of(spec)  # No cell has its centre in so thin a strip.
+    slack = (1e-3 if is_line else 0.501) * grain_of(spec)  # A box takes cells by their centres.
+    cure = "the line within the domain" if is_line else "the box within the domain, or give a GeoJSON polygon"
     for shift in shifts(low, high, west + slack, east - slack, turn):
         start, end = max(low + shift, west), min(high + shift, east)
         if start < low - slack or end > high + slack:
             raise BadRequest(
                 f"{name} runs from longitude {low:.15g} to {high:.15g}, and {spec.name} from {west:.15g} to "
-                f"{east:.15g}, so it would miss {start:.15g} to {end:.15g}; keep the box within the domain, or give "
-                "a GeoJSON polygon, which may cross the seam"
+                f"{east:.15g}, so it would miss {start:.15g} to {end:.15g}; keep {cure}"
             )
 
 

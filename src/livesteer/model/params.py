@@ -134,11 +134,11 @@ def check(spec: ObjectSpec, params: Mapping[str, Param], args: Mapping[str, Any]
                 value = spec.domain
         checked[name] = None if value is None else _CHECKS[param.type](spec, name, param, value)
         if param.type == "region" and isinstance(corners := checked[name], list) and spec.domain:
-            _check_box(spec, params, name, corners)
+            check_box(spec, params, name, corners)
     return checked
 
 
-def _check_box(spec: ObjectSpec, params: Mapping[str, Param], name: str, corners: list[float]) -> None:
+def check_box(spec: ObjectSpec, params: Mapping[str, Param], name: str, corners: list[float]) -> None:
     is_picture = "shape" in params and params["shape"].type == "shape"  # It shows what is beyond the domain as missing.
     if not is_picture:
         crs.check_off_seam(name, corners[0], corners[len(corners) // 2], spec)

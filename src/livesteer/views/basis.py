@@ -7,7 +7,6 @@ All else goes to `check`, which knows the other forms and says what is wrong.
 
 from __future__ import annotations
 
-import operator
 import sys
 from typing import Annotated, Any, Literal
 
@@ -19,7 +18,7 @@ from livesteer.model.coordinates import COORDINATE_MAX
 from livesteer.model.expressions import may_round, resolve
 from livesteer.model.grid import Grid, geometry_of, grid_of
 from livesteer.model.outlines import is_nested
-from livesteer.model.params import SAMPLES_MAX, check
+from livesteer.model.params import SAMPLES_MAX, check, check_box
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.view import View
 from livesteer.views import formats
@@ -70,9 +69,12 @@ class Basis:
             checked = asdict(convert(args, self._plain.get(view) or self._make_plain(view)))
         except ValidationError:
             return check(self.spec, view.params, args)
-        region = checked.get("region")
-        if region and not all(map(operator.lt, region, region[self.dim :])):
-            return check(self.spec, view.params, args)
+        if box := checked.get("region"):
+            dim = self.dim
+            if not (box[0] < box[dim] and box[dim - 2] < box[-2] and box[dim - 1] < box[-1]):
+                return check(self.spec, view.params, args)
+            if (domain := self.spec.domain)[0] > box[0] or box[dim] > domain[dim]:
+                check_box(self.spec, view.params, "region", box)
         return checked
 
     def _make_plain(self, view: View) -> Any:

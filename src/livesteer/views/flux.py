@@ -41,7 +41,7 @@ class Flux(Several):
             raise BadRequest(f"{spec.name} is {spec.axes}-D, and a flux through a line needs a 2-D mesh")
         args = basis.check(self, args)
         vertices = np.array([args["start"], *checked_via(spec, args["via"]), args["end"]])
-        crs.check_off_seam("the line", vertices[:, 0].min(), vertices[:, 0].max(), spec)
+        crs.check_off_seam("the line", vertices[:, 0].min(), vertices[:, 0].max(), spec, is_line=True)
         pieces = _Pieces(basis.grid.halved(resolve(spec, args["x"]).halved | resolve(spec, args["y"]).halved), vertices)
         steps, samples = pieces.steps, len(pieces.steps)
         cells = np.column_stack([basis.grid.indices(axis, pieces.middles[:, axis]) for axis in (0, 1)])
