@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from livesteer.export.contours import contours
 from livesteer.model.errors import BadRequest
-from livesteer.model.spec import ObjectSpec
+from livesteer.model.spec import Field, ObjectSpec
 
 SPEC = ObjectSpec("it", "mesh", domain=(-2, -2, 2, 2), cells=(4, 4))
 AT = np.arange(-1.99, 2, 0.02)
@@ -56,9 +56,10 @@ def test_a_sample_beside_a_missing_one_fills_its_pixel(seed):
     assert shapes(values, 0.05, lines=True, mask=mask)[0].is_empty
 
 
-def test_a_level_beside_float32_samples_is_a_float32():
-    film = np.full((4, 4), 0.001, np.float32)
-    assert [it.area for it in shapes(film, [0.001, 0.0009, 1e60, -1e60])] == [0, 16, 0, 16]
-    assert shapes(0 * film, -1e-60)[0].area == 16
-    found = contours(SPEC, {"value": film, "extent": SPEC.domain}, 0.001, False, {})
-    assert found["features"][0]["properties"]["level"] == 0.001
+def test_a_level_beside_a_float32_field_is_a_float32():
+    film, spec = np.full((4, 4), float(np.float32(0.001))), replace(SPEC, fields={"h": Field(dtype="float32")})
+    track = {"spec": spec, "field": "h", "how": "max"}
+    assert [it.area for it in shapes(film, [0.001, 0.0009, 1e60, -1e60], **track)] == [0, 16, 0, 16]
+    assert shapes(0 * film, -1e-60, **track)[0].area == shapes(film, 0.001, **track | {"how": "first"})[0].area == 16
+    [found] = contours(spec, {"value": film, "extent": SPEC.domain}, 0.001, False, {"field": "h"})["features"]
+    assert found["properties"]["level"] == 0.001 and not found["geometry"]["coordinates"]

@@ -13,7 +13,7 @@ from livesteer.export.files import PathLike, write_whole
 from livesteer.model import crs
 from livesteer.model.coordinates import NUMBERS
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import beside_float32
+from livesteer.model.expressions import beside_float32, names_float32
 from livesteer.model.geojson import naming
 from livesteer.model.params import check_array
 from livesteer.model.spec import ObjectSpec, Param
@@ -56,7 +56,9 @@ def contours(
     values = np.where(picture.get("mask", False), np.nan, np.asarray(picture["value"], float)).clip(-1e300, 1e300)
     x0, y0, x1, y1 = picture["extent"]
     levels = levels.astype(float).tolist()
-    traced = list(map(beside_float32, levels)) if np.asarray(picture["value"]).dtype == np.float32 else levels
+    is_of_times = picture.get("how", "max") not in ("max", "min")  # as some tracks are
+    is_float32 = not is_of_times and names_float32(spec, picture.get("field", facts.get("field")))
+    traced = list(map(beside_float32, levels)) if is_float32 else levels
     passes = sum([np.count_nonzero(np.diff(values > level, axis=axis)) for level in traced for axis in (0, 1)])
     if passes > VERTICES_MAX:
         raise BadRequest(f"the contours would have over {VERTICES_MAX} vertices; ask for fewer samples or levels")

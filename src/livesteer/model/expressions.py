@@ -108,6 +108,11 @@ def within_masks(spec: ObjectSpec, where: Formula | None, masks: Iterable[str]) 
     return resolve(spec, builder.program(root, masks, builder.number(0)).pack())
 
 
+def names_float32(spec: ObjectSpec, text: Any) -> bool:
+    """Only its declaration says so, since replies hold such a field's values as float64."""
+    return isinstance(text, str) and text in spec.fields and spec.fields[text].dtype == "float32"
+
+
 def beside_float32(value: float) -> float:
     """What to compare float32 values with in place of a number. It is rounded too, but not to 0 or infinity."""
     return _as_float32(value) or value

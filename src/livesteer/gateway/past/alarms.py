@@ -32,6 +32,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.log import Refused, Submission
 from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, Command
 from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.model.expressions import beside_float32
 from livesteer.past import series, spans
 from livesteer.past.peers import Copies
 from livesteer.past.store import STEP_MAX, VALUES, Store
@@ -70,8 +71,10 @@ class _WithUnwritten:
 
 
 def beyond(args: dict[str, Any], values: Any) -> Any:
-    """False for NaN. NumPy would round the limit to a narrow array's type."""
-    return values > np.float64(args["above"]) if "above" in args else values < np.float64(args["below"])
+    """False for NaN. The limit is rounded by the field's type, which may not be the array's."""
+    limit = args["above" if "above" in args else "below"]
+    limit = np.float64(beside_float32(limit) if "float32" in args else limit)
+    return values > limit if "above" in args else values < limit
 
 
 class Alarms:

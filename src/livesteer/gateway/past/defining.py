@@ -24,6 +24,7 @@ from livesteer.model import params
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import ALARM, DEFINE, ENTRY_BYTES_MAX, RECORD, TRACK, Command
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
+from livesteer.model.expressions import names_float32
 from livesteer.model.outlines import is_nested
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
@@ -38,6 +39,7 @@ _BYTE_S = 1e-9  # for a node to copy and send
 _CHEAP_S, _TRIAL_S, _TIMED_FOR_S = 2e-5, 2.0, 30.0
 _CHEAP_TRACK = 0.25  # of the room that the budget has left
 _TABLES = ("layout", "rows", "totals")  # stock views whose value is no number
+_PICKING = ("max", "min", "probe", "line", "window")  # stock views that give values as a field holds them
 
 
 def wants_trial(run_state: RunState, request: api.Submit) -> bool:
@@ -136,6 +138,8 @@ def _order(
     try:
         _, path, plan = unattended.plan_of(spec, args)
         cost_s = run_state.timed_views.get(name_of(asked)) or view.plan(spec, given, ranks).cost_s
+        if kind == ALARM and view.in_ranks and asked.view in _PICKING and names_float32(spec, given.get("field")):
+            args["float32"] = True
         if "nested" not in args:
             args |= unattended.ready_made(key, path, plan)
     except SteeringError:

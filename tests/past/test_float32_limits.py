@@ -1,0 +1,30 @@
+"""An alarm compares its limit with a float32 field as a condition does."""
+
+import numpy as np
+
+import livesteer
+from tests.past.test_records import Diarist, alarms, do, start
+from tests.simulator.world import Shape, World
+
+
+class Film(Diarist):
+    def declare(self):
+        super().declare()
+        film = self.steering.mesh(
+            "film", domain=(0, 0, 2, 2), cells=(2, 2), fields={"h": livesteer.Field("m", "float32")}
+        )
+        low = np.zeros((int(self.rank == 0), 2), int)
+        film.set_layout(low[:, 0], low, low + 2)
+        depths = np.full((len(low), 2, 2), 0.001, np.float32)
+        film["h"] = lambda: depths
+
+
+def test_a_film_at_the_limit_is_not_beyond_it():
+    views = {"max": {}, "probe": {"at": (1, 1)}, "window": {"shape": (2, 2)}}
+    with World(Shape(toy=Film)) as world:
+        user = start(world)
+        for view, args in views.items():
+            for limit in (0.001, 0.0009):
+                do(user, "alarm", f"{view}{limit * 1e4:.0f}", "film", view, {"field": "h"} | args, above=limit)
+        world.run(2)
+        assert sorted((it.above, bool(it.fired)) for it in alarms(user)) == 3 * [(0.0009, True)] + 3 * [(0.001, False)]
