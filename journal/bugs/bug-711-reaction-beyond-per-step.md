@@ -14,4 +14,6 @@ Found by a model, testing release cdf9a99a. A scheduled `refine` and a plain one
 
 **The fix caused a bug.** A model, testing it, scheduled an action at each of 500 steps. One command that needed their reaction then held up the whole log, cancels included. It now gives way for eight steps at most.
 
-**What can't be fixed.** A series or a dense schedule takes the turn at every step. A command can then keep `per_step` only by never applying, so it runs the reaction once more.
+**What is open.** A series or a dense schedule takes the turn at every step, and a command then runs the reaction once more. So do two actions at one step.
+Making the command wait would hold it up for ever. One turn shared by a step's plans and its first command has not been tried, nor has refusing such plans.
+The manual's promise stands, and `test_a_reaction_runs_no_more_often_than_per_step` has the three cases as expected failures.

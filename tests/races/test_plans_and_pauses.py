@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import pytest
+
 import livesteer
 from tests.races.support import steer
 from tests.races.test_resumes import resume_to
@@ -68,6 +70,38 @@ def test_a_command_waits_a_while_if_actions_take_its_reactions_turns_and_others_
     world.until(lambda: world.job.step >= busy.stop - 7, "the run has not got on")
     assert steer(user, "sea", "refine").step == busy.stop
     assert all(it.regrids[1:] == sorted([*busy, early, busy.stop]) for it in world.job.ranks)
+
+
+class Forced(Timed):
+    def declare(self):
+        super().declare()
+        self.turns = []
+        self.steering.parameters("sea", effects=("dt",), tide=livesteer.Param(0.0), inflow=livesteer.Param(0.0))
+        self.steering.react("dt", lambda: self.turns.append(self.steering.step))
+
+
+BEYOND = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 711: plans keep their steps")
+
+
+@pytest.mark.parametrize(
+    "plan", ["none", *[pytest.param(it, marks=BEYOND) for it in ("series", "dense schedule", "two at a step")]]
+)
+def test_a_reaction_runs_no_more_often_than_per_step(boot, plan):
+    world = boot(toy=Forced)
+    user = world.user("ann").ready()
+    steer(user, "sea", "set", inflow=1)  # so that it is known to be cheap
+    first = world.job.step + 400
+    if plan == "series":
+        assert done(user, lambda run: run.follow("sea", "tide", [0, 1e5], [0, 3])).status == "applied"
+    for step in {"dense schedule": range(first, first + 40), "two at a step": [first + 30] * 2}.get(plan, ()):
+        ended = done(user, lambda run, step=step: run.schedule("sea", "set", {"tide": step}, at_step=step))
+        assert ended.status == "applied"
+    run_to(world, first)
+    assert steer(user, "sea", "set", inflow=5).status == "applied"
+    run_to(world, first + 45)
+    turns = world.job.ranks[0].turns
+    if repeated := {it for it in turns if turns.count(it) > 1}:
+        pytest.fail(f"it ran more than once at steps {repeated}")
 
 
 class Coupled(Timed):
