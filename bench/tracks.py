@@ -37,6 +37,8 @@ def five_tracks(connection: Path, faults: list[str], side: int = 500) -> Iterato
             run.forget(name).wait()
             if (reply := run["water"].tracked(name, stride=side, allow_partial=True)).steps_missed:
                 faults.append(f"the track {name} missed {reply.steps_missed} steps: {reply.problem}")
+            elif reply.missing:
+                faults.append(f"the track {name} lacks {reply.missing}")
 
 
 @click.command(context_settings={"show_default": True})

@@ -61,6 +61,8 @@ class Keeping:
         lifetime = track.time - times.get(self._first["lifetime"], np.nan)
         if (track.since_step, track.step, track.steps_missed) != (self._first["lifetime"], last_step, 0):
             yield f"by step {last_step} the track has {track.since_step} to {track.step}, less {track.steps_missed}"
+        elif track.missing:
+            yield f"by step {last_step} the track lacks {track.missing}"
         elif not np.allclose(np.ma.filled(track.value, np.nan), lifetime, rtol=1e-12):
             yield f"by step {last_step} the track has not counted each step once"
         alarms = {it.name: it for it in run.alarms()}

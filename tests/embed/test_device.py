@@ -10,8 +10,13 @@ from livesteer import BadRequest
 from tests.embed.support import HERE, STRICT, config, run
 from tests.support import wait_until
 
+FETCHES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 71: a write fetches its cells")
 
-def test_clients_see_and_change_fields_through_the_solvers_callbacks(start_cluster, tmp_path, monkeypatch):
+
+@pytest.mark.parametrize("counts_writes", [False, pytest.param(True, marks=FETCHES)])
+def test_clients_see_and_change_fields_through_the_solvers_callbacks(
+    start_cluster, tmp_path, monkeypatch, counts_writes
+):
     if shutil.which("nvcc") and Path("/dev/nvidiactl").exists():
         run("nvcc", "-x", "cu", "-c", HERE / "device.c", *config("--cflags"), cwd=tmp_path)
         libs = [it.replace("-Wl,", "-Xlinker=") for it in config("--libs")]
@@ -31,13 +36,17 @@ def test_clients_see_and_change_fields_through_the_solvers_callbacks(start_clust
         refused = plate.set("heat", -1).wait()
         assert (refused.status, "too cold" in refused.error, refused.changed) == ("failed", True, ())
         to_put_back = 2 * first.size  # Its cells were kept, and then compared.
-        wait_until(lambda: client["counts"].values().value["fetched"] >= before + to_put_back)
+        if not counts_writes:
+            wait_until(lambda: client["counts"].values().value["fetched"] >= before + to_put_back)
 
         most, least, mean, flat = plate.max("heat"), plate.min("heat"), plate.mean("heat"), plate.max("bed")
         assert (most.value - most.step, *most.position) == (first.max(), 204.5, 19.5)
         assert (least.value - least.step, mean.value - mean.step) == (0, pytest.approx(first.mean()))
         assert (flat.value, *flat.position, flat.nonfinite) == (2, 0.5, 0.5, 1)
-        assert client["counts"].values().value["fetched"] - to_put_back < first.size / 4
+        fetched = client["counts"].values().value["fetched"]
+        if counts_writes and fetched >= first.size / 4:
+            pytest.fail(f"{fetched} cells were fetched, of a field of {first.size}")
+        assert fetched - to_put_back < first.size / 4
         warm = plate.area(where="heat > 1e6")
         assert warm.value == 100
         window, whole = plate.window("heat", shape=(100, 200)), plate.gather("heat")

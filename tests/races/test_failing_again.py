@@ -29,6 +29,8 @@ class Repaired(Site):
             if self.rank == 3 and self.first == "edit":
                 self.steering._objects.own["dust"].edit("mass")
                 self.steering._objects.own["dust"].set_rows([3], [(3, 0.5)])  # so that the edit can't be put back
+            elif self.rank == 3 and self.first == "edit alone":
+                self.steering._objects.own["dust"].edit("mass")[0] *= 3
             elif self.rank == 3 and self.first == "write":
                 self.depth *= 2
             if self.rank in self.failing:
@@ -64,7 +66,7 @@ def again(world, monkeypatch, checkpoint=None, revise=(), ranks=0, **changes):
 
 
 @pytest.mark.parametrize("how", ["alone", "group", "scheduled"])
-@pytest.mark.parametrize("change", [{}, {"why": "quite other words"}, {"first": "write"}])
+@pytest.mark.parametrize("change", [{}, {"why": "quite other words"}, {"first": "write"}, {"first": "edit alone"}])
 def test_one_that_fails_alike_ends_as_it_did(boot, monkeypatch, how, change):
     world, user = first_attempt(boot, how)
     before = newest(user)

@@ -171,6 +171,17 @@ def test_the_sweep_reads_no_more_than_its_rate_and_its_time_is_set_apart(tmp_pat
     assert 1e6 * 5 < sum(read) <= 2 * 1e6 * 5 and scene.writer.pool.allocating_s > spent_s
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 69: a private static array is compared whole")
+@pytest.mark.parametrize("sharers", [1, 4.5])
+def test_a_core_compares_no_more_than_4_mb_of_static_fields_a_second(tmp_path, clock, monkeypatch, sharers):
+    scene, _ = settled(tmp_path, clock, "stack", 2 * CELLS)
+    scene.writer.sharers, read = sharers, []
+    monkeypatch.setattr(showing, "same_cells", lambda *given: read.append(given[0].nbytes) or same_cells(*given))
+    for _ in frames(clock, 10 * sharers):
+        scene.publish()
+    assert sum(read) / 10 <= 1.1 * 4e6
+
+
 @pytest.mark.parametrize("shape", [(1,), (70_000,), (70_000, 3), (3, 300, 301), (1, 2, 40_000), (900, 9, 9, 2)])
 @pytest.mark.parametrize("order", "CF")
 def test_stretches_cover_each_cell_once(shape, order):

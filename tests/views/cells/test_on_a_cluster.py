@@ -71,22 +71,27 @@ def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run):
     np.testing.assert_allclose(steps, max(began, round(steps[0])), rtol=1e-12)
 
 
+def tracked(target, name):
+    """It may lack steps, but no rank."""
+    reply = target.tracked(name, allow_partial=True)
+    assert not any(gap.ranks for gap in reply.missing)
+    return reply
+
+
 def test_a_track_has_the_same_samples_as_a_window_on_every_edge(run):
     bed, on_edges = run["bed"], {"region": [-0.25, -0.25, 8.25, 8.25], "shape": (17, 17)}
     for name in ("bed", "bay"):
         run[name].track(f"{name} time", "number >= 0", "duration", **on_edges).wait()
     for how in ("min", "max"):
         began = bed.track(how, "number", how, **on_edges).wait().step
-    wait_until(lambda: (it := bed.tracked("max", allow_partial=True)).step - it.steps_missed > began + 6)
+    wait_until(lambda: (it := tracked(bed, "max")).step - it.steps_missed > began + 6)
     window = bed.window("number", **on_edges)
     assert window.mask.sum() == 9
     for how in ("min", "max"):
-        np.testing.assert_array_equal(
-            bed.tracked(how, allow_partial=True).value, np.where(window.mask, np.nan, window.value)
-        )
+        np.testing.assert_array_equal(tracked(bed, how).value, np.where(window.mask, np.nan, window.value))
         run.forget(how).wait()
     for name in ("bed", "bay"):
-        times = run[name].tracked(f"{name} time", allow_partial=True)
+        times = tracked(run[name], f"{name} time")
         run.forget(f"{name} time").wait()
         np.testing.assert_array_equal(times.mask, window.mask)
         assert np.ptp(times.value[~window.mask]) == 0, "one rank alone has each sample at each step"
