@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Only folders held revocations, and a lone gateway has no other to ask.
 
-**Fix.** The log holds them too, and a copy that starts a run refuses its tokens until `token adopt`. See [the decision](../revocations.md), which has the limits.
+**Fix.** The log holds them too, and a copy that starts a run refuses its tokens until `token adopt`. See [the decision](../revocations.md), which has the limits. [One case](bug-880-folder-put-back-in-place-revives-a-token.md) is open.
 
 **Test.** `tests/system/test_revoking_for_good.py`.
 

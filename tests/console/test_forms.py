@@ -112,3 +112,10 @@ def test_a_value_can_be_put_back_while_commands_wait(cluster, console, run):
 def test_an_interval_of_nought_is_refused_in_plain_words(console):
     console.form("water", "record/max", name="never", every=0)
     console.send("every must be above 0")
+
+
+def test_a_button_that_fills_in_a_form_leaves_a_commands_field(console, page):
+    console.form("water", "add", field="inflow")
+    console.press("+ Peaks")
+    console.form("water", "add")
+    assert page.input_value("[name=field]") == "inflow"

@@ -53,12 +53,16 @@ def test_a_colleague_stays_at_a_map_that_is_forgotten(cluster, run, page, name, 
     console = Console(page).open(cluster)
     console.press(name)
     console.shows("#shown", label)
+    expect(page).to_have_url(re.compile(name))
+    earlier_address = page.url
     run.forget(name).wait()
     expect(page).to_have_url(re.compile(f"{name}\\+%23"))
-    for _ in range(2):
+    for address in (None, page.url, earlier_address):
+        if address:
+            page.goto("about:blank")
+            page.goto(address)
         console.shows("#viewer", re.compile("no longer being recorded|forgotten"))
         console.shows("#shown", label)
-        page.reload()
 
 
 def test_an_ended_run_shows_what_it_kept(start_cluster, cluster, page):
@@ -104,3 +108,24 @@ def test_an_alarm_is_shown_while_a_resume_has_yet_to_come_to_it(start_cluster, t
     console.shows("#vitals", "attempt2")
     page.reload()
     console.shows("#alarms", "“deep” fired")
+
+
+def test_a_track_says_what_it_lacks_after_a_death_and_stays_on_the_map_through_the_resume(
+    start_cluster, tmp_path, page
+):
+    command = [sys.executable, mortal.__file__, tmp_path / "checkpoint"]
+    cluster = start_cluster(nodes=1, ranks=1, command=command, budget=1.0)
+    console = Console(page).open(cluster)
+    with cluster.connect(timeout=60) as run:
+        wait_until(lambda: run.status().step > 250)
+        first = run["pond"].track("worst", "depth", shape=(2, 4)).wait().step
+        console.press("worst")
+        wait_until(lambda: run.status().step > first + 750)  # The gateway has taken its first copy.
+    cluster.kill("simulation")
+    console.shows("#map-problem", "Missing the steps after")
+    assert console.table("#saving")[0]["complete"] == "false"
+    cluster.start_command(command)
+    console.shows("#vitals", "attempt2")
+    with cluster.connect(timeout=60) as run:
+        wait_until(lambda: (run.status().step or 0) > first)
+    assert page.input_value("#field") == "track/worst"

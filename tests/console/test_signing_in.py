@@ -99,3 +99,15 @@ def test_signing_out_leaves_nothing_in_any_of_that_users_tabs(cluster, visit):
         assert not [
             it for it in tab.page.evaluate("[sessionStorage, localStorage].flatMap(Object.values)") if "ls" in it
         ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 883: a browser keeps each address's storage apart")
+def test_signing_out_ends_a_tab_at_another_address(cluster, browser):
+    with browser.new_context(ignore_https_errors=True) as profile:
+        plain, secure = Console(profile.new_page()).open(cluster), Console(profile.new_page())
+        secure.page.goto(f"{cluster.urls[0].replace('http', 'https')}/#token={cluster.token}")
+        secure.drawn()
+        plain.press("Sign out")
+        secure.page.reload()
+        expect(secure.page.locator("#state")).not_to_have_text("connecting")
+        assert secure.page.inner_text("#state") == "signed out"

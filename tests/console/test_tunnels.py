@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import base64
 import hashlib
+import http.client
 import select
 import socket
 import socketserver
 import ssl
 import sys
 import threading
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 from cryptography import x509
@@ -85,3 +86,13 @@ def test_a_console_that_came_through_a_tunnel_tells_its_next_holder_nothing(clus
         finally:
             trusting.close()
             tunnel.shutdown()
+
+
+def test_a_proxy_that_ends_tls_on_the_gateways_machine_is_redirected_only_once(cluster):
+    def get(path):
+        with closing(http.client.HTTPConnection(cluster.cluster.gateways[0].public, timeout=60)) as connection:
+            connection.request("GET", path, headers={"Host": "localhost"})
+            with connection.getresponse() as response:
+                return response.status, response.getheader("Location")
+
+    assert get(get("/")[1].removeprefix("https://localhost")) == (200, None)

@@ -98,3 +98,19 @@ def test_a_lone_gateway_that_could_not_be_told_refuses_the_token(site):
     site.call("livesteer", "token", "revoke", "ada")
     serve(site, "gateway", "gateway", "--dir", copy)
     assert refusal(site, "ada", copy)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 880: the folder's inode is the only sign of a copy")
+def test_a_folder_that_is_put_back_in_place_with_an_older_backup_refuses_the_token(site):
+    site.init()
+    gateway = serve(site, "old", "gateway")
+    site.must("livesteer", "budget", "0.1")
+    site.must("livesteer", "backup", "backup", "--data", "data")
+    copy = give_tokens_and_copy(site)
+    site.must("livesteer", "token", "revoke", "ada")
+    site.kill(gateway)
+    shutil.rmtree(site.folder / "tokens")
+    shutil.copytree(copy, site.folder, dirs_exist_ok=True)
+    site.init("--resume", "--from", "backup")
+    serve(site, "new", "gateway")
+    assert refusal(site, "ada", site.folder)

@@ -25,6 +25,7 @@ FILE_BYTES_MAX = 4 << 20
 FILE_LINES_MAX = 120_000
 SAMPLES_MAX = 1 << 19
 _INLINE_POINTS_MAX = 2000  # A longer series is stored as an upload.
+_MOVED = "secured"  # A request that comes in the clear even after the redirect has passed a proxy that ends TLS.
 _Body = TypeVar("_Body", bound=Struct)
 
 
@@ -112,11 +113,12 @@ async def _secure_tunnels(request: web.Request, handler: Handler) -> web.StreamR
 
     So the page is served in the clear only at the gateway's own port. Over HTTPS, the browser checks who listens.
     """
-    if request.path in ("/", "/index.html") and request.transport and not http.connection_of(request).is_tls:
+    is_page = request.path in ("/", "/index.html") and _MOVED not in request.query
+    if is_page and request.transport and not http.connection_of(request).is_tls:
         own_host, own_port = request.transport.get_extra_info("sockname")[:2]
         host, _, port = request.host.rpartition(":")
         if port != str(own_port) or (is_loopback(host.strip("[]")) and not is_loopback(own_host)):
-            raise web.HTTPTemporaryRedirect(f"https://{request.host}/")
+            raise web.HTTPTemporaryRedirect(f"https://{request.host}/?{_MOVED}")
     return await handler(request)
 
 

@@ -36,7 +36,7 @@ const write = ({ control, typed }, text) => (typed ? (typed.text = text) : (cont
 
 export class Form {
   #inputs;
-  #sharers = new Map(); // for each input that has a key, the function that passes its text on
+  #sharers = new Map(); // for each of a view's own inputs, the function that passes its text on
 
   /**
    * `kind` is "commands" or "views", or "run" for inputs that are `declared` by the console. `places` holds what the
@@ -95,10 +95,9 @@ export class Form {
     for (const input of this.#inputs.values()) input.follow?.();
   }
 
-  /** Other forms get these inputs' texts, as if the user had typed them. A region that the user drew is left. */
+  /** The view's other forms get these inputs' texts, as if the user had typed them. A command's target is left. */
   remember(names) {
-    for (const name of names.includes("start") ? [...names, "via"] : names)
-      if (name !== "region") this.#sharers.get(name)?.();
+    for (const name of names.includes("start") ? [...names, "via"] : names) this.#sharers.get(name)?.();
   }
 
   /** Empties the inputs that still hold these texts. */
@@ -148,7 +147,7 @@ export class Form {
     const input = this.#inputs.get(name);
     if (places.has(key)) write(input, places.get(key)); // A field that isn't offered leaves the choice blank.
     const share = () => places.set(key, textOf(input));
-    this.#sharers.set(name, share);
+    if (key === viewKey(this.spec.name, this.name, name) || key === `line/${name}`) this.#sharers.set(name, share);
     for (const control of [input.control, input.typed?.typed]) control?.addEventListener("input", share);
   }
 

@@ -3,7 +3,7 @@
 import { byId, make } from "./dom.js";
 import { FieldChoice } from "./expression.js";
 import { clip } from "./format.js";
-import { isRecordedMap, trackWords } from "./orders.js";
+import { goesBy, isRecordedMap, trackWords } from "./orders.js";
 
 export const firstField = (spec) => (Object.hasOwn(spec.fields, "depth") ? "depth" : Object.keys(spec.fields)[0]);
 
@@ -51,7 +51,7 @@ export class Layers {
 
   /** `track` is an id. If the run has no such track, the field is shown. */
   choose({ field, track, isWhen = false }) {
-    const option = [...byId("field").options].find((it) => it.track && it.track.id === track && it.isWhen === isWhen);
+    const option = [...byId("field").options].find((it) => it.track && goesBy(it.track, track) && it.isWhen === isWhen);
     if (option) {
       this.#control.pick(option);
       this.choice = { field: option.track.args.field, track: option.track, isWhen };

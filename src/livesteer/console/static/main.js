@@ -84,8 +84,12 @@ async function listOrders() {
   // Those that were forgotten are read from the log, and the page must work without that.
   const whole = await link.ask("ListOrders", { timeout_s: 2, forgotten: true }).catch(() => null);
   const live = (whole ?? (await link.ask("ListOrders", { timeout_s: 5 }))).orders.map(orderOf);
-  const hasEnded = ({ kind, index }) => kind !== "define" && !live.some((order) => order.index === index);
-  const forgotten = whole ? whole.forgotten.map(orderOf).toReversed() : listed.orders.filter(hasEnded);
+  const isGone = ({ kind, index }) => kind !== "define" && !live.some((order) => order.index === index);
+  // A resumed run will come to these again, and their viewers wait for that.
+  live.push(
+    ...listed.orders.filter((order) => isGone(order) && !order.isForgotten && attempt > 1 && order.index > applied),
+  );
+  const forgotten = (whole ? whole.forgotten.map(orderOf).toReversed() : listed.orders).filter(isGone);
   return { version: whole && version, applied, orders: [...live, ...forgotten.map(asForgotten)] };
 }
 

@@ -12,6 +12,9 @@ export function orderOf({ index, step, command: { name: kind, args, user } }) {
 
 export const asForgotten = (order) => ({ ...order, id: `${order.name} #${order.index}`, isForgotten: true });
 
+/** An address may be older than a forgetting. Orders are listed so that the first to have a name is its newest. */
+export const goesBy = (order, id) => order.id === id || order.name === id;
+
 export const isRecordedMap = ({ kind, args }) =>
   kind === "record" && args.view === "window" && typeof args.args.field === "string";
 

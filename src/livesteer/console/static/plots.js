@@ -7,7 +7,7 @@ import { ACCENT, INK } from "./colours.js";
 import { byId, say } from "./dom.js";
 import { clip, number, quantity, shortfall, withUnit } from "./format.js";
 import { distance } from "./gestures.js";
-import { hasSeries, newestDefinition } from "./orders.js";
+import { goesBy, hasSeries, newestDefinition } from "./orders.js";
 import { dimOf } from "./plane.js";
 import { Plot, REST_MS } from "./plot.js";
 import { Recorded, placesOf } from "./recorded.js";
@@ -94,7 +94,7 @@ export class Plots {
 
   /** An address may hold anything. Returns null unless this is a source that the run has. */
   #checked({ object, record, column = 0, id, field, at, line, flux }) {
-    const order = this.#orders.find((each) => each.id === record && hasSeries(each));
+    const order = this.#orders.find((each) => goesBy(each, record) && hasSeries(each));
     const spec = this.#specOf(order ? order.args.object : object);
     if (!spec || typeof (field ?? "") !== "string") return null;
     if (order) return Number.isSafeInteger(column) && column >= 0 ? { spec, order, column } : null;

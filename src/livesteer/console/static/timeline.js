@@ -2,7 +2,7 @@
 
 import { byId, offer, say } from "./dom.js";
 import { clip, quantity, sentences } from "./format.js";
-import { isRecordedMap } from "./orders.js";
+import { goesBy, isRecordedMap } from "./orders.js";
 import { poll } from "./poll.js";
 import { Series } from "./series.js";
 
@@ -49,7 +49,7 @@ export class Timeline {
   }
 
   seek(id, step = null) {
-    const record = this.#records.find((order) => order.id === id) ?? this.#records[0] ?? null;
+    const record = this.#records.find((order) => goesBy(order, id)) ?? this.#records[0] ?? null;
     if (record?.index !== this.record?.index) this.#series = record && new Series(this.link, record);
     this.record = record;
     this.step = record && step;
