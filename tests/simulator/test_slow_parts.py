@@ -162,14 +162,20 @@ def test_a_node_with_a_slow_agent_or_link_is_named_and_moves_nobody_else(fault):
         assert not site.moves and not site.client_moves()
 
 
-OVERDUE = unmet("until the ranks answer, a query can lose frame after frame, which sends its client away")
+OVERDUE = unmet("bug 911: until the ranks answer, a query can lose frame after frame, which sends its client away")
 
 
 @pytest.mark.parametrize(
-    ("role", "first_moves"), [("station", 2), pytest.param("station", 0, marks=OVERDUE), ("gateway", 0), ("client", 0)]
+    ("role", "first_moves", "seed"),
+    [
+        *[(role, 0, 0) for role in ("station", "gateway", "client")],
+        ("station", 0, 5),
+        ("gateway", 0, 1),
+        pytest.param("station", 0, 7, marks=OVERDUE),
+    ],
 )
-def test_nobody_moves_when_all_ways_are_equally_slow(role, first_moves):
-    with running(40) as site:
+def test_nobody_moves_when_all_ways_are_equally_slow(role, first_moves, seed):
+    with running(40, seed) as site:
         for number in range(12):
             distance(site.world, f"{role}{number}")
         site.p99_s(10)

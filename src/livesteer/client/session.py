@@ -120,6 +120,7 @@ class Session:
         self._asked_at = (-FLOOD_S, -FLOOD_S)  # The last two queries were asked at these times.
         self._refusal = ""  # The latest query to be refused was given this reason.
         self._retry_at = self._held_until = self._heedless_until = float("-inf")
+        self._served: tuple[Link | None, int] = None, 0  # The latest whole reply came on this link, with this id.
 
     @property
     def welcome(self) -> api.Session:
@@ -251,7 +252,14 @@ class Session:
         for reply in replies:
             if reply.missing and self._may_do_better(link, call, response):
                 return
+        if replies and not replies[0].missing:
+            self._served = link, id
         self._finish(id, response)
+
+    def _is_slow_itself(self, id: int, call: PendingRequest) -> bool:
+        """Whether its gateway has answered a later query whole, so that another would hardly do better."""
+        link, served = self._served
+        return type(call.message) in _QUERIES and served > id and link in call.links[-1:]
 
     def _may_do_better(self, link: Link, call: PendingRequest, partial: Any) -> bool:
         """Hold a partial reply back while other gateways say whether they reach every rank."""
@@ -348,6 +356,8 @@ class Session:
                 self._finish(id, call.error or late)
             elif call.partial and self.gateways.link in call.links[:1] and not self.gateways.is_seeking:
                 self._finish(id, call.partial)
+            elif call.overdue_at <= now < call.deadline - call.timeout_s / 2 and self._is_slow_itself(id, call):
+                call.overdue_at = call.deadline - call.timeout_s / 3  # Another gateway still gets the last third.
             elif now >= call.overdue_at:
                 call.overdue_at = call.deadline
                 call.trusts = None

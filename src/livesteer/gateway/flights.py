@@ -433,7 +433,11 @@ class Flights:
             flight.pin = tree.LEASED if flight.rounds or flight.losses > 1 else tree.WHILE_READ
             if not run_state.lasting or run_state.lasting.serial < tally.serial:
                 self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)
-            if flight.needs_frame and flight.losses >= _TRIES_MAX - 1 and tally.heard_at - tally.sent_at > _FRESH_S:
+            # If even quick queries' trips outlast a frame, further tries would only lose more.
+            keeps_losing = flight.losses >= _TRIES_MAX - 1 or self._lanes.trip_s > max(
+                run_state.vitals.step_s, _FRESH_S
+            )
+            if flight.needs_frame and keeps_losing and tally.heard_at - tally.sent_at > _FRESH_S:
                 run_state.want_frame(too_late_for=tally.missed)
         # If a trip takes about as long as a step, only a frame that has just come will last. And if the answers were
         # held up, so was the news of later steps.

@@ -22,6 +22,7 @@ from livesteer.wire.link import Link
 STAMP_S = 0.15
 _SPAN_S, _SPANS = 0.7, 4
 SETTLED_S = _SPAN_S * _SPANS
+SKEW_S = _SPAN_S + STAMP_S  # Links that slow down together may show it so far apart.
 _BUSY_BYTES = 1 << 20  # in a span. Such a link queues its own traffic, so only its quickest round trip counts.
 _TCP_INFO = struct.Struct("100xI52xI56xI")  # Linux's tcpi_total_retrans, tcpi_data_segs_out and tcpi_dsack_dups
 _RESEND_S = 0.2  # TCP's least timeout. It is the p99 of a link that loses over _LOSSY of its packets.

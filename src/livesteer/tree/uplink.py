@@ -162,7 +162,8 @@ class Uplink:
         if self.lag_s <= lags.SLOW_S or len(self._addresses) == 1 or self._compare_due:
             return
         if not was_slow:
-            self._compare_at = max(self._compare_at, now + _SPREAD_S * zlib.crc32(self._name.encode()) / 2**32)
+            wait_s = delays.SKEW_S + _SPREAD_S * zlib.crc32(self._name.encode()) / 2**32
+            self._compare_at = max(self._compare_at, now + wait_s)
         elif now >= self._compare_at:
             self._compare_due = True
             self._changed.set()

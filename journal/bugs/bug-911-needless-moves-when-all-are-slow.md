@@ -1,0 +1,27 @@
+# Bug 911: agents and clients moved though all ways were equally slow
+
+State: partly fixed
+
+CI found it. A change to scatters made some messages a few bytes longer, which shifted the simulator's draws, and `test_nobody_moves_when_all_ways_are_equally_slow` failed in two cases.
+Its seed had been a lucky one: release cdf9a99a fails 3 of 12 runs with other seeds. No answer is wrong, but each move repeats requests.
+
+| Cause | Fix |
+|---|---|
+| Links that slow down together show it up to a span apart. An agent compared its own station's settled 100 ms with another's 21, which was still rising | Its first comparison waits 0.85 s longer |
+| A solver's own view lost three frames before the gateway had the ranks keep theirs longer, and two more before they did. That took 2.4 s | It asks at the first loss, if even quick queries' trips outlast a frame |
+| A client left its gateway for any query that took a third of its timeout, though that gateway was answering its others | If a later query has been answered whole, the gateway gets a second third |
+
+| Tried, with all stations slow | Seeds that pass |
+|---|---|
+| Asking at the first loss only if trips take three frames. They took two, so this did nothing | 7 of 10 |
+| That, without the factor | 9 of 14 |
+| The client's rule alone. An idle client has no later query | 9 of 10 |
+| Both | 14 of 14 |
+
+With all gateways slow, the agent's wait passes 10 of 10.
+
+**What is left.** In 2 of those 14, a client still leaves at the onset and comes back.
+
+**Test.** That test, in `tests/simulator/test_slow_parts.py`. Its first seed now allows no move at all, which had been an expected failure. Two seeds that the release fails are added, and seed 7 is expected to fail.
+
+**Cost.** An agent leaves a slow station 0.85 s later. A query that one working gateway has lost is repeated after two thirds of its timeout, not one.
