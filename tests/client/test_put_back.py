@@ -110,3 +110,12 @@ def test_a_gather_of_points_that_lacks_a_number_is_not_put_back_in_part():
     saved = Gathered(facts, np.array([(9,), (4,)], [("id", "i8")]), {"f": np.array([0.9, np.nan])}, [])
     with pytest.raises(BadRequest, match="finite"):
         write(spec, [], "scatter", **sent(spec, "f", saved))
+
+
+def test_a_coarse_cell_on_the_regions_edge_gets_all_the_fine_ones_that_it_has_replaced():
+    spec, parts = one_patch(cells := np.zeros((4, 4)), (0, 0, 4, 4))
+    spec, fine = replace(spec, levels=5), ([(4, (0, 0), (64, 64))], {"f": [np.full((64, 64), 7.0)]})
+    geometry = {"domain": spec.domain, "cells": spec.cells, "levels": 5, "units": {"f": "m"}}
+    args = sent(spec, "f", gathered(*fine, region=[1.4, 1.4, 2.6, 2.6], **geometry))
+    assert write(spec, parts, "scatter", **args)[1] is None
+    np.testing.assert_array_equal(cells, np.pad(np.full((2, 2), 7), 1))

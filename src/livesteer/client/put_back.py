@@ -20,8 +20,6 @@ from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.staggering import extras, stagger_of
 
-_MARGIN = 4  # So many cells around a region go with it, for the coarser ones that a regrid may make on its edge.
-
 
 def unwrapped(spec: ObjectSpec, args: dict[str, Any]) -> dict[str, Any]:
     """`values` may be a gather, a reply or an xarray Dataset. Anything else is left as it is."""
@@ -105,7 +103,8 @@ def _cropped(gather: Fields, name: str, table: np.ndarray, region: Region) -> tu
     """The patches' parts that are near a region, and their cells end to end."""
     grid, (lo, hi) = gather.grid, np.hsplit(table[:, 1:], 2)
     spans = np.array([grid.span(region.bounds, it) for it in range(len(grid.scales))])[table[:, 0]]
-    first, end = np.maximum(lo, spans[:, 0] - _MARGIN), np.minimum(hi, spans[:, 1] + _MARGIN)
+    margin = grid.refinement[table[:, 0]] // 2 + 1  # A regrid may put a coarsest cell's centre on the region's edge.
+    first, end = np.maximum(lo, spans[:, 0] - margin), np.minimum(hi, spans[:, 1] + margin)
     if (first == lo).all() and (end == hi).all():
         return table, gather.values[name].reshape(-1)
     kept = np.flatnonzero((first < end).all(1)).tolist()
