@@ -122,7 +122,7 @@ class Client:
         for how in TRACKS:
             with self.trying("track"):
                 it = await self.run["grid"].tracked(how, timeout=5, allow_partial=True)
-                if it.missing:  # One that lacks only steps is still judged.
+                if any(gap.ranks for gap in it.missing):  # One that lacks only steps is still judged.
                     continue
                 facts = {name: it.result.get(name) for name in ("when", "since_step", "steps_missed", "problem")}
                 self.record.tracks.append(Note(how=how, attempt=it.attempt, step=it.step, value=it.value, **facts))

@@ -185,7 +185,7 @@ class Client:
         for name in ("peak", "clock"):
             with self.trying("track"):
                 it = await self.run["grid"].tracked(name, allow_partial=True)
-                if it.missing:  # One that lacks only steps is still judged.
+                if any(gap.ranks for gap in it.missing):  # One that lacks only steps is still judged.
                     continue
                 names = ("attempt", "step", "since_step", "steps_missed", "value")
                 self.record.tracks.append({"name": name} | {key: getattr(it, key) for key in names})
