@@ -89,6 +89,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Standing queries](standing-queries.md)
 - [Nested levels, silent nodes and overlapping patches](views-nested.md)
 - [Regions as a GIS saves them](regions-gis.md)
+- [Ignoring the solver's bounds](ignoring-bounds.md)
 
 ## The run's past
 
@@ -96,6 +97,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Orders and tracks](tracks.md)
 - [Testing the run's memory against replays](history-testing.md)
 - [The run's past in the console](console-past.md)
+- [Which steps an order owes](owed-steps.md)
+- [Alarms in a branch](alarms-in-a-branch.md)
 
 ## Commands
 
@@ -136,6 +139,8 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [A model's testing of recovery](recovery-testing.md)
 - [Testing the upgrade from earlier releases](upgrade-testing.md)
 - [The log: slow disks, and a week of commands](log-staying-quick.md)
+- [Only the run's current log acks](old-gateways.md)
+- [A backup keeps all that the one before it held](backups-keep-all.md)
 
 ## Launching
 
@@ -146,6 +151,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Each rank is signalled once, and no script is read](launch-signals.md)
 - [Running a script and its told solver by turns: tried, and undone](launch-turns.md)
 - [malloc's thresholds in steering processes](launch-allocator.md)
+- [What lets a tool end a simulation](silence-is-no-evidence.md)
 
 ## Links and clients
 
@@ -164,6 +170,9 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [What each way in costs](client-paths.md)
 - [Sending only what the user meant](console-intent.md)
 - [How the console stays current](console-updates.md)
+- [Who a console's tab is](console-identity.md)
+- [Where a revocation is kept](revocations.md)
+- [Forcing files: a short list of forms](forcing-tables.md)
 
 ## Gathers and scatters
 
@@ -213,6 +222,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Ninth review: eased tests, and what is still weaker](review-last.md)
 - [Review of the tests that were changed](review-changed-tests.md)
 - [Keeping CI short](ci-time.md)
+- [Tests that were put back after cdf9a99a](review-restored.md)
 
 ## Saltmarsh
 

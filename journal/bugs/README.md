@@ -1,7 +1,7 @@
 # The bugs
 
-Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2. Later ones came from testing that release and then the fixes, which caused
-some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
+some of them. Of 680: 600 fixed, 42 partly fixed, 18 open, 8 fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design., 7 shown to be impossible, 3 fixed. See [the rules for compiled solvers](../compiled-contracts.md). The rest of this page is from before them., 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -10,9 +10,11 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [30](bug-30-commands-left-at-the-end.md) | partly fixed | Acked commands were left at the end, and after a short resume the history still said `applied` |
 | [31](bug-31-told-step-changes.md) | partly fixed | The step that a client was told can change on a resume |
 | [38](bug-38-two-members-cannot-reopen.md) | partly fixed | Two sound members couldn't reopen the log, and with two disks gone the repair lost commands |
+| [64](bug-64-compiled-swaps-only-warned.md) | fixed. See [the rules for compiled solvers](../compiled-contracts.md). The rest of this page is from before them. | A compiled solver that swapped pointers got stale replies, and only a warning |
 | [69](bug-69-unannounced-writes-found-late.md) | partly fixed | Unannounced writes gave wrong replies for longer than the manual says |
 | [71](bug-71-failed-group-half-applied.md) | partly fixed | A group whose handler raised was half applied |
 | [74](bug-74-overlaps-unnoticed.md) | partly fixed | Overlapping patches went unnoticed |
+| [121](bug-121-plain-http-gives-token-to-port-holder.md) | partly fixed | Plain HTTP gave a token to whoever held the port, or to the network |
 | [140](bug-140-nested-windows-and-reductions-refused.md) | partly fixed | Nested windows within the limits failed, and reductions are refused at 50,000 boxes |
 | [148](bug-148-set-up-fails-among-many-starts.md) | shown to be impossible | With many clusters starting at once, a test's set-up failed twice |
 | [153](bug-153-schedules-ignore-budget.md) | shown to be impossible | Schedules added 41 to 74%, and their debt blocked `cancel` |
@@ -22,21 +24,69 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [165](bug-165-traffic-not-charged.md) | partly fixed | An ordinary code on separate machines added 6 to 11%, and was charged 4 |
 | [166](bug-166-high-rates-and-drift-exceed.md) | partly fixed | High query rates exceed 5%, and drifting ranks are made to wait |
 | [167](bug-167-late-service-after-faults.md) | partly fixed | At the default budget, service comes back late after a fault |
+| [212](bug-212-sub-cycled-compiled-field-refused.md) | fixed. See [the rules for compiled solvers](../compiled-contracts.md). The rest of this page is from before them. | A compiled solver that updates a field at every second step is refused |
 | [244](bug-244-timed-schedule-makes-ranks-meet.md) | partly fixed | A schedule that waits for a model time made ranks with no `agree` meet at every step |
 | [265](bug-265-distant-schedule-keeps-looking.md) | partly fixed | A distant schedule for a field keeps `looking` true |
 | [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
 | [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
 | [339](bug-339-renumbered-ids.md) | partly fixed | Points whose ids are renumbered take commands that were meant for others |
+| [361](bug-361-second-sigterm-after-inner-timeout.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design. | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
+| [390](bug-390-background-taken-for-foreground.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design. | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
+| [394](bug-394-next-line-behind-a-program.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design. | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
+| [412](bug-412-timed-background-solver-told-twice.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design. | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
+| [424](bug-424-python-driver-runs-on.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design. | After SIGTERM, a Python driver went on to its next case |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
+| [428](bug-428-driver-with-numpy-runs-on.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design. | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
+| [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
+| [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design. | A background `timeout` that kept its script's input lost its solver's save |
+| [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design. | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
+| [523](bug-523-fortran-error-is-empty.md) | fixed. See [the rules for compiled solvers](../compiled-contracts.md). The rest of this page is from before them. | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [532](bug-532-lone-checkpoint-after-vouching.md) | partly fixed | After `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message |
-| [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
 | [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
-| [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
+| [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
+| [700](bug-700-setter-drops-edits.md) | partly fixed | With a setter, a handler's write was dropped or undone |
+| [708](bug-708-scatter-edges-unchecked.md) | partly fixed | A scatter's integral was not checked along a polygon, or in a part of its array |
+| [711](bug-711-reaction-beyond-per-step.md) | partly fixed | A reaction ran more often than `per_step` |
+| [716](bug-716-restore-reuses-indices.md) | partly fixed | After a restore, an old ack stood for another's command |
+| [717](bug-717-resume-a-deletion-behind.md) | partly fixed | A resume between two cycles wrote to the wrong object |
+| [719](bug-719-slow-rank-taken-for-stuck.md) | open | A handler's error ends the job if another rank is only slow |
+| [720](bug-720-longjmp-skips-destructors.md) | open | A call that fails in a C++ callback skips its destructors |
+| [745](bug-745-last-steps-lacking-unnamed.md) | partly fixed | Series and alarms didn't name the last steps that they lacked |
+| [748](bug-748-alarm-with-no-cell.md) | partly fixed | An alarm with no cell to test was armed, and missed nothing |
+| [756](bug-756-resume-loses-a-tracks-steps.md) | partly fixed | A resume lost a track's earlier steps |
+| [757](bug-757-orders-are-thinned.md) | open | At the default budget, tracks miss peaks and alarms miss steps |
+| [760](bug-760-dear-track-swings-the-overhead.md) | open | With a dear track, the overhead swings past the budget |
+| [761](bug-761-resume-repeats-a-firing-with-no-cause.md) | open | A resume that skips an alarm's cause repeats its action |
+| [796](bug-796-checkpoint-of-another-history.md) | partly fixed | A restored log accepted a checkpoint of another history |
+| [799](bug-799-voter-lost-while-another-rejoins.md) | partly fixed | Acks stop for many seconds if a log member is lost while another rejoins |
+| [802](bug-802-one-disk-and-live-backups.md) | shown to be impossible | Commands are lost with a lone log's disk, or by restoring an older backup |
+| [803](bug-803-killing-run-cuts-a-save.md) | open | Killing `livesteer run` cuts a slow save short |
+| [805](bug-805-whole-log-called-doubtful.md) | partly fixed | A whole log in a shared folder was called doubtful after a move |
+| [806](bug-806-sound-checkpoint-called-a-rival.md) | partly fixed | A second restore refused a sound checkpoint |
+| [832](bug-832-false-ghost-flags-spoil-sums.md) | partly fixed | False ghost flags spoil sums on an unstructured mesh |
+| [833](bug-833-unlike-parameters-shown-as-one.md) | open | Parameters that differ between ranks are shown as one value |
+| [836](bug-836-wrong-array-never-found.md) | shown to be impossible | A function that returns the wrong array is never found |
+| [846](bug-846-float32-film-in-other-spellings.md) | open | In some spellings, a float32 film is above its own depth |
+| [874](bug-874-tunnels-next-holder-gets-a-key.md) | partly fixed | The next holder of a closed tunnel's port was sent a live session key |
+| [875](bug-875-untold-gateway-takes-a-revoked-token.md) | shown to be impossible | A gateway that couldn't be told takes a revoked token |
+| [876](bug-876-tile-addresses-and-folders-are-secrets.md) | open | A tile address and the run's folder give their rights to whoever has them |
+| [879](bug-879-saltmarsh-links-can-be-overheard.md) | partly fixed | Saltmarsh's own links gave away its token, and are not encrypted |
+| [880](bug-880-folder-put-back-in-place-revives-a-token.md) | open | A folder that is put back in place, with an older backup, brings a revoked token back |
+| [883](bug-883-sign-out-misses-other-addresses.md) | open | **Sign out** leaves tabs at another gateway signed in |
+| [902](bug-902-nonfinite-counts-parts.md) | partly fixed | `nonfinite` counted one NaN twice on a face, and four times on a vertex |
+| [911](bug-911-needless-moves-when-all-are-slow.md) | partly fixed | Agents and clients moved though all ways were equally slow |
+| [940](bug-940-stock-writes-overrun-uneven-ranks.md) | open | Stock writes pass the budget if uneven ranks never call `agree` |
+| [941](bug-941-more-load-gets-fewer-answers.md) | open | More load gets fewer answers |
+| [942](bug-942-one-gauge-overruns-short-steps.md) | open | One gauge passes the budget at steps of 2 ms |
+| [943](bug-943-a-stop-is-charged-to-steering.md) | open | The time for which a node is stopped is charged to steering |
+| [944](bug-944-cell-area-in-square-degrees.md) | open | A solver's own view gets `cell_area` in square degrees |
+| [946](bug-946-a-write-ends-a-job-that-vouched.md) | open | After `vouch_for_writes`, a client's write can end the job |
+| [948](bug-948-one-slow-view-holds-back-quick-ones.md) | open | One slow call of a view holds back its user's quick calls |
 
 ## Fixed
 
@@ -102,7 +152,6 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [61](bug-61-failed-reaction-loses-outcomes.md) | fixed | After one failed reaction, no command got an outcome |
 | [62](bug-62-timed-action-misses-solver.md) | fixed | A timed action was applied, and never reached the solver |
 | [63](bug-63-node-left-out-by-negative-zero.md) | fixed | A node that declared -0.0 was silently left out |
-| [64](bug-64-compiled-swaps-only-warned.md) | fixed | A compiled solver that swapped pointers got stale replies, and only a warning |
 | [65](bug-65-command-on-lent-array-dropped.md) | fixed | A command on a lent array was applied and dropped |
 | [66](bug-66-swaps-not-found.md) | fixed | Swapped or replaced arrays didn't get the promised error |
 | [67](bug-67-check-clears-dropped-array.md) | fixed | A command's check cleared the error of a dropped array |
@@ -156,7 +205,6 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [118](bug-118-console-mislabels-values.md) | fixed | The console's tables and plots had wrong units, unmarked magnitudes and stale values |
 | [119](bug-119-console-cannot-send-1e20.md) | fixed | The console couldn't send numbers near 1e20, and a typed `via` broke the map |
 | [120](bug-120-console-smaller-faults.md) | fixed | The console's smaller faults |
-| [121](bug-121-plain-http-gives-token-to-port-holder.md) | fixed | Plain HTTP gave a token to whoever held the port, or to the network |
 | [122](bug-122-subscription-spins-gateway.md) | fixed | When a rank died, one subscription hung the gateway for ever |
 | [123](bug-123-scatter-between-machines-spins-agents.md) | fixed | Between machines, one scatter stalled commands and left agents spinning |
 | [124](bug-124-ctrl-c-kills-the-solver.md) | fixed | Ctrl-C killed the solver unsaved under `sh -c`, or behind `tee` |
@@ -238,7 +286,6 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [209](bug-209-doubt-drops-command-on-resume.md) | fixed | On a resume, a false alarm of a swap dropped a confirmed command |
 | [210](bug-210-returned-arrays-taken-for-swap.md) | fixed | `h, dye = set_up()` was taken for a swap |
 | [211](bug-211-loop-variable-taken-for-swap.md) | fixed | Binding through a loop's variable was taken for binding before the swap |
-| [212](bug-212-sub-cycled-compiled-field-refused.md) | fixed | A compiled solver that updates a field at every second step is refused |
 | [213](bug-213-handlers-array-replaces-function.md) | fixed | A handler's new array silently replaced the solver's |
 | [214](bug-214-write-to-refilled-buffer-lost.md) | fixed | `+=` through a function that refills one buffer was applied, and lost |
 | [215](bug-215-moving-points-stale-at-close.md) | fixed | A solver that also set its table whenever looking closed with an old step |
@@ -381,7 +428,6 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [358](bug-358-late-command-overtakes-a-saved-action.md) | fixed | In a resume, a command that had come too late undid a saved action |
 | [359](bug-359-old-job-with-a-skipped-command.md) | fixed | A job that was taken over with a `skip` replaced the live job's checkpoint |
 | [360](bug-360-dead-run-shuts-out-others.md) | fixed | One client's commands filled a dead run's allowance, and shut out the others |
-| [361](bug-361-second-sigterm-after-inner-timeout.md) | fixed | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
 | [362](bug-362-equal-nameless-commands.md) | fixed | Nameless commands that were never answered applied twice |
 | [363](bug-363-other-positions-in-kilometres.md) | fixed | More positions in kilometres were taken for metres |
 | [364](bug-364-typed-numbers-misread.md) | fixed | The shell misread `1e-400` and `1,000` |
@@ -409,11 +455,9 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [387](bug-387-attempt-number-is-misread.md) | fixed | After going back to an older log, the only job could take no checkpoint |
 | [388](bug-388-unused-slot-of-another-type.md) | fixed | A list's unused slot of another dtype made its field fail |
 | [389](bug-389-held-group-gets-sighup.md) | fixed | A solver behind `timeout` died of SIGHUP when its script ended |
-| [390](bug-390-background-taken-for-foreground.md) | fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
 | [391](bug-391-trap-waits-for-a-paused-script.md) | fixed | `run` hung when a script with a trap ran its solver through an inner script |
 | [392](bug-392-time-limit-misses-the-solver.md) | fixed | A solver that `timeout` hadn't reached ran on for good |
 | [393](bug-393-launcher-steals-a-pipe.md) | fixed | The launcher took half of what a solver wrote to `<(...)` |
-| [394](bug-394-next-line-behind-a-program.md) | fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
 | [395](bug-395-adopted-solver-stays-a-zombie.md) | fixed | A trap that polled for its solver's end waited for good |
 | [396](bug-396-python-without-pipe-sizes.md) | fixed | `livesteer run` failed on a Python that lacks `F_SETPIPE_SZ` |
 | [397](bug-397-checkpoint-needs-a-thread.md) | fixed | `checkpoint()` raised where no thread could start, and nothing was saved |
@@ -429,7 +473,6 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [409](bug-409-commands-wait-for-an-undone-step.md) | fixed | After a `skip` had moved an action earlier, new commands waited for its old step |
 | [410](bug-410-old-job-saves-after-closing.md) | fixed | After `close()`, only rank 0 of a job that was taken over refused its checkpoint |
 | [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz \| solver`, only zcat got SIGTERM |
-| [412](bug-412-timed-background-solver-told-twice.md) | fixed | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
 | [413](bug-413-held-group-further-down.md) | fixed | A solver behind a `timeout` in a subshell died of SIGHUP |
 | [414](bug-414-timeout-that-names-sigterm.md) | fixed | Behind `timeout -s TERM`, a script's solver got a second SIGTERM at the limit |
 | [415](bug-415-gzip-behind-tee.md) | fixed | In `solver \| tee >(gzip)`, gzip died with the solver's signal |
@@ -441,10 +484,8 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [421](bug-421-last-kept-of-an-ended-run.md) | fixed | `last_kept` was ignored on a resume that ended before catching up |
 | [422](bug-422-subscriber-misses-closings-commands.md) | fixed | A subscriber that had the last step never saw closing's commands |
 | [423](bug-423-group-fails-elsewhere.md) | fixed | A group that failed at another of its commands on a resume kept its old outcome |
-| [424](bug-424-python-driver-runs-on.md) | fixed | After SIGTERM, a Python driver went on to its next case |
 | [425](bug-425-driver-sees-its-shell-die.md) | fixed | A Python driver reported a good save as a failure |
 | [427](bug-427-scheduled-group-fails-elsewhere.md) | fixed | A scheduled group that fails at another command on a resume keeps its old outcome |
-| [428](bug-428-driver-with-numpy-runs-on.md) | fixed | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
 | [429](bug-429-repaired-handler-is-taken-back.md) | fixed | A group is taken back again on a resume, though its changed handler now builds on the write |
 | [430](bug-430-repeat-behind-a-voided-note.md) | fixed | A nameless command applied twice across kills of its gateway |
 | [431](bug-431-labelled-point-read-backwards.md) | fixed | A point labelled y, x was read as x, y |
@@ -529,8 +570,6 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [511](bug-511-waiting-view-counts-as-slow.md) | fixed | Polling a cheap view during one slow call has all own views refused |
 | [512](bug-512-upright-box-read-as-flat.md) | fixed | On a 3-D mesh, a box named (xmin, zmin, xmax, zmax) was applied as x and y |
 | [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
-| [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed | A background `timeout` that kept its script's input lost its solver's save |
-| [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
 | [516](bug-516-steady-new-array-is-refused.md) | fixed | A field was refused for good after a handler had given the solver a steady new array |
 | [517](bug-517-timed-out-view-counts-as-slow.md) | fixed | A cheap view that times out behind one slow call has all own views refused |
 | [518](bug-518-action-deleted-on-a-prediction.md) | fixed | After a resume, a waiting action ends as `deleted` though its object is still there |
@@ -538,7 +577,6 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [520](bug-520-write-reaches-the-earlier-object.md) | fixed | A write for a later object reaches the earlier one, if a resume skips the replacing command |
 | [521](bug-521-later-commands-read-both-arrays.md) | fixed | After a handler has replaced a steady field's array, each later command reads both arrays |
 | [522](bug-522-new-patch-overwrites-stored-one.md) | fixed | A handler's list with some new patches overwrites the stored ones |
-| [523](bug-523-fortran-error-is-empty.md) | fixed | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |
 | [526](bug-526-backlog-behind-a-reaction.md) | fixed | Acked commands pile up behind a reaction that runs once a step |
 | [527](bug-527-coarse-scatter-changes-its-integral.md) | fixed | A scatter no finer than the mesh could change its integral and be `applied` |
@@ -549,3 +587,108 @@ some of them. Of 536: 507 fixed, 23 partly fixed, 4 shown to be impossible, 2 tr
 | [580](bug-580-update-lacks-confirmed-command.md) | fixed | A pushed update could lack its client's confirmed command |
 | [581](bug-581-clean-end-gives-status-9.md) | fixed | A run that was asked to end could be killed as it exited |
 | [620](bug-620-marks-that-lack-an-ack.md) | fixed | Two members reopened the log without an acked command that no mark had |
+| [701](bug-701-put-back-invents-values.md) | fixed | Putting a gather back wrote invented values |
+| [702](bug-702-thin-write-hidden-in-part.md) | fixed | A thin write that finer cells hid in part was `applied` |
+| [703](bug-703-add-doubles-on-shared-memory.md) | fixed | `add` doubled on faces that two patches kept in one memory |
+| [704](bug-704-extreme-scatter-ends-the-job.md) | fixed | A scatter over a vast or very thin box ended the job, and each resume |
+| [705](bug-705-library-error-ends-the-job.md) | fixed | A write that another library refused ended the job |
+| [706](bug-706-short-staggered-array-fits.md) | fixed | An array on faces passed as fitting if it had the cells' shape |
+| [707](bug-707-group-copies-the-field.md) | fixed | A group kept a copy of the whole field for each write |
+| [709](bug-709-repeat-by-id-reaches-another-point.md) | fixed | A resume on other ranks repeated a write by id on another point |
+| [710](bug-710-cancel-of-an-ended-series.md) | fixed | Cancelling a series that had run out was `applied` |
+| [712](bug-712-follow-ends-a-coupled-job.md) | fixed | `follow` ended the job if only some ranks had the parameter |
+| [713](bug-713-shell-status-after-a-failure.md) | fixed | The shell exited with 1 for a failed command that had changed the run |
+| [714](bug-714-revision-keeps-old-shortfall.md) | fixed | After a skip, a `partial` outcome kept the abandoned past's shortfall |
+| [715](bug-715-repeat-after-a-restore-applies-twice.md) | fixed | A repeated HTTP command applied twice after a restore |
+| [718](bug-718-revisions-overwritten.md) | fixed | Revised outcomes were lost while a gateway was away |
+| [721](bug-721-setter-with-no-patches.md) | fixed | With a setter, `edit` failed on a rank that had no patches |
+| [722](bug-722-put-back-after-deep-coarsening.md) | fixed | After a deep coarsening, a gather that was put back left cells on its edge alone |
+| [740](bug-740-clean-end-loses-final-maps.md) | fixed | A run that ended well lost its final maps |
+| [741](bug-741-restarted-gateway-skips-last-records.md) | fixed | A restarted gateway never fetched the last recorded steps |
+| [742](bug-742-resume-wipes-records-on-nodes.md) | fixed | With three gateways, a waiting resume wiped steps that the nodes still held |
+| [743](bug-743-failed-start-hides-records.md) | fixed | A start that failed before its first step hid all that was recorded |
+| [744](bug-744-reused-name-hides-its-past.md) | fixed | A reused name hid the earlier order's data, or showed it as the new one's |
+| [746](bug-746-track-lacks-steps-and-looks-whole.md) | fixed | A track that lacked steps looked whole, and its durations shrank |
+| [747](bug-747-paused-track-is-behind.md) | fixed | In a pause, a track was a step behind, and lacked a confirmed command |
+| [749](bug-749-alarms-in-a-branch.md) | fixed | In a what-if, an alarm acted late, never, or with no cause |
+| [750](bug-750-low-disk-disarms-alarms.md) | fixed | With under 256 MiB free, alarms didn't act and nothing could be read |
+| [751](bug-751-restored-orders-disagree.md) | fixed | After a restore, the gateway's orders were not the run's |
+| [752](bug-752-duration-saved-as-dates.md) | fixed | A duration was saved as a date |
+| [753](bug-753-full-store-cannot-shrink.md) | fixed | A smaller `--store-size` freed no space |
+| [754](bug-754-reads-wait-with-no-ranks.md) | fixed | With no ranks, the lists of objects and orders waited in vain |
+| [755](bug-755-branch-checkpoint-newer-than-log.md) | fixed | A branch of a live run had a checkpoint newer than its log |
+| [758](bug-758-track-denied-while-catching-up.md) | fixed | A logged track was denied while a resume caught up |
+| [759](bug-759-old-gateway-deletes-stores-journal.md) | fixed | A gateway that had been taken over deleted the store's journal as it exited |
+| [780](bug-780-old-gateway-acks-after-a-move.md) | fixed | A gateway that was cut off during a move acked commands that never applied |
+| [781](bug-781-redone-restore-leaves-two-logs.md) | fixed | A restore that was done again left two logs that acked |
+| [782](bug-782-backup-of-a-log-left-behind.md) | fixed | `backup` saved the log that a moved gateway had left behind |
+| [783](bug-783-backup-drops-earlier-records.md) | fixed | A backup dropped records and tracks that the one before it held |
+| [784](bug-784-fuller-file-replaced.md) | fixed | A branch's backup, an export or a slow backup replaced a fuller file |
+| [785](bug-785-second-restore-names-nothing.md) | fixed | A second restore named none of the commands that it dropped |
+| [786](bug-786-tend-kills-a-working-run.md) | fixed | `tend` killed a working simulation whose gateway was frozen |
+| [787](bug-787-replace-drops-a-live-node.md) | fixed | `replace` dropped a live node if the gateway was slow |
+| [788](bug-788-two-replacements-close-the-log.md) | fixed | Two replacements in a row closed the log |
+| [789](bug-789-interrupted-replace.md) | fixed | An interrupted `replace` left two topologies under one version |
+| [790](bug-790-restarts-go-by-exit-status.md) | fixed | `tend` and `run --restarts` judged by an exit status |
+| [791](bug-791-tend-mistakes-the-attempt.md) | fixed | `tend` mistook one attempt for another, and waited for ever |
+| [792](bug-792-sigint-leaves-tend-half-alive.md) | fixed | After SIGINT, `tend` neither ended nor tended |
+| [793](bug-793-restore-brings-back-a-budget.md) | fixed | A restore into a new folder brought back a budget that had been overruled |
+| [794](bug-794-power-cut-empties-the-folder.md) | fixed | A power cut soon after `init` emptied the connection file |
+| [795](bug-795-killed-start-is-backed-up.md) | fixed | After a killed `livesteer run`, backups were of its empty run |
+| [797](bug-797-run-gives-wrong-statuses.md) | fixed | `livesteer run` gave 0 if it was ended while starting, and 9 for a rank's 3 |
+| [798](bug-798-five-members-and-a-cut-link.md) | fixed | One cut link kept five restarted members closed |
+| [800](bug-800-scancel-full-kills-the-save.md) | fixed | `scancel --full --signal=TERM` killed the ranks before they saved |
+| [801](bug-801-frozen-gateway-keeps-the-lock.md) | fixed | A frozen gateway kept its successor out |
+| [804](bug-804-tend-fails-clean-ends.md) | fixed | `tend` failed three kinds of clean end |
+| [807](bug-807-move-goes-on-with-a-log-left-behind.md) | fixed | A move or a backup still took a stale log for the run's |
+| [808](bug-808-tend-kills-a-run-cut-off-from-steering.md) | fixed | `tend` killed a run that had a long step while one node was off the steering network |
+| [820](bug-820-argument-named-like-an-option.md) | fixed | An argument with the name of an option was dropped |
+| [821](bug-821-region-beyond-the-seam-dropped.md) | fixed | On a globe, the part of a region beyond the seam was dropped |
+| [822](bug-822-forcing-files-misread.md) | fixed | Forcing files were misread, and ordinary ones refused |
+| [823](bug-823-arrays-of-unknown-types-lose-their-labels.md) | fixed | Arrays of other libraries lost their coordinates |
+| [824](bug-824-units-dropped-unchecked.md) | fixed | A stated unit was dropped unchecked |
+| [825](bug-825-soundings-written-as-heights.md) | fixed | Soundings were written as heights |
+| [826](bug-826-bmi-variables-misread.md) | fixed | A BMI model's grids and values were misread |
+| [827](bug-827-bmi-model-stepped-past-its-end.md) | fixed | A BMI model was updated beyond its end |
+| [828](bug-828-device-field-on-vertices-unreadable.md) | fixed | In C, a device field on vertices ended the program |
+| [829](bug-829-allowed-releases-that-fail.md) | fixed | Releases that were allowed didn't work |
+| [830](bug-830-failed-overwrite-deletes-the-earlier-gather.md) | fixed | An overwrite that failed deleted the earlier gather |
+| [831](bug-831-repeated-name-in-a-query-string-dropped.md) | fixed | A repeated name in a query string was dropped |
+| [834](bug-834-old-handle-reads-another-unit.md) | fixed | An old handle read parameters in another unit |
+| [835](bug-835-plugin-cannot-attach.md) | fixed | A model that was loaded as a plugin ended at `livesteer_attach` |
+| [837](bug-837-units-lost-on-the-way-to-yt.md) | fixed | Usual spellings of units became dimensionless in yt |
+| [840](bug-840-name-taken-for-a-unit.md) | fixed | The end of a parameter's name was taken for a unit |
+| [841](bug-841-notes-on-units-misread.md) | fixed | Notes and columns of units in a forcing file were ignored or misread |
+| [842](bug-842-plain-box-skips-the-seam.md) | fixed | A plain box was still cut short at a globe's seam |
+| [843](bug-843-adaptive-bmi-model-ends-early.md) | fixed | A BMI model that picks its own steps ended early |
+| [844](bug-844-z-on-a-globe-has-no-unit.md) | fixed | On a globe, a z in metres was refused though the mesh declared metres |
+| [845](bug-845-float32-film-in-contours-and-alarms.md) | fixed | A float32 film counted as flooded in contours and alarms |
+| [860](bug-860-refused-link-signs-in-as-another.md) | fixed | A refused link or a revoked token signed in as another user |
+| [861](bug-861-revoked-token-comes-back-from-a-copy.md) | fixed | A revoked token worked again when the run went on from an older copy of its folder |
+| [862](bug-862-moved-run-passes-for-local.md) | fixed | `token revoke` succeeded without telling a moved run's gateway |
+| [863](bug-863-printed-token-steers-resumed-run.md) | fixed | An owner's token that an earlier release had printed steered the resumed run |
+| [864](bug-864-forms-lose-a-lines-corners-and-fields.md) | fixed | Discharge measured another flux, and a line lost its corners in another form |
+| [865](bug-865-colleagues-define-interrupts-typing.md) | fixed | A colleague's `define` interrupted typing and drawing |
+| [866](bug-866-value-put-back-taken-for-a-repeat.md) | fixed | A value that was put back was taken for a repeat |
+| [867](bug-867-unsent-command-out-of-sight.md) | fixed | An unsent command was out of sight, and couldn't be withdrawn |
+| [868](bug-868-console-misreports-withdrawals.md) | fixed | The console spoke of a withdrawal that nobody made, and hid one that failed |
+| [869](bug-869-messages-replace-steps-and-warnings.md) | fixed | Other messages replaced a number's step and warning |
+| [870](bug-870-plots-lack-steps-and-warnings.md) | fixed | Plots showed numbers without their step, or as if they were of the map |
+| [871](bug-871-console-hides-what-was-kept.md) | fixed | The console hid forgotten records, and all that an ended run had kept |
+| [872](bug-872-alarm-shown-as-owners-command.md) | fixed | The console's history showed an alarm's firing as its owner's command |
+| [873](bug-873-console-files-lose-labels.md) | fixed | Saved files lost their labels, and other small faults of the console |
+| [877](bug-877-shared-view-waits-for-anothers-debt.md) | fixed | A shared subscription stood still for another user's debt |
+| [878](bug-878-detailed-polygons-freeze-the-gateway.md) | fixed | One watcher's detailed polygons froze the gateway |
+| [881](bug-881-keep-button-changes-a-commands-field.md) | fixed | **+ Peaks** changed the field of a command's form |
+| [882](bug-882-console-redirect-loops-behind-a-proxy.md) | fixed | The console's redirect looped behind a proxy |
+| [884](bug-884-dead-runs-track-looks-whole.md) | fixed | The console showed a dead run's track as whole, and dropped it at the resume |
+| [900](bug-900-covered-faces-counted.md) | fixed | On a nested mesh, a maximum came from a covered face |
+| [901](bug-901-stretched-sum-skips-infinities.md) | fixed | On a mesh that is stretched along x, sums left out infinite cells |
+| [903](bug-903-flux-reads-the-next-row.md) | fixed | Far from the origin, `flux` read the wrong row at corners |
+| [904](bug-904-float32-condition-depends-on-spelling.md) | fixed | On float32, a flooded area depended on brackets |
+| [905](bug-905-contours-leave-out-channels.md) | fixed | Contours left out narrow channels |
+| [906](bug-906-masked-integers-rounded.md) | fixed | 64-bit integers were rounded if their field had `valid`, and in `totals` |
+| [907](bug-907-nested-export-shows-covered-pixels.md) | fixed | A nested gather's raster had a few pixels from covered cells |
+| [908](bug-908-flux-outside-the-domain.md) | fixed | `flux` along a line outside the domain was 0 |
+| [909](bug-909-slow-download-stops-maps.md) | fixed | One slow download stopped everybody's maps |
+| [910](bug-910-contours-pile-up.md) | fixed | One watcher's contours filled the gateway's memory, and held up tiles |

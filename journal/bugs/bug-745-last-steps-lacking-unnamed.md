@@ -1,6 +1,6 @@
 # Bug 745: series and alarms didn't name the last steps that they lacked
 
-State: fixed
+State: partly fixed
 
 A model found it, testing release cdf9a99a.
 
