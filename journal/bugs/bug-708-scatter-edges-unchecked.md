@@ -15,5 +15,6 @@ At first each strip took its middle for the whole, and one case was wrong by 5% 
 
 **What is left.** On an unstructured mesh, a polygon's edge is sampled, and only a cell that alone misplaces 0.1% is reported. No rank sees the whole edge, and the outcome must not depend on the placement.
 Errors under 1%, at an edge or in the rounding of an `add`, stay unreported, as the manual says. Nearly every sum of floats rounds.
+`tests/commands/test_small_losses.py` has an expected failure for each, which loses 0.5%.
 
 **The fix caused a bug.** A model, testing it, saw a polygon that held no centre end as `partial`. One that holds none on any level has `missed` again.
