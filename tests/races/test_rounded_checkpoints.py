@@ -1,0 +1,39 @@
+"""A checkpoint that rounds the positions of still points leaves their ids sound."""
+
+from __future__ import annotations
+
+import numpy as np
+import pytest
+
+from tests.races.support import restart_ranks, steer
+from tests.races.test_repeats_by_id import WRITE, flowing
+from tests.races.test_schedules import run_to
+from tests.simulator.toy import Toy
+
+REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeat compares positions as float32 bits")
+
+
+class Wells(Toy):
+    may_stop = True
+    decimals = 12
+
+    def declare(self):
+        super().declare()
+        wells = self.steering.points("wells", domain=(0, 0, 12, 1), fields={"flow": "m3/s"})
+        self.places = np.arange(self.rank, 12, self.comm.size)
+        wells.set_rows(self.places, np.round([(it + 1 / 3, 0.5) for it in self.places], self.decimals))
+        self.flow = np.zeros(len(self.places))
+        wells["flow"] = lambda: self.flow
+
+
+@pytest.mark.parametrize("decimals", [12, pytest.param(3, marks=REFUSED)])
+def test_a_write_by_id_is_repeated_after_a_text_checkpoint(boot, monkeypatch, decimals):
+    world = boot(toy=Wells)
+    steer(world.user("ann").ready(), *WRITE[:2], **WRITE[2])
+    run_to(world, last := world.job.step + 40)
+    first = world.job
+    monkeypatch.setattr(Wells, "decimals", decimals)
+    restart_ranks(world, None, len(first.ranks))
+    world.until(lambda: world.job.ended or world.job.step > last, "the attempt has not caught up")
+    assert not world.job.refusal
+    assert flowing(world.job) == flowing(first) == [1, 4]
