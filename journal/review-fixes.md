@@ -1,13 +1,13 @@
 # Review of the tests that the fixes since cdf9a99a changed
 
-A model that wrote none of the changes read every change to a test or checker of release cdf9a99a, up to commit d24a8da6, and the marks of the new expected failures.
+A model that wrote none of the changes read every change to a test or checker of release cdf9a99a, up to commit 626419cb, and the marks of the new expected failures.
 The verdicts are model-labelled. They come from reading: it ran only the tests that it mended, and no fault trial.
 
 ## Eased
 
 | Test | What it had lost | Now |
 |---|---|---|
-| The clients of `experiments/final_check` and `experiments/promises` | They dropped a track if `missing` held anything. Lacking steps are listed there too, so no such track was judged | **Not mended at d24a8da6.** They must drop it only if a gap names ranks |
+| The clients of `experiments/final_check` and `experiments/promises` | They dropped a track if `missing` held anything. Lacking steps are listed there too, so no such track was judged | Since 58776d9f they drop it only if a gap names ranks. Runs of the commits from e681d70e until then judged only whole tracks |
 | `embed/test_device.py` | Two whole fields were excused from the limit on fetched cells | The release's limit of 45,000 is beside it, as an expected failure. It fetches 372,589 |
 | The manual, on `per_step` | It excused series and schedules | The promise is back. [Bug 711](bugs/bug-711-reaction-beyond-per-step.md) has three expected failures, and a control that passes |
 | `test_sweeps.py` | The limit of 4 MB a second on comparing a core's static fields | An expected failure. One rank compares 100 MB a second, and a core with 4.5 ranks 448 |
@@ -26,6 +26,7 @@ The verdicts are model-labelled. They come from reading: it ran only the tests t
 |---|---|
 | Abacus's model, the simulator's reference, `test_failed_groups.py`, `races/test_history.py` | They follow the rule that a failed handler's writes are put back, and are still exact. Seeds and loads are the same |
 | The rest of the final check | It waits for no refill and excuses less. Two solvers' budgets fell from 50% to 5%, so their tracks are judged exactly less often. Run it with `--budget 0.5` too |
+| `test_slow_parts.py` | The system was fixed. The old seed stays and now allows no move. Three seeds are added, one as an expected failure |
 | The oracle for a `duration` | It follows the new rule exactly, and also checks `complete` |
 | `console/test_health.py`, a dead run | The old test was wrong: a refusal is promised only to a client that has seen a later step. The new one makes sure of that, and asserts the same |
 | `launch/test_losses.py` | The old rows asserted [bug 786](bugs/bug-786-tend-kills-a-working-run.md) |
