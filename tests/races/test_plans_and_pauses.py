@@ -56,7 +56,7 @@ class Regridding(Tidal):
         self.steering.react("regrid", lambda: self.regrids.append(self.steering.step))
 
 
-def test_a_command_waits_a_while_if_actions_take_its_reactions_turns_and_others_do_not(boot):
+def test_no_command_is_held_up_by_actions_that_take_its_reactions_turns(boot):
     world = boot(toy=Regridding)
     user = world.user("ann").ready()
     steer(user, "sea", "refine")  # so that it is known to be cheap
@@ -66,10 +66,7 @@ def test_a_command_waits_a_while_if_actions_take_its_reactions_turns_and_others_
     run_to(world, busy[0])
     assert steer(user, "sea", "set", tide=1).step in busy
     sent, early = world.job.step, steer(user, "sea", "refine").step
-    assert sent + 8 <= early < busy.stop - 10
-    world.until(lambda: world.job.step >= busy.stop - 7, "the run has not got on")
-    assert steer(user, "sea", "refine").step == busy.stop
-    assert all(it.regrids[1:] == sorted([*busy, early, busy.stop]) for it in world.job.ranks)
+    assert early < sent + 8
 
 
 class Forced(Timed):

@@ -74,7 +74,6 @@ from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
-_YIELDS_MAX = 8  # An entry gives way to scheduled actions at so many steps, since all later ones wait with it.
 _PACE_SLACK = 1.25  # Steps may have become so much quicker since a gateway found room for an order.
 
 
@@ -116,7 +115,6 @@ class Commands:
         self._kinds = set(resumed.kinds)  # The state is made of entries of these kinds.
         self._names = deque(resumed.names, BACKLOG_MAX)
         self._held_until = -math.inf  # The next entry comes after this step.
-        self._yields = 0, 0  # The entry with this index has given way so often.
         self._repeated_at = -math.inf  # A new command's sender may have seen what ran at this step, effects and all.
 
         # What runs commands, and what they have left in force.
@@ -470,8 +468,6 @@ class Commands:
             self._run_actions()
         if self._attempt != 1:
             self._run_firings()
-        if self._reactions.is_exhausted and not self._draining and last > self.ledger.applied and self._gives_way():
-            last = 0
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
         while self._has_next(last):
             command = self._apply_entry()
@@ -481,14 +477,6 @@ class Commands:
                 last = 0
             if watch and command and self.ledger.applied < last:
                 last *= not watch.is_up_after(command, rarely=self._applier.is_vouched_for(command))
-
-    def _gives_way(self) -> bool:
-        """Whether the next entry waits for a step at which actions have not taken its reaction's turns."""
-        entry = self.ledger.pending[0]
-        if not any([self._reactions.has_spent(it.effects) for it in decode_command(entry.body).of_objects]):
-            return False
-        self._yields = entry.index, self._yields[1] * (self._yields[0] == entry.index) + 1
-        return self._yields[1] <= _YIELDS_MAX
 
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""

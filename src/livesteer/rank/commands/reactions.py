@@ -23,10 +23,6 @@ class Reactions:
         self._turns.clear()
         self.is_exhausted = False
 
-    def has_spent(self, declared: Sequence[str]) -> bool:
-        """Whether a command with these effects would need a reaction that has had all its turns."""
-        return any([self._turns[it] >= self.by_effect[it][1] for it in ("applied", *declared) if it in self._turns])
-
     def run(self, declared: Sequence[str]) -> str | None:
         """Note a command's effects. Returns None if no reaction has run, and otherwise why one failed here, or ""."""
         error = None
