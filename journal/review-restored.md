@@ -15,6 +15,8 @@ With seed 901, on three busy cores, the restored last check was sound for all th
 That is one seed, so it does not show that acks never stop while a member rejoins.
 At 5%, the ordinary run had no exact track after a resume to compare. The other two had 52 and 47.
 
+With seed 902, at 1f249f71 on five busy cores, it was sound again: 48 faults, 1,137 acked commands and 24,074 replies. No run had an exact track after a resume.
+
 ## Still eased
 
 - The tests that place orders still have a budget of 100%. At 5% they fail by chance, since orders are thinned, so they can't be strict expected failures. They can go back once accepted orders are never thinned.
