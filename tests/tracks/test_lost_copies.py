@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import pytest
 
-from livesteer import BadRequest, Incomplete
+from livesteer import BadRequest
 from livesteer.tracks import shares, windows
 from tests.past.ponds import end, reach
 from tests.simulator.test_tracks import Sea, begin, check, read
@@ -32,7 +32,6 @@ def test_tracks_that_are_forgotten_while_an_agent_is_down_keep_their_final_maps(
             check(read(user, name))
 
 
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="the newest copy lacks the same steps")
 def test_a_second_resume_from_an_old_checkpoint_gives_whole_extremes(monkeypatch):
     monkeypatch.setattr(shares, "KEPT_MAX", 2)
     with World(Shape(toy=Sea)) as world:

@@ -25,7 +25,7 @@ from livesteer.model.orders import Order
 from livesteer.past.store import Store
 from livesteer.tracks.mending import mend
 from livesteer.tracks.sheet import Sheet
-from livesteer.tracks.snapshot import Account
+from livesteer.tracks.snapshot import Account, Loss
 from livesteer.tracks.tiles import Tiles
 from livesteer.wire import codec
 from livesteer.wire.past import Note, Parcel, Version
@@ -103,7 +103,7 @@ class TrackStore:
             and it.attempt < loss.attempt
             and self._past.bearings.shares_past(it.attempt, sheet.attempt, min(it.account.step, loss.step))
         ]
-        if heads and (copy := await self._load(max(heads, key=lambda it: it.attempt))):
+        if heads and (copy := await self._load(max(heads, key=lambda it: (not _also_lacks(it, loss), it.attempt)))):
             await self._copies.here(lambda _: mend(sheet, loss, copy))
         return sheet
 
@@ -139,6 +139,11 @@ class TrackStore:
 
 
 _decode_head = codec.decoder(_Head).decode
+
+
+def _also_lacks(copy: _Head, loss: Loss) -> bool:
+    """Whether its own attempt lost all those steps too, and it has not been made whole."""
+    return bool(copy.account.missed and copy.account.lost and copy.account.lost.step >= loss.step)
 
 
 def _name_of(copy: _Head | Sheet) -> str:
