@@ -45,8 +45,7 @@ if [ "$spares" -gt 0 ]; then
 fi
 # Slurm's name for a node need not be an address, so it is asked for those.
 scontrol --oneliner show nodes "$SLURM_JOB_NODELIST" |
-    sed -E 's/^NodeName=(\S+).* NodeAddr=(\S+).*/\1 \2/' |
-    LIVESTEER_NODE=${SLURMD_NODENAME:-} livesteer init "${options[@]}" --addresses -
+    sed -E 's/^NodeName=(\S+).* NodeAddr=(\S+).*/\1 \2/' | livesteer init "${options[@]}" --addresses -
 
 # Slurm's name for a node need not be its host name, so each task is told it.
 as_node=(sh -c 'LIVESTEER_NODE=$SLURMD_NODENAME exec "$@"' task)

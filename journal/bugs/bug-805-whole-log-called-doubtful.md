@@ -6,10 +6,12 @@ Found by a model, testing the fixes of bugs 780 to 803, which caused it. `backup
 
 **Cause.** A mark named the new host only with the next record.
 
-**Fix.** A gateway writes its marks as it starts. `init` does so for it, if it runs on that gateway's host, as in the Slurm script.
+**Fix.** A gateway writes its marks as it starts.
 
-Otherwise a gateway that has never started can't be told from one that runs in a copy. Nor can one that an earlier release replaced. The message says to start it once.
+A gateway that has never started can't be told from one that runs in a copy. Nor can one that an earlier release replaced. The message says to start it once.
 
-**Test.** `test_a_job_that_ends_before_its_gateway_has_started_leaves_the_log_in_no_doubt`, in `tests/launch/test_moving.py`.
+**Tried and undone.** `init` wrote the marks for the gateway if it ran on that gateway's host. But the host says nothing about the folder. A model, testing that fix, copied the folder after `init` and had three commands acked in the copy. In the first folder, `backup` gave 0 without them, and a second move lost them.
 
-**Cost.** That one start. The refusal stays, since the alternative is a stale backup that exits with 0. The last test in that file is expected to fail.
+**Test.** `test_init_on_the_gateways_host_does_not_vouch_for_a_folder_that_is_then_copied` and `test_a_second_move_needs_to_know_that_the_last_gateway_used_this_folder`, in `tests/launch/test_moving.py`.
+
+**Cost.** That one start. After a Slurm job that ends before its gateway starts, the next on other hosts needs `GONE`. The refusal stays, since the alternative is a stale backup that exits with 0. Two tests in that file are expected to fail: `test_a_job_that_ends_before_its_gateway_has_started_leaves_the_log_in_no_doubt` and the last.

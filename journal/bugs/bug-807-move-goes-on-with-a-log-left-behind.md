@@ -10,4 +10,4 @@ Found by a model, testing the fixes of bugs 780 to 803. Release cdf9a99a has it 
 
 **Test.** `test_a_second_move_needs_to_know_that_the_last_gateway_used_this_folder` and `test_a_backup_fails_if_the_gateway_says_that_its_log_has_gone_back`, in `tests/launch/test_moving.py`.
 
-**Cost.** Two moves with no start between need `--gone`, unless the first was made on its gateway's host.
+**Cost.** Two moves with no start between need `--gone`.

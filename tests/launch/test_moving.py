@@ -202,6 +202,17 @@ def test_a_second_move_needs_to_know_that_the_last_gateway_used_this_folder(site
     tool(site, *move, "127.0.0.4")
 
 
+def test_init_on_the_gateways_host_does_not_vouch_for_a_folder_that_is_then_copied(site, monkeypatch):
+    tool(site, "init", "--gateway-hosts", "127.0.0.2")
+    ack(site.folder, 1)
+    monkeypatch.setenv("LIVESTEER_NODE", "127.0.0.3")
+    tool(site, *(move := ("init", "--resume", "--gateway-hosts")), "127.0.0.3")
+    ack(shutil.copytree(site.folder, site.home / "copy"), 3)
+    assert "its own copy of the folder" in tool(site, "backup", site.home / "backup", code=2)
+    assert "has never used" in tool(site, *move, "127.0.0.4", code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 805: that gateway may be running in a copy")
 def test_a_job_that_ends_before_its_gateway_has_started_leaves_the_log_in_no_doubt(site, monkeypatch):
     tool(site, "init")
     ack(site.folder, 1)

@@ -134,8 +134,6 @@ def init(
     if move:
         move.fence()
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
-    if move and any(same_host(cluster.layout.hosts["gateway"][0], it) for it in (this_node(), LOOPBACK)):
-        move.hand_marks_to(cluster)
     if cluster.restore:
         keep_cluster_file(folder, cluster)
     if source:

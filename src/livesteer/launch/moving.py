@@ -92,11 +92,6 @@ class Move:
                 f"commands, so move the run from there. If it never ran, or its copy is lost, add --gone {host}"
             )
 
-    def hand_marks_to(self, new: Cluster) -> None:
-        """For a lone gateway that is known to use this folder, so that its log is not in doubt if it never starts."""
-        if (log := self._log_here(self._earlier[0])) and new.log_id == self._earlier[0].log_id:
-            marks.name_host([marks.mark_beside(log), *marks.marks_in(self._folder, new)], marks.host_code(new, 0))
-
     def after_them(self, new: Cluster) -> Cluster:
         """The clock only helps where the folder has gone back, and so has forgotten a move."""
         generation = max(int(time.time()), *(it.layout.generation + 1 for it in self._earlier))
