@@ -142,3 +142,11 @@ def test_any_series_of_replacements_keeps_the_slots_and_gives_no_address_twice(s
 def test_a_senseless_replacement_is_refused(old, new, why):
     with pytest.raises(UsageError, match=why):
         plan_replacement(laid_out(), old, new, with_node=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 810: its silence never counts again")
+def test_a_node_that_was_cut_off_and_is_then_lost_is_given_up():
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    for step in range(3):
+        watch(losses, LOST_S, "running", {"c2": Answer.NONE}, step=step)
+    assert losses.lost(*watch(losses, 3600.0, "stalled", {"c2": Answer.NONE}, step=2), is_idle=False) == ["c2"]

@@ -222,6 +222,14 @@ def test_a_job_that_ends_before_its_gateway_has_started_leaves_the_log_in_no_dou
         tool(site, "backup", site.home / "backup")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 811: that gateway may be running in a copy")
+def test_a_move_to_a_wrong_host_can_be_corrected(site):
+    tool(site, "init", "--gateway-hosts", "127.0.0.2")
+    ack(site.folder, 1)
+    for host in ("127.0.0.3", "127.0.0.4"):
+        tool(site, "init", "--resume", "--gateway-hosts", host)
+
+
 def test_a_backup_fails_if_the_gateway_says_that_its_log_has_gone_back(site, monkeypatch):
     tool(site, "init")
     ack(site.folder, 1)
