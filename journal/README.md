@@ -223,6 +223,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Review of the tests that were changed](review-changed-tests.md)
 - [Keeping CI short](ci-time.md)
 - [Tests that were put back after cdf9a99a](review-restored.md)
+- [Review of the tests that the fixes since cdf9a99a changed](review-fixes.md)
 
 ## Saltmarsh
 

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 680: 611 fixed, 42 partly fixed, 18 open, 7 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 688: 612 fixed, 41 partly fixed, 25 open, 7 shown to be impossible, 3 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -40,7 +40,7 @@ some of them. Of 680: 611 fixed, 42 partly fixed, 18 open, 7 shown to be impossi
 | [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
 | [700](bug-700-setter-drops-edits.md) | partly fixed | With a setter, a handler's write was dropped or undone |
 | [708](bug-708-scatter-edges-unchecked.md) | partly fixed | A scatter's integral was not checked along a polygon, or in a part of its array |
-| [711](bug-711-reaction-beyond-per-step.md) | partly fixed | A reaction ran more often than `per_step` |
+| [711](bug-711-reaction-beyond-per-step.md) | tried and failed | A reaction ran more often than `per_step` |
 | [716](bug-716-restore-reuses-indices.md) | partly fixed | After a restore, an old ack stood for another's command |
 | [717](bug-717-resume-a-deletion-behind.md) | partly fixed | A resume between two cycles wrote to the wrong object |
 | [719](bug-719-slow-rank-taken-for-stuck.md) | open | A handler's error ends the job if another rank is only slow |
@@ -51,12 +51,17 @@ some of them. Of 680: 611 fixed, 42 partly fixed, 18 open, 7 shown to be impossi
 | [757](bug-757-orders-are-thinned.md) | open | At the default budget, tracks miss peaks and alarms miss steps |
 | [760](bug-760-dear-track-swings-the-overhead.md) | open | With a dear track, the overhead swings past the budget |
 | [761](bug-761-resume-repeats-a-firing-with-no-cause.md) | open | A resume that skips an alarm's cause repeats its action |
+| [762](bug-762-resume-from-text-checkpoint-refused.md) | open | A resume from a text checkpoint is stopped at a write by id |
+| [763](bug-763-forget-with-an-agent-down-loses-final-maps.md) | open | Tracks that are forgotten while an agent is down can lose their final maps |
 | [796](bug-796-checkpoint-of-another-history.md) | partly fixed | A restored log accepted a checkpoint of another history |
 | [799](bug-799-voter-lost-while-another-rejoins.md) | partly fixed | Acks stop for many seconds if a log member is lost while another rejoins |
 | [802](bug-802-one-disk-and-live-backups.md) | shown to be impossible | Commands are lost with a lone log's disk, or by restoring an older backup |
 | [803](bug-803-killing-run-cuts-a-save.md) | open | Killing `livesteer run` cuts a slow save short |
 | [805](bug-805-whole-log-called-doubtful.md) | partly fixed | A whole log in a shared folder was called doubtful after a move |
 | [806](bug-806-sound-checkpoint-called-a-rival.md) | partly fixed | A second restore refused a sound checkpoint |
+| [809](bug-809-move-drops-commands-acked-after-the-backup.md) | open | The runbook's move drops commands acked after the backup |
+| [810](bug-810-tend-waits-for-ever-for-a-lost-node.md) | open | `tend` waits for ever for a lost node |
+| [811](bug-811-correcting-a-move-is-refused.md) | open | Correcting a move is refused |
 | [832](bug-832-false-ghost-flags-spoil-sums.md) | partly fixed | False ghost flags spoil sums on an unstructured mesh |
 | [833](bug-833-unlike-parameters-shown-as-one.md) | open | Parameters that differ between ranks are shown as one value |
 | [836](bug-836-wrong-array-never-found.md) | shown to be impossible | A function that returns the wrong array is never found |
@@ -74,7 +79,9 @@ some of them. Of 680: 611 fixed, 42 partly fixed, 18 open, 7 shown to be impossi
 | [942](bug-942-one-gauge-overruns-short-steps.md) | open | One gauge passes the budget at steps of 2 ms |
 | [943](bug-943-a-stop-is-charged-to-steering.md) | open | The time for which a node is stopped is charged to steering |
 | [944](bug-944-cell-area-in-square-degrees.md) | open | A solver's own view gets `cell_area` in square degrees |
+| [945](bug-945-empty-gather-loses-its-components.md) | open | An empty gather of a vector field has the shape (0,) |
 | [946](bug-946-a-write-ends-a-job-that-vouched.md) | open | After `vouch_for_writes`, a client's write can end the job |
+| [947](bug-947-a-large-array-holds-up-later-commands.md) | open | One large array holds up everybody's commands while an agent is down |
 | [948](bug-948-one-slow-view-holds-back-quick-ones.md) | open | One slow call of a view holds back its user's quick calls |
 
 ## Fixed
@@ -619,6 +626,7 @@ some of them. Of 680: 611 fixed, 42 partly fixed, 18 open, 7 shown to be impossi
 | [755](bug-755-branch-checkpoint-newer-than-log.md) | fixed | A branch of a live run had a checkpoint newer than its log |
 | [758](bug-758-track-denied-while-catching-up.md) | fixed | A logged track was denied while a resume caught up |
 | [759](bug-759-old-gateway-deletes-stores-journal.md) | fixed | A gateway that had been taken over deleted the store's journal as it exited |
+| [764](bug-764-second-resume-loses-a-track.md) | fixed | A second resume from an old checkpoint left a track incomplete |
 | [780](bug-780-old-gateway-acks-after-a-move.md) | fixed | A gateway that was cut off during a move acked commands that never applied |
 | [781](bug-781-redone-restore-leaves-two-logs.md) | fixed | A restore that was done again left two logs that acked |
 | [782](bug-782-backup-of-a-log-left-behind.md) | fixed | `backup` saved the log that a moved gateway had left behind |
