@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 688: 612 fixed, 41 partly fixed, 25 open, 7 shown to be impossible, 3 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 688: 611 fixed, 42 partly fixed, 25 open, 7 shown to be impossible, 3 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -66,6 +66,7 @@ some of them. Of 688: 612 fixed, 41 partly fixed, 25 open, 7 shown to be impossi
 | [833](bug-833-unlike-parameters-shown-as-one.md) | open | Parameters that differ between ranks are shown as one value |
 | [836](bug-836-wrong-array-never-found.md) | shown to be impossible | A function that returns the wrong array is never found |
 | [846](bug-846-float32-film-in-other-spellings.md) | open | In some spellings, a float32 film is above its own depth |
+| [861](bug-861-revoked-token-comes-back-from-a-copy.md) | partly fixed | A revoked token worked again when the run went on from an older copy of its folder |
 | [874](bug-874-tunnels-next-holder-gets-a-key.md) | partly fixed | The next holder of a closed tunnel's port was sent a live session key |
 | [875](bug-875-untold-gateway-takes-a-revoked-token.md) | shown to be impossible | A gateway that couldn't be told takes a revoked token |
 | [876](bug-876-tile-addresses-and-folders-are-secrets.md) | open | A tile address and the run's folder give their rights to whoever has them |
@@ -672,7 +673,6 @@ some of them. Of 688: 612 fixed, 41 partly fixed, 25 open, 7 shown to be impossi
 | [844](bug-844-z-on-a-globe-has-no-unit.md) | fixed | On a globe, a z in metres was refused though the mesh declared metres |
 | [845](bug-845-float32-film-in-contours-and-alarms.md) | fixed | A float32 film counted as flooded in contours and alarms |
 | [860](bug-860-refused-link-signs-in-as-another.md) | fixed | A refused link or a revoked token signed in as another user |
-| [861](bug-861-revoked-token-comes-back-from-a-copy.md) | fixed | A revoked token worked again when the run went on from an older copy of its folder |
 | [862](bug-862-moved-run-passes-for-local.md) | fixed | `token revoke` succeeded without telling a moved run's gateway |
 | [863](bug-863-printed-token-steers-resumed-run.md) | fixed | An owner's token that an earlier release had printed steered the resumed run |
 | [864](bug-864-forms-lose-a-lines-corners-and-fields.md) | fixed | Discharge measured another flux, and a line lost its corners in another form |

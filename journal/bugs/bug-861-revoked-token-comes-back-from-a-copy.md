@@ -1,6 +1,6 @@
 # Bug 861: a revoked token worked again when the run went on from an older copy of its folder
 
-State: fixed
+State: partly fixed
 
 **Found by.** A model, testing release cdf9a99a.
 
