@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 688: 611 fixed, 42 partly fixed, 25 open, 7 shown to be impossible, 3 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossible, 3 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -75,6 +75,7 @@ some of them. Of 688: 611 fixed, 42 partly fixed, 25 open, 7 shown to be impossi
 | [883](bug-883-sign-out-misses-other-addresses.md) | open | **Sign out** leaves tabs at another gateway signed in |
 | [902](bug-902-nonfinite-counts-parts.md) | partly fixed | `nonfinite` counted one NaN twice on a face, and four times on a vertex |
 | [911](bug-911-needless-moves-when-all-are-slow.md) | partly fixed | Agents and clients moved though all ways were equally slow |
+| [913](bug-913-order-refused-after-a-raised-budget.md) | open | An order is refused just after the budget has been raised |
 | [940](bug-940-stock-writes-overrun-uneven-ranks.md) | open | Stock writes pass the budget if uneven ranks never call `agree` |
 | [941](bug-941-more-load-gets-fewer-answers.md) | open | More load gets fewer answers |
 | [942](bug-942-one-gauge-overruns-short-steps.md) | open | One gauge passes the budget at steps of 2 ms |
@@ -700,3 +701,4 @@ some of them. Of 688: 611 fixed, 42 partly fixed, 25 open, 7 shown to be impossi
 | [908](bug-908-flux-outside-the-domain.md) | fixed | `flux` along a line outside the domain was 0 |
 | [909](bug-909-slow-download-stops-maps.md) | fixed | One slow download stopped everybody's maps |
 | [910](bug-910-contours-pile-up.md) | fixed | One watcher's contours filled the gateway's memory, and held up tiles |
+| [912](bug-912-resume-still-swaps-a-track.md) | fixed | A resume could still swap a track for the live map |

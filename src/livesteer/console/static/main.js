@@ -86,9 +86,9 @@ async function listOrders() {
   const live = (whole ?? (await link.ask("ListOrders", { timeout_s: 5 }))).orders.map(orderOf);
   const isGone = ({ kind, index }) => kind !== "define" && !live.some((order) => order.index === index);
   // A resumed run will come to these again, and their viewers wait for that.
-  live.push(
-    ...listed.orders.filter((order) => isGone(order) && !order.isForgotten && attempt > 1 && order.index > applied),
-  );
+  const isBetweenAttempts = !["running", "paused", "ended"].includes(state); // `applied` is still the last one's.
+  const isAhead = ({ index }) => isBetweenAttempts || (attempt > 1 && index > applied);
+  live.push(...listed.orders.filter((order) => isGone(order) && !order.isForgotten && isAhead(order)));
   const forgotten = (whole ? whole.forgotten.map(orderOf).toReversed() : listed.orders).filter(isGone);
   return { version: whole && version, applied, orders: [...live, ...forgotten.map(asForgotten)] };
 }
