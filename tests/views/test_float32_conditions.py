@@ -1,12 +1,29 @@
+"""A float32 that was set to a number equals it, however the two are spelled."""
+
 import numpy as np
 import pytest
 
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.stacks import read_field
 
+SPEC = ObjectSpec("p", "points", domain=(0, 0, 1, 1), fields={"h": Field(dtype="float32"), "wide": Field()})
+DEPTHS = np.array([0, 0.001, 0.002, 0.3, 0.7])
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a plain number beside float32 values is rounded")
-@pytest.mark.parametrize("text", ["h > 1/1000", "min(h, 0.3) > 0.001"])
-def test_a_film_is_not_above_its_own_depth(text):
-    spec = ObjectSpec("p", "points", domain=(0, 0, 1, 1), fields={"h": Field(dtype="float32")})
-    assert not read_field(spec, text, lambda _: np.float32([0.001])).any()
+
+def values(text):
+    return read_field(SPEC, text, lambda name: DEPTHS.astype(SPEC.fields[name].dtype))
+
+
+@pytest.mark.parametrize("sign", ["<", "<=", "==", "!=", ">=", ">"])
+@pytest.mark.parametrize("number", ["0.001", "1/1000", "10**-3", "max(0.001, 0)", "0.3", "3/10"])
+@pytest.mark.parametrize("term", ["h", "abs(h)", "min(h, 0.3)", "max(1/1000, h)", "where(h > 0.5, 0.3, h)"])
+def test_a_comparison_gives_what_it_would_in_float64(term, number, sign):
+    for text in (f"{term} {sign} {number}", f"{number} {sign} {term}"):
+        exact = eval(text, {"h": DEPTHS, "min": np.minimum, "max": np.maximum, "where": np.where})
+        assert values(text).tolist() == exact.tolist()
+
+
+def test_nothing_else_is_rounded():
+    assert values("min(h, 0.3)")[-1] == 0.3
+    assert values("max(h, wide) == 0.7").tolist() == [0, 0, 0, 0, 1]
+    assert values("where(h > 0, 0.1, 0.2) < 0.1 + 1e-12").tolist() == [0, 1, 1, 1, 1]

@@ -13,7 +13,7 @@ import operator
 import re
 import struct
 from collections.abc import Iterable
-from functools import partial, reduce
+from functools import cache, partial, reduce
 from typing import Any
 
 import numpy as np
@@ -196,7 +196,8 @@ class _Builder:
         self._spec = spec
         self._terms: list[tuple[Any, ...]] = []
         self._places: dict[tuple[Any, ...], int] = {}
-        self._singles: set[int] = set()  # the terms whose every value is a float32
+        self._fixed: set[int] = set()  # the terms that read no field
+        self._singles: set[int] = set()  # those that only choose among such terms and at least one float32 field
 
     def parse(self, text: str) -> int:
         if text in self._spec.fields:
@@ -246,7 +247,9 @@ class _Builder:
             squares = [self._terms[it] for it in first[1:]]
             if all(it[0] is Op.MULTIPLY and it[1] == it[2] for it in squares):
                 return self._place(Op.NORM, squares[0][1], squares[1][1])
-        if Op.LESS <= op <= Op.UNEQUAL and (first[0] == "number") != (last[0] == "number"):
+        if Op.LESS <= op <= Op.UNEQUAL and self._are_single(operands):
+            operands = tuple(map(self._rounded, operands))
+        elif Op.LESS <= op <= Op.UNEQUAL and (first[0] == "number") != (last[0] == "number"):
             order = 1 if last[0] == "number" else -1
             operands = self._as_stored(*operands[::order])[::order]
         return self._place(op, *operands)
@@ -254,8 +257,6 @@ class _Builder:
     def _as_stored(self, term: int, number: int) -> tuple[int, int]:
         """What to compare in place of a term and a number, so that `==` finds the cells that were set to it."""
         name, value = self._terms[term][1], self._terms[number][2]
-        if term in self._singles:
-            return term, self.number(beside_float32(value))
         if (dtype := self._stored_type(self._terms[term])) in _WIDE and value % 1 == 0:
             kind, op, code, least = _WIDE[dtype]
             if abs(value) >= 1 << 53 and least <= value < least + (1 << 64):
@@ -263,22 +264,37 @@ class _Builder:
                 return self._place(op, self._place("field", name, kind), whole), self.number(0)
         return term, number
 
+    def _rounded(self, root: int) -> int:
+        """What to compare in place of a term that is fixed or single: the same, with each number as a float32."""
+        terms = self._terms
+
+        @cache
+        def rounded(place: int) -> int:
+            kind, *operands = terms[place]
+            if kind == "field" or operands[0] == _BLANK:
+                return place
+            if kind == "number":
+                return self.number(beside_float32(operands[1]))
+            if place in self._fixed:
+                return self.number(beside_float32(self.program(place).evaluate([np.zeros(1)]).item()))
+            return self._place(kind, *operands[:-2], *map(rounded, operands[-2:]))
+
+        return rounded(root)
+
     def _stored_type(self, term: tuple[Any, ...]) -> str:
         """Empty unless the term is a stored field."""
         return self._spec.fields[term[1]].dtype if term[0] == "field" and not self._spec.fields[term[1]].derive else ""
 
-    def _is_single(self, term: tuple[Any, ...]) -> bool:
-        if term[0] == "number":
-            return term[1] == _BLANK or (term[2] is not None and _as_float32(term[2]) == term[2])
-        if term[0] in _CHOOSING:
-            return self._singles.issuperset(term[1:][-2:])
-        return self._stored_type(term) == "float32"
+    def _are_single(self, places: Iterable[int]) -> bool:
+        return bool(read := set(places) - self._fixed) and read <= self._singles
 
     def _place(self, *term: Any) -> int:
         if term not in self._places:
             self._places[term] = len(self._terms)
             self._terms.append(term)
-            if self._is_single(term):
+            if term[0] == "number" or (term[0] != "field" and self._fixed.issuperset(term[1:])):
+                self._fixed.add(self._places[term])
+            elif self._are_single(term[1:][-2:]) if term[0] in _CHOOSING else self._stored_type(term) == "float32":
                 self._singles.add(self._places[term])
         return self._places[term]
 
