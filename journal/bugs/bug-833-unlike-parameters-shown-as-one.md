@@ -1,12 +1,16 @@
 # Bug 833: parameters that differ between ranks are shown as one value
 
-State: open
+State: partly fixed
 
-The project's [own records](../inputs-that-arrive.md) admit it. If a solver assigns a parameter differently on two ranks, `values` gives one rank's. The status names the problem after the next ballot.
+The project's [own records](../inputs-that-arrive.md) admit it. If a solver assigned a parameter differently on two ranks, `values` gave one rank's for ever. Only the status named the problem.
 
-**Cause.** One node answers for all.
+**Cause.** One node answers for all, and only the ranks that differed from the first knew of it.
 
-**Why it is open.** A model weighed two cures on paper, and built neither. The answering node has the same bytes whether or not another differs. So a reply can be sure only by asking every node,
-and then no parameter could be read while any node is down. Refusing once the ballot has found a difference would leave the steps until then wrong, but would end the lasting case. That is the one to try next.
+**Fix.** When ranks compare their values, all of them learn which differ. Each then publishes "not the same on all ranks" in that value's place, until the digests agree again. The other parameters are still served, and checkpoints are unchanged.
 
-**Test.** `test_values_that_differ_between_ranks_are_not_shown_as_one` in `tests/rank/objects/test_likeness.py` is expected to fail.
+**What is left.** Digests are compared with the accounts, so the replies until then have one rank's value. The answering node has the same bytes whether or not another differs.
+So only a meeting of all ranks for each frame could tell, which the simulation would wait for, or a question to every node, and then no parameter could be read while any node is down.
+
+**Tests.** `test_values_that_differ_between_ranks_are_not_shown_as_one` in `tests/rank/objects/test_likeness.py`. The last test there shows what is left.
+
+**Cost.** One small reduction for each object, and only when digests differ.

@@ -2,19 +2,17 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
-from livesteer import BadRequest
 from livesteer.model import params
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.rank.objects.likeness import Likeness
-from livesteer.rank.objects.parameters import Parameters
+from livesteer.rank.objects.parameters import UNLIKE, Parameters
 from livesteer.views.parameters import Values
 from tests.support import unmet
 
@@ -79,12 +77,36 @@ def test_a_rank_may_lack_an_object_and_is_seldom_asked_again():
 
 
 def test_the_problem_ends_when_the_ranks_agree_again():
-    assert run([[[parameters()], [parameters(power=6.0)]], [[parameters()], [parameters()]]]) == (("", ""), 1)
+    assert run([[[parameters()], [parameters(power=6.0)]], [[parameters()], [parameters()]]]) == (("", ""), 2)
 
 
-@unmet("bug 833: a reply asks only one rank")
+def reply(*ranks):
+    spec = ranks[0].spec
+    partial, _ = Values().answer(make_pieces(spec, [it.part() for it in ranks], 1, 1.0), {})
+    return Values().conclude(spec, [partial], {}, 0, True)["value"]
+
+
 def test_values_that_differ_between_ranks_are_not_shown_as_one():
-    spec, parts = parameters().spec, [parameters().part(), parameters(power=6.0).part()]
-    with suppress(BadRequest):
-        partial, _ = Values().answer(make_pieces(spec, parts, 1, 1.0), {})
-        assert Values().conclude(spec, [partial], {}, 0, True)["value"]["power"] not in (5, 6)
+    ranks = [parameters(), parameters(), parameters(power=6.0)]
+    run([[[it] for it in ranks]])
+    for it in ranks:
+        assert reply(it)["power"] == UNLIKE
+        assert reply(it)["weights"].tolist() == [1, 1, 1]
+    assert [it["power"] for it in ranks] == [it.saved()["power"] for it in ranks] == [5, 5, 6]
+
+
+def test_they_are_shown_again_once_they_agree():
+    ranks = [parameters(), parameters(power=6.0)]
+
+    class Mended(list):
+        def __getitem__(self, rank):
+            ranks[rank]["power"] = 7.0
+            return [ranks[rank]]
+
+    run([[[it] for it in ranks], Mended()])
+    assert [reply(it)["power"] for it in ranks] == [7, 7]
+
+
+@unmet("bug 833: ranks compare their values only now and then")
+def test_not_even_before_the_ranks_have_compared_them():
+    assert reply(parameters(), parameters(power=6.0))["power"] == UNLIKE

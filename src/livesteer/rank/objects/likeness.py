@@ -1,4 +1,4 @@
-"""Notices ranks that hold different values of a parameter. Clients would see only one of them.
+"""Notices ranks that hold different values of a parameter. Clients then get none of them.
 
 Each rank casts a digest of its values in the ballot. Digests also differ where a rank lacks an object, which is
 allowed, so a difference only makes the ranks compare value by value. Only combined votes decide when they do.
@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable, Collection, Sequence
+from itertools import compress
 
 import numpy as np
 
@@ -42,10 +43,8 @@ class Likeness:
         """True if all ranks must now call `compare`."""
         least, greatest = votes[0], -votes[1]
         if least >= greatest:
-            if self._compared:
-                self._compared = None
-                self._report(_SUBJECT, "")
-            return False
+            differed, self._compared = bool(self._compared), None
+            return differed
         self._waited += 1
         if (least, greatest) == self._compared or self._waited < self._patience:
             return False
@@ -55,9 +54,14 @@ class Likeness:
         return True
 
     def compare(self, objects: Collection[Parameters]) -> None:
-        """Collective. The first rank that has an object shows its values, and any rank that differs reports it."""
+        """Collective. The first rank that has an object shows its values, and any rank that differs reports it.
+
+        Once all digests are alike again, the ranks need not meet.
+        """
         comm, left, problem = self._comm, {it.key: it for it in objects}, ""
-        while True:
+        for it in objects:
+            it.withhold(())
+        while self._compared:
             comm.minimum(first := np.array([comm.rank if left else math.inf], np.float64))
             if first[0] == math.inf:
                 break
@@ -65,9 +69,13 @@ class Likeness:
             shown = codec.encode({key: it.digests() for key, it in left.items()}) if root == comm.rank else None
             for key, theirs in codec.decode(comm.broadcast(shown, root)).items():
                 own = left.pop(key, None)
-                if own and (names := sorted(name for name, it in own.digests().items() if it != theirs.get(name))):
+                alike = np.array([not own or own.digests().get(name) == it for name, it in theirs.items()], np.float64)
+                if own and (names := sorted(compress(theirs, alike == 0))):
                     problem = (
-                        f"ranks differ from rank {root} in the {', '.join(names)} of {own.spec.name}, and clients see "
-                        "only one rank's value; assign a parameter alike on every rank"
+                        f"ranks differ from rank {root} in the {', '.join(names)} of {own.spec.name}, so clients get "
+                        "no value; assign a parameter alike on every rank"
                     )
+                comm.minimum(alike)
+                if own:
+                    own.withhold(compress(theirs, alike == 0))
         self._report(_SUBJECT, problem)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from copy import copy
 from functools import partial
 from typing import Any
@@ -22,6 +22,7 @@ from livesteer.wire import codec
 
 _SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every frame copies
 _NUMBERS: dict[Any, type] = {"float": float, "int": int, "bool": bool}
+UNLIKE = "not the same on all ranks"
 TYPED = "#typed"  # among saved values, the names of the arrays with no default whose types the solver has chosen
 
 
@@ -42,6 +43,7 @@ class Parameters(Steerable):
         self._declared = spec.params  # in which arrays still have their types
         self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
         self._typed: set[str] = set()
+        self._unlike: dict[str, str] = {}
         self.keeps_chosen_types = True  # not in a run whose earlier checkpoints don't say who chose them
         self.is_running: Callable[[], bool] = bool  # whether the run has passed a boundary, and so has work to lose
         for name, param in spec.params.items():
@@ -102,15 +104,19 @@ class Parameters(Steerable):
         arrays = [name for name in self._array_names if sent.get(name) is not None]
         return sent | {name: self._in_own_type(name, sent[name]) for name in arrays}
 
+    def withhold(self, names: Iterable[str]) -> None:
+        """These, and no others, differ between ranks."""
+        self._unlike, self.encoded = dict.fromkeys(names, UNLIKE), None
+
     def shown(self) -> dict[str, Any]:
-        """The values for a query, with a few words in place of each array that there is no room for."""
+        """The values for a query, with a few words in place of each that differs, or that there is no room for."""
         values, room = self.values, _SHOWN_BYTES_MAX
         for name in self._array_names:
             if (array := values[name]) is not None and array.nbytes > room:
                 values = values | {name: f"an array of {array.dtype} of shape {array.shape}, too large to show"}
             elif array is not None:
                 room -= array.nbytes
-        return values
+        return values | self._unlike if self._unlike else values
 
     def part(self) -> ParametersPart:
         return ParametersPart(self._rank, self.shown())
