@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import numpy as np
 import pytest
 
+from saltmarsh.comm.ciphers import Cipher
 from saltmarsh.comm.sockets import SocketCommunicator, TokenListener, dial
 
 TOKEN = b"k" * 32
@@ -31,7 +34,6 @@ def test_a_greeting_hides_the_token_and_works_once():
                 admitted[1].close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 879: the links are not encrypted")
 def test_a_message_cannot_be_overheard():
     with socket.create_server(("127.0.0.1", 0)) as tap:
         comm = SocketCommunicator(1, [tap.getsockname(), ("", 0)], None, TOKEN)
@@ -39,3 +41,28 @@ def test_a_message_cannot_be_overheard():
         comm._links[0].socket.close()
         with tap.accept()[0] as caller, caller.makefile("rb") as stream:
             assert b"the water's depth" not in stream.read()
+
+
+def test_ranks_on_two_machines_understand_each_other():
+    doors = [socket.create_server((host, 0)) for host in ("127.0.0.1", "127.0.0.2")]
+    addresses, large = [it.getsockname() for it in doors], np.arange(1 << 20)
+
+    def of_rank(rank):
+        comm, other = SocketCommunicator(rank, addresses, doors[rank], TOKEN), 1 - rank
+        got = [comm.exchange({other: it}, [other])[other] for it in (b"", large + rank)]
+        comm.sum(total := np.array([rank + 1.0]))
+        comm._links[other].socket.close()
+        doors[rank].close()
+        return len(got[0]), np.array_equal(got[1].view(large.dtype), large + other), total[0]
+
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(of_rank, (0, 1))) == [(0, True, 3)] * 2
+
+
+@pytest.mark.parametrize("fault", ["changed", "repeated", "cut short"])
+def test_a_message_that_was_tampered_with_is_refused(fault):
+    sender, receiver = Cipher(b"a" * 32, b"b" * 32), Cipher(b"b" * 32, b"a" * 32)
+    first, second = [np.array(sender.seal(memoryview(b"depth"))) for _ in range(2)]
+    assert bytes(receiver.open(first)) == b"depth"
+    with pytest.raises(ConnectionError, match="changed on the way"):
+        receiver.open({"changed": second ^ 1, "repeated": first, "cut short": second[:3]}[fault])

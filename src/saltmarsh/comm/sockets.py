@@ -3,6 +3,7 @@
 Two ranks share one link, which the higher one dials the first time that they need it. Messages carry no tags: both
 ends make the same calls in the same order, so a link's order is enough. For the same reason both ends count the same
 calls, and drop an idle link at the same one without a word. A link that closes at any other time means a dead rank.
+Between machines, each message is encrypted and authenticated.
 """
 
 from __future__ import annotations
@@ -19,6 +20,7 @@ import numpy as np
 from msgspec import msgpack
 
 from saltmarsh.comm import Buffer, Communicator
+from saltmarsh.comm.ciphers import Cipher
 from saltmarsh.errors import PeerLost
 
 Address = tuple[str, int]
@@ -27,7 +29,8 @@ RADIX = 8  # of the reduction tree: four levels for 4,096 ranks, the lowest most
 IDLE_CALLS = 512  # ownership drifts, and without this a rank would end up linked to most others
 STRANGERS_MAX = 1024
 _LENGTH = struct.Struct("<Q")
-_HELLO = struct.Struct("<32s16sQ")  # a proof of the token, a nonce and a rank
+_NONCE_BYTES = 16
+_HELLO = struct.Struct(f"<32s{_NONCE_BYTES}sQ")  # a proof of the token, a nonce and a rank
 
 
 class TokenListener:
@@ -40,6 +43,7 @@ class TokenListener:
         self._listener = listener
         self._token = token
         self._nonces: set[bytes] = set()  # of the greetings that were let in
+        self.nonce = b""  # of the last of those
         self._strangers: dict[int, tuple[socket.socket, bytearray]] = {}
         self._poll = select.poll()
         self._poll.register(listener, select.POLLIN)
@@ -75,6 +79,7 @@ class TokenListener:
             proof, nonce, rank = _HELLO.unpack(heard)
             if hmac.compare_digest(proof, _derive(self._token, nonce, rank)) and nonce not in self._nonces:
                 self._nonces.add(nonce)
+                self.nonce = nonce
                 return rank, caller
         caller.close()
         return None
@@ -89,10 +94,10 @@ class TokenListener:
         self._listener.close()
 
 
-def dial(address: Address, token: bytes, rank: int) -> socket.socket:
+def dial(address: Address, token: bytes, rank: int, nonce: bytes = b"") -> socket.socket:
     """Open a connection that a `TokenListener` lets in."""
     connection = socket.create_connection(address)
-    nonce = secrets.token_bytes(16)
+    nonce = nonce or secrets.token_bytes(_NONCE_BYTES)
     connection.sendall(_HELLO.pack(_derive(token, nonce, rank), nonce, rank))
     return connection
 
@@ -104,6 +109,7 @@ def _derive(token: bytes, *context: object) -> bytes:
 @dataclass(slots=True)
 class _Link:
     socket: socket.socket
+    cipher: Cipher | None
     last_call: int = 0
     early: bytearray = field(default_factory=bytearray)  # read while our own sends were stuck
 
@@ -173,7 +179,7 @@ class SocketCommunicator(Communicator):
         self._token = token
         self._listener = TokenListener(listener, self._token_for(rank)) if listener else None
         self._links: dict[int, _Link] = {}
-        self._callers: dict[int, socket.socket] = {}  # ranks that are ahead of this one, and have dialled already
+        self._callers: dict[int, tuple[socket.socket, bytes]] = {}  # ranks that are ahead, and have dialled already
         self._calls = 0
         self._pending: list[_PendingMinimum] = []
         self._parent, self._children = _tree(rank, self.size)
@@ -256,8 +262,10 @@ class SocketCommunicator(Communicator):
                 (self._links.get(rank) or self._open(rank)).last_call = self._calls
             for rank, data in sends.items():
                 body = data.data if isinstance(data, np.ndarray) else memoryview(data)
-                parts = [memoryview(_LENGTH.pack(body.nbytes)), *([body.cast("B")] if body.nbytes else [])]
-                if rest := self._links[rank].write_some(parts):
+                body, link = body.cast("B") if body.nbytes else memoryview(b""), self._links[rank]
+                if link.cipher:
+                    body = link.cipher.seal(body)
+                if rest := link.write_some([memoryview(_LENGTH.pack(len(body))), body]):
                     stuck[rank] = rest
             if stuck:
                 self._flush(stuck, sources)
@@ -266,6 +274,8 @@ class SocketCommunicator(Communicator):
                 link.read_into(header)
                 received[rank] = np.empty(_LENGTH.unpack(header)[0], np.uint8)
                 link.read_into(received[rank].data)
+                if link.cipher:
+                    received[rank] = link.cipher.open(received[rank])
         except OSError as error:
             raise self._lost(rank, error) from None
         return received
@@ -299,21 +309,26 @@ class SocketCommunicator(Communicator):
 
     def _open(self, rank: int) -> _Link:
         if rank < self.rank:
-            connection = dial(self._addresses[rank], self._token_for(rank), self.rank)
+            nonce = secrets.token_bytes(_NONCE_BYTES)
+            connection = dial(self._addresses[rank], self._token_for(rank), self.rank, nonce)
         else:
             while rank not in self._callers:
                 assert self._listener is not None
                 if caller := self._listener.admit(timeout_s=1):
-                    self._callers[caller[0]] = caller[1]
+                    self._callers[caller[0]] = caller[1], self._listener.nonce
                 else:
                     self._check_links()
-            connection = self._callers.pop(rank)
+            connection, nonce = self._callers.pop(rank)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # A machine that loses power resets nothing. Probes end the run after about three minutes of that.
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for option, value in ((socket.TCP_KEEPIDLE, 90), (socket.TCP_KEEPINTVL, 10), (socket.TCP_KEEPCNT, 9)):
             connection.setsockopt(socket.IPPROTO_TCP, option, value)
-        self._links[rank] = _Link(connection)
+        cipher = None
+        if self._addresses[rank][0] != self._addresses[self.rank][0]:
+            token = self._token_for(min(rank, self.rank))
+            cipher = Cipher(*[_derive(token, "messages", nonce, sender) for sender in (self.rank, rank)])
+        self._links[rank] = _Link(connection, cipher)
         return self._links[rank]
 
     def _check_links(self) -> None:
