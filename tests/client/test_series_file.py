@@ -111,6 +111,8 @@ def test_a_unit_is_found_wherever_the_headings_state_it(tmp_path, headings, unit
         ("time,inflow\n1704067200,1\n", "looks like a date"),
         ("time,inflow\n0600,1\n1200,1\n", "time of day"),
         ("0,1.1\n9,-9999\n18,1.3\n", "line 2 has '-9999', which looks like a mark"),
+        ("0,1.1\n9,-999.25\n18,1.3\n", "line 2 has '-999.25', which looks like a mark"),
+        ("0,1.1\n9,-8888\n18,1.3\n", "line 2 has '-8888', which looks like a mark"),
         ("0,1.1\n9,-9.999000000000000e+02\n", "a mark"),
         ("0,1.1\n9,9.96921e36\n", "a mark"),
         ("0,1.1\n9,999.9\n", "a mark"),

@@ -19,6 +19,7 @@ _NUMBERS = {
     for mark, grouping in _GROUPINGS.items()
 }
 _NINES = re.compile(r"-99+(\.9+)?|999+(\.9+)?|99\.99+")
+_NEGATIVE_MARKS = (-999.25, -6999, -7999, -7777, -8888)  # of well logs, loggers and climate tables
 _OTHER_MARKS = (32767, 32768, 65535, 2**31 - 1, 2**31)
 _HUGE_MARK = 1e20
 _DAY = r"(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])"
@@ -63,7 +64,7 @@ def check_no_marks(cells: list[Cell], numbers: list[float]) -> None:
     """Loggers mark a missing reading by a number such as -9999. It is a reading only if others come near it."""
     values = np.array(numbers)
     sizes = np.abs(values)
-    marks = np.isin(sizes, _OTHER_MARKS) | (sizes >= _HUGE_MARK)
+    marks = np.isin(sizes, _OTHER_MARKS) | np.isin(values, _NEGATIVE_MARKS) | (sizes >= _HUGE_MARK)
     if sizes[~marks].max(initial=0) > _HUGE_MARK / 1e6 or len(np.unique(sizes[sizes >= _HUGE_MARK])) > 1:
         marks &= sizes < _HUGE_MARK  # Such numbers are usual in this series.
     for at in np.flatnonzero(np.floor(sizes.clip(max=_HUGE_MARK)) % 100 == 99):
