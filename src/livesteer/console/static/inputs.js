@@ -30,7 +30,7 @@ const BUTTONS = { point: "Pick", box: "Box", polygon: "Polygon", line: "Draw" };
 export function inputFor(name, param, context) {
   const { spec, keeps, writes, isOwn } = context;
   if (param.type === "field") {
-    const isOffered = (key) => !writes || (spec.fields[key].writable && !spec.fields[key].derive);
+    const isOffered = (key) => !writes || (spec.fields[key].writable !== false && !spec.fields[key].derive);
     const names = () => Object.keys(spec.fields).filter(isOffered);
     return param.expression ? fieldOrExpression(param, names) : choice(name, param, names, keeps);
   }
