@@ -1,12 +1,17 @@
 # Bug 945: an empty gather of a vector field has the shape (0,)
 
-State: open
+State: partly fixed
 
-A model found it while [testing the contracts](../contracts-testing.md). Where a region holds no point, `value[:, 0]` raises, since the shape is not (0, 3).
+A model found it while [testing the contracts](../contracts-testing.md). Where a region held no point, `value[:, 0]` raised, since the shape was not (0, 3).
 
-**Cause.** No declaration gives a field's components. Agents read them from their ranks' arrays, but the gateway drops the portions that have no items, and then assumes one component.
-`PointsPieces.take` makes the same mistake for a solver's own view: it looks only at the arrays of the chosen rows.
+**Cause.** No declaration gives a field's components. Agents read them from their ranks' arrays, but the gateway dropped the portions that had no items, and then assumed one component.
+`PointsPieces.take` made the same mistake for a solver's own view: it looked only at the arrays of the chosen rows.
 
-**Fix.** None was tried. If no rank that is asked has a point, only a declaration could tell.
+**Fix.** Both take the shape from points outside the region.
 
-**Tests.** `tests/bulk/test_empty_gathers.py` and `tests/views/test_own_views_pieces.py`.
+**What is left can't be fixed.** If the set has no point at all, nothing shows the components. A first attempt looked at the arrays of ranks with no rows, and found none: such a rank's functions are never called, so that a solver need not allocate anything there.
+A scalar field and a vector field then make the same calls.
+
+**Tests.** `tests/bulk/test_empty_gathers.py`, whose empty set is expected to fail, and `tests/views/test_own_views_pieces.py`.
+
+**Cost.** One more field in a gather's manifest.

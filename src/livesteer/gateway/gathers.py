@@ -146,7 +146,10 @@ class Gathers:
         self._counters["gathers_joined" if full else "gathers"] += 1
         fields = spec.fields | {text: resolve(spec, text).field for text in request.fields}
         spec = msgspec.structs.replace(spec, fields=fields, defined={})
-        return bulk.Manifest(gather, reply.attempt, mark, spec, request.fields, region, portions, reply.missing, shared)
+        columns = max((offer.portion.columns for offer in offers if offer.portion), default=None)
+        return bulk.Manifest(
+            gather, reply.attempt, mark, spec, request.fields, region, portions, reply.missing, shared, columns
+        )
 
     async def keep(self, request: bulk.Keep) -> None:
         """A node that the tree doesn't reach has its lease renewed at its bulk port, where its chunks are read."""

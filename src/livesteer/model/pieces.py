@@ -43,6 +43,7 @@ class MeshPieces:
     """`owners` are the ranks of the parts. Kernels use `table`, `derived`, `memo`, `storages` and `bounds`."""
 
     finer = b""  # for a simulation's own view of nested levels: the outline of the patches that cover others
+    globe: Sequence[float] | None = None  # for such a view too: the ellipsoid, if x and y are angles
     summarise: Any = None  # for native/remote.c, in a rank that has fields on a device
 
     def __init__(self, spec: ObjectSpec, parts: list[MeshPart], step: int, time: float, previous: Any) -> None:
@@ -85,7 +86,10 @@ class MeshPieces:
     def stacks(self, region: Region | None = None) -> Iterator[Stack]:
         """The patches that have a cell in the region, in stacks of one rank, level and shape."""
         for part in self.parts:
-            yield from (it for it in stacks(self.spec, part, region, self.finer) if region is None or it.mask.any())
+            for stack in stacks(self.spec, part, region, self.finer):
+                if region is None or stack.mask.any():
+                    stack.globe = self.globe
+                    yield stack
 
     def check(self, field: str) -> None:
         """Raises UsageError unless a stored field's arrays fit the layouts."""
@@ -186,7 +190,10 @@ class PointsPieces:
             if values is None:
                 values = np.empty((len(rows), *column.shape[1:]), column.dtype)
             values[here] = column[places[here]]
-        return np.empty(0, self.spec.fields[field].dtype) if values is None else values
+        if values is not None:
+            return values
+        columns = _stored(self.spec, self.parts[0], field).shape[1:] if self.parts else ()
+        return np.empty((0, *columns), self.spec.fields[field].dtype)
 
 
 class ParametersPieces:

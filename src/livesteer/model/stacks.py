@@ -23,6 +23,7 @@ from livesteer.model.programs import Program
 from livesteer.model.region import Region
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.staggering import check_alike, extras, stagger_of
+from livesteer.model.topology import equal_area
 from livesteer.model.view import TooSlow
 
 STACK_CELLS_MAX = 1 << 17  # unless one patch has more
@@ -154,6 +155,8 @@ class Stack:
     A staggered field has one more value than `shape` says along each staggered axis. All else here is about cells.
     """
 
+    globe: Sequence[float] | None = None  # the ellipsoid, if x and y are angles
+
     def __init__(
         self, spec: ObjectSpec, part: MeshPart, patches: np.ndarray, region: Region | None, finer: bytes = b""
     ) -> None:
@@ -183,8 +186,20 @@ class Stack:
 
     @property
     def cell_area(self) -> Any:
-        """A volume in 3-D."""
+        """The product of the spacings."""
+        if self.globe:
+            raise UsageError("on a mesh in degrees, `cell_area` is no area; sum `values * stack.true_area`, in m2")
         return math.prod(self.spacing)
+
+    @property
+    def true_area(self) -> Any:
+        """As in stock sums: a volume in 3-D, and in m² on a mesh in degrees. It broadcasts to `shape`."""
+        if not self.globe:
+            return self.cell_area
+        (width, height, *depth), y = self.spacing, self.centres[1]
+        edges = np.stack([y - height / 2, y + height / 2])
+        east, north = equal_area(np.column_stack([np.ones(edges.size), edges.ravel()]), *self.globe).T
+        return math.prod([width * east[0], np.diff(north.reshape(edges.shape), axis=0)[0], *depth])
 
     def _cells(self, axis: int) -> np.ndarray:
         shape = [self.shape[0]] + [1] * self._spec.dim

@@ -191,7 +191,7 @@ class Topology:
 
         def weigh() -> np.ndarray:
             weights = np.zeros(len(self.owned[on_vertices]))
-            coordset = _equal_area(self.coordset, *globe) if globe else self.coordset
+            coordset = equal_area(self.coordset, *globe) if globe else self.coordset
             _native.weigh_cells(self.connectivity, coordset, self.owned[False], on_vertices, weights)
             return weights
 
@@ -316,7 +316,7 @@ def _blocks(positions: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return np.fmin.reduceat(positions, starts), np.fmax.reduceat(positions, starts)
 
 
-def _equal_area(coordset: np.ndarray, radians: float, radius: float, eccentricity: float) -> np.ndarray:
+def equal_area(coordset: np.ndarray, radians: float, radius: float, eccentricity: float) -> np.ndarray:
     """Longitudes and latitudes in Lambert's cylindrical projection, where areas are the ellipsoid's."""
     sine, e = np.sin((coordset[:, 1] * radians).clip(-np.pi / 2, np.pi / 2)), eccentricity
     shape = sine / (1 - (e * sine) ** 2) + (np.arctanh(e * sine) / e if e else sine)

@@ -10,7 +10,7 @@ from typing import Any, ClassVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from livesteer.model import outlines
+from livesteer.model import crs, outlines
 from livesteer.model.errors import Overloaded
 from livesteer.model.outlines import is_nested
 from livesteer.model.params import bind, check
@@ -20,6 +20,7 @@ from livesteer.model.spec import ObjectSpec, Param
 VIEW_ERRORS = BaseException
 KNOWN = "finer levels are known"  # in the arguments of a plan from `View.in_one_round`
 _GUESS = "guess of the finer levels"  # no parameter has such a name
+_GLOBE = "ellipsoid of the mesh"
 
 
 class Abort(BaseException):
@@ -148,6 +149,38 @@ class _Uncovered(View):
         return Again(_guessing(result.plan, args[_GUESS])) if isinstance(result, Again) else result
 
 
+class _OnGlobe(View):
+    """Gives a simulation's own view true areas on a mesh in degrees. Only a gateway can look up the ellipsoid."""
+
+    def __init__(self, view: View) -> None:
+        self.params, self.__doc__, self._view = view.params, view.__doc__, view  # type: ignore[misc]
+
+    def plan(self, spec: ObjectSpec, args: dict[str, Any], nodes: int) -> Plan:
+        return _with_globe(spec, self._view.plan(spec, args, nodes))
+
+    def answer(self, pieces: Any, args: dict[str, Any]) -> tuple[Any, int]:
+        if _GLOBE in args:
+            pieces = copy(pieces)
+            pieces.globe = args[_GLOBE]
+        return self._view.answer(pieces, _without_globe(args))
+
+    def merge(self, partials: list[Any], args: dict[str, Any]) -> Any:
+        return self._view.merge(partials, _without_globe(args))
+
+    def finish(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], whole: bool) -> Result:
+        result = self._view.finish(spec, partials, _without_globe(args), whole)
+        return Again(_with_globe(spec, result.plan)) if isinstance(result, Again) else result
+
+
+def _with_globe(spec: ObjectSpec, plan: Plan) -> Plan:
+    globe = crs.globe_of(spec) if spec.traits.boxes else None
+    return replace(plan, args={"own": plan.args, _GLOBE: tuple(globe)}) if globe else plan
+
+
+def _without_globe(args: dict[str, Any]) -> dict[str, Any]:
+    return args["own"] if _GLOBE in args else args
+
+
 def _guessing(plan: Plan, guess: outlines.Guess | None) -> Plan:
     args = {"own": plan.args, _GUESS: guess}
     return Plan(args, None, None, plan.cost_s, plan.reply_bytes)
@@ -159,7 +192,7 @@ def load_view(path: str) -> View:
     view = resolve_name(path)()
     if not isinstance(view, View):
         raise TypeError(f"{path} is not a subclass of livesteer.View")
-    return view if type(view).evaluate is View.evaluate else _Uncovered(view)
+    return view if type(view).evaluate is View.evaluate else _Uncovered(_OnGlobe(view))
 
 
 def blame(what: str, error: BaseException) -> str:

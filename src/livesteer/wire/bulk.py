@@ -148,12 +148,13 @@ class Manifest(Message, frozen=True):
     portions: list[Portion]
     missing: list[api.Gap]
     shared: bool  # agents take CPU from the ranks, so each gives only a trickle
+    columns: list[tuple[int, ...]] | None = None  # as in a portion, if there is none
 
     @property
     def dtypes(self) -> dict[str, np.dtype]:
         """Of one cell of each field. NumPy turns a vector's into a last axis of whatever array is made with it."""
         fields = {name: self.spec.fields[name] for name in self.fields}
-        return cell_dtypes(fields, self.portions[0].columns if self.portions else None)
+        return cell_dtypes(fields, self.portions[0].columns if self.portions else self.columns)
 
     @property
     def items(self) -> int:
