@@ -1,0 +1,51 @@
+"""How many steps' queries the ranks answer at one boundary. It is pure, and every rank holds an equal copy.
+
+Where a boundary costs much the same for one query as for twenty, refusing half saves little. A load that is too much is
+then answered at every second or fourth step instead. That saves only the fixed cost, which no spike raises, and it
+doubles waits. One user's flood must not do that to modest users.
+"""
+
+from __future__ import annotations
+
+import math
+from collections import deque
+
+from livesteer.budget.controller import TARGET, Controller
+from livesteer.budget.reading import Reading
+
+_APART_S_MAX = 2.0
+_SAVINGS_LOW = {1: 0.25, 2: -0.25}  # Below these, twice as many steps share a boundary.
+_SAVINGS_FALL_MAX = 0.5
+_SAVINGS_SPENT = -0.5  # Refusals are near, so pairs of steps are tried however little they promise.
+# Sharing must promise this part of the budget if it adds such a wait, and less in proportion for a shorter one.
+_GAIN, _WAIT_S = 0.3, 0.15
+_BOUNDARY_PERIODS = 8  # The cheapest boundary of so many periods shows the most that can be fixed cost.
+
+
+class Sharing:
+    def __init__(self) -> None:
+        self.steps = 1
+        self._savings = 0.0
+        self._boundaries_s: deque[float] = deque(maxlen=_BOUNDARY_PERIODS)  # what the queries of one have cost
+
+    def settle(self, reading: Reading, controller: Controller, step_s: float, answer_steps: int) -> None:
+        """End a period in which the ranks answered `answer_steps` apart, after the controller has."""
+        before, savings = self._savings, controller.savings
+        self._savings = savings
+        steps, budget = self.steps, controller.allowance.budget
+        apart_s = steps * step_s
+        if reading.spent.answers and reading.steps:
+            self._boundaries_s.append(reading.spent.quick / max(reading.steps // answer_steps, 1))
+        # Half as many steps to a boundary would add at most this share, and twice as many would save half of it.
+        gain = min(self._boundaries_s, default=0.0) / apart_s
+        more_fit = savings >= 1 or (savings > 0 and sum(controller.recent) + gain < TARGET * budget)
+        is_worthwhile = gain / 2 > _GAIN * budget * min(apart_s / _WAIT_S, 1.0)
+        fewer_help = 2 * apart_s < _APART_S_MAX and (is_worthwhile or (steps == 1 and savings < _SAVINGS_SPENT))
+        # A first sudden fall may be a flood's, and gateways have yet to say whose.
+        is_falling = savings < before and (savings > before - _SAVINGS_FALL_MAX or before < 0 or reading.signals.short)
+        if reading.signals.hogged:
+            self.steps = 1
+        elif more_fit or apart_s >= _APART_S_MAX:
+            self.steps = max(steps // 2, 1)
+        elif fewer_help and is_falling and savings < _SAVINGS_LOW.get(steps, -math.inf):
+            self.steps = 2 * steps
