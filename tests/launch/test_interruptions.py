@@ -80,7 +80,7 @@ def backup(site):
     shares.Shelf(site.folder, run_id, 1, 0, 1).leave(5, 5, b"peaks", 0)
     note_attempt(site.folder, run_id, 3)
     tool(site, "backup", path := site.home / "files/backup")
-    ack(site.folder, 2)
+    ack(site.folder, 2, applied=True)
     return path
 
 

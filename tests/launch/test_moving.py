@@ -21,10 +21,8 @@ from livesteer.launch.folder import write_cluster
 from livesteer.log import export_run, marks
 from livesteer.log.opening import open_for_gateway
 from livesteer.model.cluster import FILE_NAME, load_cluster, split_address
-from livesteer.model.entries import Progress
+from livesteer.model.entries import Outcome
 from livesteer.model.errors import Unavailable, UsageError
-from livesteer.rank.log.log_client import LogClient
-from livesteer.rank.log.takeover import note_attempt
 from livesteer.wire import link, tree
 from tests.log.helpers import command
 from tests.ports import free_ports
@@ -69,6 +67,11 @@ class Log:
 
         return self._runner.run(submit())
 
+    def save_steps(self):
+        """As when the simulation has applied every command."""
+        log = self._log
+        self._runner.run(log.save_outcomes(log.attempt, [Outcome(it + 1, it) for it in range(log.saved, log.head)]))
+
     def __enter__(self):
         return self
 
@@ -77,9 +80,12 @@ class Log:
             self._runner.run(self._log.close())
 
 
-def ack(folder, count):
+def ack(folder, count, applied=False):
     with Log(folder) as log:
-        return [log.ack() for _ in range(count)]
+        indices = [log.ack() for _ in range(count)]
+        if applied:
+            log.save_steps()
+        return indices
 
 
 def test_a_silent_gateway_loses_a_log_that_is_in_the_folder_even_if_it_cannot_read_the_news(site, silence):
@@ -103,6 +109,7 @@ def test_a_move_from_a_silent_gateway_with_its_own_disk_waits_for_the_operators_
         for words in (move, (*move, "--gone", "other"), move[:2]):
             assert "add --gone 127.0.0.1" in tool(site, *words, code=2)
         assert load_cluster(site.folder) == before and log.ack() == 2
+        log.save_steps()
         assert "lacks commands 2 to 2" in tool(site, *move, "--gone", "127.0.0.1")
         with pytest.raises(Unavailable, match="moved or restored"):
             log.ack()
@@ -160,21 +167,6 @@ def test_a_live_runs_backup_is_restored_into_a_new_folder_only_once_its_gateway_
     assert "still running" in tool(site, *restore, code=2)
     site.end(old)
     tool(site, *restore)
-
-
-def test_a_checkpoint_is_refused_if_its_log_lacks_commands_of_the_restored_one(site):
-    tool(site, "init")
-    for name in ("early", "whole"):
-        ack(site.folder, 1)
-        tool(site, "backup", site.home / name)
-    tool(site, "init", "--resume", "--from", site.home / "early")
-    assert not load_cluster(site.folder).restore.rivals
-    note_attempt(site.folder, run_id := load_cluster(site.folder).run_id, 2)
-    ack(site.folder, 3)
-    tool(site, "init", "--resume", "--from", site.home / "whole")
-    assert load_cluster(site.folder).restore.rivals == [(2, 2)]
-    with pytest.raises(UsageError, match="whose log was another"):
-        LogClient(load_cluster(site.folder), site.folder).begin(Progress(run_id, 9, 4, b"", attempt=2), [], [], 0)
 
 
 def test_a_frozen_gateway_keeps_no_successor_out_and_acks_nothing_when_it_wakes(site):
@@ -278,7 +270,7 @@ def test_any_series_of_restores_names_the_commands_that_each_drops(site, seed):
     tool(site, "init")
     for turn in range(7):
         for _ in range(random.randrange(not turn, 3)):  # With none, no gateway starts between two restores.
-            held = held + [next(names) for _ in ack(site.folder, random.randint(1, 2))]
+            held = held + [next(names) for _ in ack(site.folder, random.randint(1, 2), applied=True)]
             tool(site, "backup", backup := site.home / f"backup{len(backups)}")
             backups[backup] = held
         backup = random.choice(list(backups))

@@ -1,15 +1,51 @@
 """A planned move, while a client goes on sending."""
 
+import shutil
+
 import pytest
 
-from tests.launch.test_moving import ack, tool
+from livesteer.log.restoring import seed_path
+from livesteer.model.cluster import load_cluster
+from livesteer.model.entries import Command
+from livesteer.wire import blobs, codec
+from tests.launch.test_moving import Log, ack, tool
+from tests.log.test_exports import BLOB, DATA
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 809: gateways ack after the backup")
 def test_a_move_drops_no_command_that_was_acked_between_the_backup_and_the_gateways_end(site):
     tool(site, "init")
     ack(site.folder, 1)
     tool(site, "backup", site.home / "backup")
     ack(site.folder, 1)
-    if "lacks commands" in (said := tool(site, "init", "--resume", "--from", site.home / "backup")):
-        pytest.fail(said)
+    for _ in range(2):  # The first may have named a wrong port.
+        assert "lacks commands" not in tool(site, "init", "--resume", "--from", site.home / "backup")
+    assert ack(site.folder, 1) == [3]
+
+
+@pytest.mark.parametrize("lost", ["nothing", "the array", "the disk"])
+def test_they_come_from_the_gateways_own_disk_with_their_arrays_or_are_named(site, lost):
+    tool(site, "init")
+    data = site.home / "disk" / load_cluster(site.folder).run_id / "gateway0"
+    with Log(site.folder, site.home / "disk") as log:
+        log.ack()
+        tool(site, "backup", site.home / "backup", "--data", site.home / "disk")
+        log.ack(body=codec.encode(Command("plate", "scatter", {}, blob=BLOB)))
+    if lost == "nothing":
+        (data / blobs.FOLDER).mkdir()
+        (data / blobs.FOLDER / BLOB.digest).write_bytes(DATA)
+    elif lost == "the disk":
+        shutil.rmtree(data)
+    said = tool(site, "init", "--resume", "--from", site.home / "backup")
+    assert ("lacks commands 2 to 2" in said) == (lost != "nothing")
+    if lost == "nothing":
+        assert blobs.read_blob_beside(seed_path(site.folder, load_cluster(site.folder)), BLOB) == DATA
+
+
+def test_an_older_backup_still_goes_back_from_commands_that_have_applied(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    tool(site, "backup", site.home / "backup")
+    ack(site.folder, 1, applied=True)
+    ack(site.folder, 1)
+    assert "lacks commands 2 to 3" in tool(site, "init", "--resume", "--from", site.home / "backup")
+    assert ack(site.folder, 1) == [2]

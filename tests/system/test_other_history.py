@@ -8,8 +8,8 @@ from tests.support.jobs import Job, connect
 from tests.system.test_backup import add, start
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 796: a checkpoint doesn't name its log")
-def test_a_new_folder_refuses_a_checkpoint_whose_history_lacks_a_restored_command(site):
+@pytest.mark.parametrize("folder", ["run", "elsewhere"])
+def test_a_checkpoint_is_refused_if_its_history_lacks_a_restored_command(site, folder):
     def steer(job, steps, backs_up):
         job.reach(steps[0])
         with connect(site) as run:
@@ -25,16 +25,12 @@ def test_a_new_folder_refuses_a_checkpoint_whose_history_lacks_a_restored_comman
     roles = start(site, 1, "--resume", "--from", "backup10")
     steer(Job(site, "second", last=90, resume="step5", checkpoints=[85], pauses=[50, 70]), [50, 70], False)
     site.end(*roles)
-    site.folder = site.home / "elsewhere"
+    site.folder = site.home / folder
     start(site, 1, "--resume", "--from", "backup30")
-    if not isinstance(Job(site, "third", last=100, resume="step85").result(), str):
-        pytest.fail("it was accepted")
+    assert "from another restore" in Job(site, "third", last=100, resume="step85").result()
 
 
-UNREAD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 806: `init` can't read that log")
-
-
-@pytest.mark.parametrize("is_at_hand", [True, pytest.param(False, marks=UNREAD)])
+@pytest.mark.parametrize("is_at_hand", [True, False])
 def test_a_restore_that_took_every_command_from_a_checkpoint_is_no_other_history(site, is_at_hand):
     roles, job = start(site, 1), Job(site, "first", last=70, checkpoints=[65], pauses=[10, 30, 50])
     job.reach(10)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import shlex
+from functools import partial
 from pathlib import Path
 
 import click
@@ -72,13 +73,19 @@ def branch(
 
 def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> Cluster:
     """The run of this backup, laid out like `new`. Its secret is new, which shuts out the processes of `old`."""
-    from livesteer.log import dropped, restoring
+    from livesteer.log import restoring
+    from livesteer.log.carrying import carry_waiting
     from livesteer.log.settings import settings_in
     from livesteer.past.backups import unpack_shares
     from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
 
     attempt = attempt_in(started_file(folder, old.run_id)) if old else 0
-    seed = asyncio.run(restoring.make_seed(source, folder, old, attempt))
+    carry = partial(carry_waiting, folder, old) if old else None
+    seed = asyncio.run(restoring.make_seed(source, folder, old, attempt, carry=carry))
+    if carried := seed.carried:
+        click.echo(
+            f"Commands {carried[0]} to {carried[-1]} were acked after {source} was taken. They are kept.", err=True
+        )
     unpack_shares(source, folder, seed.run_id)
     note_attempt(folder, seed.run_id, seed.attempt)
     kept = {
@@ -93,8 +100,7 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
         new = replace(new, **{name: it for name, it in settings_in(source).items() if not options.is_given(name)})
     if seed.origin != seed.run_id:
         kept["branch"] = old.branch if old else Branch(seed.origin, seed.revisable)
-    new = replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
-    return replace(new, restore=replace(seed.restore, rivals=list(dropped.rival_attempts(folder, new))))
+    return replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
 
 
 def name_dropped_commands(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> None:

@@ -98,7 +98,7 @@ class LogServer:
             script.of_format_1 = await log.saved_in_format_1() if known else 0
         script.unsure, script.upgraded = log.unsure, log.upgraded
         script.holds = log.holds
-        script.old_closings = log.old_closings
+        script.old_closings, script.lineage = log.old_closings, log.lineage
         started = log.attempt > 1 or log.head > 0 or log.sealed or self._recorder.run_state.attempt > 0
         return tree.Page(script, saved, log.attempt, started)
 

@@ -11,6 +11,7 @@ from livesteer.log.state import State
 from livesteer.log.store import Store
 from livesteer.model.cluster import Topology
 from livesteer.model.entries import ENTRY_BYTES_MAX, Entry, Hold, Outcome, Progress
+from livesteer.model.lineage import Lineage
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +57,10 @@ class Committed:
     def epoch(self) -> int:
         """A name that the newest restore drew at random, or 0."""
         return self._state.control.epochs[-1]
+
+    @property
+    def lineage(self) -> Lineage:
+        return self._state.control.lineage
 
     @property
     def birth(self) -> int:

@@ -1,4 +1,4 @@
-"""Which acked commands a restore drops, and whose checkpoints it must not go on from.
+"""Which acked commands a restore drops.
 
 Each of the run's logs began as a seed, or is the first. It had acked what its seed holds, and what its marks show. It
 shares with the new log only the records up to where the two part.
@@ -9,13 +9,10 @@ from __future__ import annotations
 import sqlite3
 from bisect import bisect_left
 from collections.abc import Iterator
-from contextlib import suppress
-from itertools import starmap
 from pathlib import Path
 
 from livesteer.log import marks
-from livesteer.log.opening import log_path
-from livesteer.log.records import Control, Damaged, decode_record
+from livesteer.log.records import Control, decode_record
 from livesteer.log.restoring import kept_clusters, restore_number, seed_path
 from livesteer.log.sqlite_files import reading, record_in
 from livesteer.model.cluster import Cluster
@@ -33,34 +30,6 @@ def commands_dropped(folder: Path, new: Cluster, old: Cluster | None) -> Iterato
                 acked = max([*heads, other.restore.head if other.restore else 0])
                 if indices := range(_count_shared(seed, control, other, seed_path(folder, other)) + 1, acked + 1):
                     yield other, indices
-
-
-def rival_attempts(folder: Path, new: Cluster) -> Iterator[tuple[int, int]]:
-    """As `Restore.rivals` has them. Attempts count up through all of a folder's logs."""
-    logs = [it for it in kept_clusters(folder, new.run_id) if not it.restore or seed_path(folder, it).exists()]
-    with reading(seed_path(folder, new)) as seed:
-        last = (control := _first_control(seed, new)).last_old_attempt
-        for other in sorted(logs, key=restore_number, reverse=True):
-            before = 0
-            if other.restore:
-                with reading(seed_path(folder, other)) as theirs:
-                    before = _first_control(theirs, other).last_old_attempt
-            held = max(_count_shared(seed, control, other, seed_path(folder, other)), _end_of_gap(folder, other))
-            if before < last and held < control.restores[-1]:
-                yield before + 1, last
-            last = before
-
-
-def _end_of_gap(folder: Path, other: Cluster) -> int:
-    """How far a restored log went on with its predecessor's commands, by a checkpoint. 0 unless it is in the folder."""
-    path = log_path(other, folder / "runs" / other.run_id / "gateway0")
-    if other.restore and path.exists():
-        with suppress(sqlite3.Error, Damaged), reading(path) as log:
-            query = "SELECT record, position FROM records WHERE position > ? ORDER BY position"
-            for record in starmap(decode_record, log.execute(query, (other.restore.position,))):
-                if record.gap or record.head > other.restore.head:
-                    return record.gap.head if record.gap else 0
-    return 0
 
 
 def _first_control(seed: sqlite3.Connection, cluster: Cluster) -> Control:

@@ -32,6 +32,12 @@ class Mark(Struct, frozen=True, array_like=True):
     data: bytes = b""  # the gateway's data folder, unless that holds the log
     host: int = 0  # the gateway's `host_code`; formats 1 to 4 have none
 
+    @property
+    def data_root(self) -> Path:
+        """The gateway's --data, or the `runs` of its folder, by the path that it has on the gateway's machine."""
+        own = Path(os.fsdecode(self.data)) if self.data else Path(os.fsdecode(self.place)).parent
+        return own.parent.parent
+
     def is_of(self, record: bytes | None) -> bool:
         return isinstance(record, bytes) and tag_of(record) == self.tag
 

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from livesteer.model.cluster import Topology
 from livesteer.model.entries import FORMAT, LOST, Command, Entry, Hold, Outcome, chain, genesis, unknown_kind
 from livesteer.model.errors import Unavailable
+from livesteer.model.lineage import Lineage
 
 MARKED_FORMAT = 3  # the first with revisions and marks of closing
 FIRM_CLOSINGS_FORMAT = 4  # the first whose closings only `close()` repeats
@@ -81,6 +82,15 @@ class Control(Struct, frozen=True, omit_defaults=True):
         None  # In a branch, the attempts up to this one hold only for the steps before this.
     )
     revoked: frozenset[str] = frozenset()  # the digests of tokens, which no copy of the run's folder can bring back
+    of_gap: Lineage | None = None  # as the newest Gap left it, whose entries are from its checkpoint's epochs
+
+    @property
+    def lineage(self) -> Lineage:
+        lineage = Lineage(self.branch, self.of_gap.turns if self.of_gap else ())
+        since = self.epochs.index(lineage.turns[-1][1]) if lineage.turns else 0
+        for count, epoch in zip(self.restores[since:], self.epochs[since + 1 :], strict=True):
+            lineage = lineage.then(count, epoch)
+        return lineage
 
     def kept_from(self, epoch: int) -> float:
         """How many of the entries that the log had in that epoch are still its own."""

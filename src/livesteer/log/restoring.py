@@ -14,7 +14,7 @@ import os
 import shutil
 import sqlite3
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -42,6 +42,7 @@ class Seed(NamedTuple):
     restore: Restore
     attempt: int
     revisable: int  # as `Branch` has it
+    carried: range  # the commands that it has beyond the backup's
 
 
 def seed_path(folder: Path, cluster: Cluster) -> Path:
@@ -69,16 +70,24 @@ def restore_number(cluster: Cluster) -> int:
 
 
 async def make_seed(
-    backup: Path, folder: Path, old: Cluster | None, attempt: int, branch: str = "", skip: Sequence[int] = ()
+    backup: Path,
+    folder: Path,
+    old: Cluster | None,
+    attempt: int,
+    branch: str = "",
+    skip: Sequence[int] = (),
+    carry: Callable[[Path], Awaitable[range]] | None = None,
 ) -> Seed:
     """`old` is the folder's run, if it has one, and `attempt` the newest that the folder knows of.
 
     With `branch`, the seed is for a new run of that id, which leaves out the commands in `skip`.
+    `carry` may add records to the backup's copy, as carrying.py does.
     """
     try:
         others = [old, *kept_clusters(folder, old.run_id)] if old else []
         with tempfile.TemporaryDirectory(dir=folder, prefix=".restore-") as scratch:
             origin = _copy(backup, copy := Path(scratch) / "log")
+            carried = await carry(copy) if carry and old and origin == old.origin else range(0)
             async with AsyncExitStack() as stack:
                 stack.push_async_callback((store := SqliteStore(copy, origin)).close)
                 stack.push_async_callback((log := await CommandLog.open(store, origin)).close)
@@ -95,7 +104,7 @@ async def make_seed(
         sync_folder(folder)
     except (sqlite3.Error, OSError, Unavailable, msgspec.DecodeError) as error:
         raise UsageError(f"cannot restore from {backup}: {error}") from error
-    return Seed(run_id, origin, restore, log.attempt, revisable)
+    return Seed(run_id, origin, restore, log.attempt, revisable, carried)
 
 
 def _revisable(path: Path) -> int:

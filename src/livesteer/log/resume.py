@@ -33,6 +33,7 @@ from livesteer.model.entries import (
     times_differ,
 )
 from livesteer.model.errors import BadRequest
+from livesteer.model.lineage import Lineage
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -143,12 +144,23 @@ def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
         if index <= progress.index:
             draft.actions[index] = Outcome(index, None, "skipped" if index in progress.skipped else "lost", action=True)
     if progress.index > state.head:
+        if theirs := progress.lineage:
+            _check_lineage(control.lineage, theirs, state.head)
+            draft.control = replace(draft.control, of_gap=theirs.then(progress.index, control.epochs[-1]))
         names = (*control.lost_names, *progress.names[state.head - progress.index :])[-BACKLOG_MAX:]
         draft.control = replace(draft.control, gap=(state.head + 1, progress.index), lost_names=names)
         draft.head, draft.saved = progress.index, max(state.saved, progress.first_listed() - 1)
         draft.gap = Gap(draft.head, progress.hash, draft.saved)
         return past._replace(hash=progress.hash)
     return past
+
+
+def _check_lineage(ours: Lineage, theirs: Lineage, head: int) -> None:
+    """Refuses a checkpoint that is ahead of the log, unless its commands begin with the log's own."""
+    if theirs.branch != ours.branch:
+        raise _contradiction("it is from another branch of the run, and holds commands that this one lacks")
+    if theirs.epoch_of(head) != ours.epoch_of(head):
+        raise _contradiction(f"it is from another restore of the run, whose command {head} is not this log's")
 
 
 def _holds(draft: Draft, reached: int) -> tuple[Hold, ...]:

@@ -79,7 +79,6 @@ class Restore(Struct, frozen=True, forbid_unknown_fields=True):
     position: int
     crc: int  # of the records up to there
     head: int = 0  # the commands in them
-    rivals: list[tuple[int, int]] = []  # the first and last attempt of each of the folder's logs that lacks some
 
 
 class Branch(Struct, frozen=True, forbid_unknown_fields=True):

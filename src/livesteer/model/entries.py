@@ -20,6 +20,7 @@ from typing import Any, Literal, get_args
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.model.lineage import Lineage
 from livesteer.model.shortfall import Shortfall
 
 # Of logs and checkpoints. 2 added groups and schedules, 3 marks of closing, and 4 causes, units and kinds.
@@ -247,6 +248,7 @@ class Progress(Struct, frozen=True):
     orders: bytes = b""  # an encoded `Orders`, if there has been any
     duties: dict[str, bytes] = {}  # what the ranks have worked out for them
     names: list[int] = []  # of the newest entries, by `name_of`, for a log that is restored from before them
+    lineage: Lineage | None = None  # formats 1 to 4 have none
 
     def known_outcomes(self) -> list[Outcome]:
         """`outcomes`, from a checkpoint of any format."""
@@ -282,6 +284,7 @@ class Script(Struct):
     holds: tuple[Hold, ...] = ()
     skipping: list[int] = []  # those of `skipped` that are saved only once this attempt comes to them
     firings: dict[int, Command] = {}  # the entries of those `actions` that are alarms', by `rank.commands.firings`
+    lineage: Lineage | None = None  # of the log, if there is one
 
     @classmethod
     def of(cls, run_id: str, entries: list[Entry], outcomes: list[Outcome], skipped: Iterable[int]) -> Script:

@@ -88,6 +88,7 @@ class Commands:
     ) -> None:
         script = opening.script
         self.resumed = resumed = opening.progress or Progress(script.run_id, -1, 0, genesis(script.run_id))
+        self._lineage = script.lineage or resumed.lineage
         self.incarnations = dict(resumed.incarnations)  # The object of each name has been deleted so often.
         self.timeline = Timeline(comm, resumed.step, resumed.time)
         self.pace = Pace()
@@ -322,6 +323,7 @@ class Commands:
                 orders=codec.encode(self.orders) if self.orders.revision else b"",
                 duties=duties(),
                 names=list(self._names),
+                lineage=self._lineage,
             )
         )
 

@@ -19,9 +19,10 @@ from msgspec.structs import replace
 
 from livesteer.frames.topology import take_from_agent
 from livesteer.log.disk import sync_folder
-from livesteer.model.cluster import Cluster, Restore
+from livesteer.model.cluster import Cluster
 from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Progress, Script
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
+from livesteer.model.lineage import Lineage
 from livesteer.rank.log.run_folder import COPIED_BYTES_PER_S
 from livesteer.rank.log.takeover import note_attempt, started_file
 from livesteer.wire import blobs, codec, link, secure, tree
@@ -31,16 +32,6 @@ _FINISH_S = 1.5  # of closing's time, which a lost array must leave for saving t
 _BEYOND_ANY_LOG = 1 << 52
 _SOME_SCHEDULE = Command("", SCHEDULE, {})
 _verdicts = codec.decoder(tree.Verdict | tree.Beat)
-
-
-def _check_history(progress: Progress, restore: Restore) -> None:
-    """The log can check only the checkpoints that it reaches. It takes a later one's word."""
-    if progress.index > restore.head and any(first <= progress.attempt <= last for first, last in restore.rivals):
-        raise UsageError(
-            f"the checkpoint is from attempt {progress.attempt}, whose log was another than the one that has been "
-            "restored, and lacks some of its commands. Resume from a checkpoint of the restored log, or from one that "
-            "is older than their parting"
-        )
 
 
 class LogClient:
@@ -53,9 +44,7 @@ class LogClient:
     def begin(self, progress: Progress | None, skip: list[int], revise: list[int], abandons: int) -> tuple[int, Script]:
         """This attempt's number, and the entries that it must apply at their saved steps."""
         if progress is None and not skip and self._is_first():
-            return 1, Script(self.cluster.origin, attempt=1)
-        if progress and self.cluster.restore:
-            _check_history(progress, self.cluster.restore)
+            return 1, Script(self.cluster.origin, attempt=1, lineage=Lineage())
         attempt, nonce = 0, secrets.token_hex(8)
         if progress:  # the log has no use for its values and arguments, which can outgrow any message
             progress = replace(
