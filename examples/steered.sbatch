@@ -117,7 +117,8 @@ echo "From elsewhere:     ssh -L ${PORT:-7400}:$gateway:${PORT:-7400} LOGIN-NODE
 
 # `tend` also waits until the gateway has the run's last records and maps.
 if [ "$restarts" -eq 0 ] && [ "$spares" -eq 0 ]; then
-    livesteer tend -- setsid srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"
+    # Slurm ends a job that has lost a node, so `tend` leaves it the time to.
+    livesteer tend --lost-after 60 -- setsid srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"
 else
     # Each start reads the list of nodes again, since a spare may have joined it.
     nodes=$(wc -l < "$LIVESTEER_DIR/hosts/agent")

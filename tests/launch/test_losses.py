@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from livesteer.launch.losses import EMPTY_FACTOR, ROUND_S, Answer, Losses, to_probe
+from livesteer.launch.losses import EMPTY_FACTOR, PATIENT_STEPS, ROUND_S, Answer, Losses, to_probe
 from livesteer.launch.plan import count_up_from, plan_cluster
 from livesteer.launch.topology import hosts_by_kind, plan_replacement, slots_on
 from livesteer.model.cluster import Cluster, Layout, LogPlace
@@ -144,9 +144,28 @@ def test_a_senseless_replacement_is_refused(old, new, why):
         plan_replacement(laid_out(), old, new, with_node=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 810: its silence never counts again")
 def test_a_node_that_was_cut_off_and_is_then_lost_is_given_up():
     watch(losses := Losses(LOST_S), ROUND_S, "", {})
     for step in range(3):
         watch(losses, LOST_S, "running", {"c2": Answer.NONE}, step=step)
     assert losses.lost(*watch(losses, 3600.0, "stalled", {"c2": Answer.NONE}, step=2), is_idle=False) == ["c2"]
+
+
+@pytest.mark.parametrize("step_s", [ROUND_S / 10, 30.0])
+@pytest.mark.parametrize("has_spare", [False, True])
+def test_unless_haste_gains_something_a_silent_node_gets_far_longer_than_a_step(step_s, has_spare):
+    """With a spare, the node was cut off while the steps went on. With none, they stopped as it fell silent."""
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    silence, turn_s = {"c2": Answer.NONE}, max(step_s, ROUND_S)
+    for turn in range(40):
+        watch(losses, turn_s, "running", silence if has_spare else {}, step=(step := round(turn * turn_s / step_s)))
+    limit_s = max(EMPTY_FACTOR * LOST_S, PATIENT_STEPS * step_s)
+    for seconds, lost in ((0.95 * limit_s, []), (0.1 * limit_s, ["c2"])):
+        assert losses.lost(*watch(losses, seconds, "stalled", silence, step=step), False, has_spare=has_spare) == lost
+
+
+def test_a_node_that_was_cut_off_is_replaced_before_the_next_start():
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    for step in range(3):
+        watch(losses, LOST_S, "running", {"c2": Answer.NONE}, step=step)
+    assert losses.lost(*watch(losses, ROUND_S, "", {"c2": Answer.NONE}), is_idle=True) == ["c2"]

@@ -51,12 +51,15 @@ async def test_a_host_that_returns_while_another_waits_for_a_quorum_keeps_its_pl
     assert replaced == ["g1"]
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="bug 560: no agent knows of that rank yet")
-def test_a_death_before_attach_is_noticed_while_the_launcher_waits(tmp_path):
+UNSEEN = pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="bug 560: it may be another program's")
+
+
+@pytest.mark.parametrize("script", [[], pytest.param(["sh", "-c", '"$@"; exit $?', "sh"], marks=UNSEEN)])
+def test_a_death_before_attach_is_noticed_while_the_launcher_waits(tmp_path, script):
     with deployment(tmp_path) as site:
         site.init()
         site.roles()
-        command = [find_mpiexec(), "-n", 2, sys.executable, PROGRAMS / "stillborn.py", "start"]
+        command = [*script, find_mpiexec(), "-n", 2, sys.executable, PROGRAMS / "stillborn.py", "start"]
         tender = site.start("tend", "livesteer", "tend", "--restarts", 1, "--", *command)
         process = psutil.Process(tender.pid)
         try:

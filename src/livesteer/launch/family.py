@@ -8,7 +8,7 @@ from __future__ import annotations
 import os
 import signal
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,6 +20,7 @@ STEP_DAEMON = "slurmstepd"  # It starts srun's ranks, and is not a descendant of
 
 _MPI_LAUNCHERS = {"mpiexec", "mpirun", "hydra_pmi_proxy", "hydra_bstrap_proxy", "srun", STEP_DAEMON}
 _MPI_LAUNCHERS |= {"orterun", "orted", "prterun", "prte", "prted"}
+_LOCAL_RANKS = ("MPI_LOCALNRANKS", "OMPI_COMM_WORLD_LOCAL_SIZE")  # MPICH's and Open MPI's
 _WRAPPERS = {"time", "flock", "strace", "uv"}  # Each runs one command, waits for it, and exits with its status.
 _NEVER_LAUNCHERS = {"sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh", "timeout"}
 
@@ -104,6 +105,19 @@ def programs(processes: Collection[psutil.Process], root: int | None = None) -> 
         else:
             found.append(process)
     return found
+
+
+def lacks_a_rank(processes: Sequence[psutil.Process]) -> bool:
+    """Whether the first of these is an MPI launcher, which has fewer ranks on this host than it told them it has."""
+    if not (processes and is_mpi_launcher(processes[0])):
+        return False
+    for rank in programs(processes, processes[0].pid):
+        with suppress(psutil.Error, ValueError):
+            environment = rank.environ()
+            starter = next(filter(is_mpi_launcher, ancestors(rank)), None)
+            for name in environment.keys() & _LOCAL_RANKS:
+                return starter is not None and sum(map(is_alive, starter.children())) < int(environment[name])
+    return False
 
 
 def pending(pid: int) -> set[int]:

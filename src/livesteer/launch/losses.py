@@ -4,10 +4,10 @@
    a free port is tried too: a frozen listener's queue fills, and the kernel then ignores callers there.
 2. It is *empty* if its roles no longer answer, or a spare's never do. A gateway may only be reading a long log, so
    that takes much longer to lose a host.
-3. Steering never ends a simulation that works. While one runs, a node is lost only if it is silent, and a gateway
-   says that it hears neither that node nor any step. With no status, a silent node only gives up its other roles, so
-   that one can be had. Ranks that have closed may be saving, so they get as long as an empty host. If steps
-   go on through a node's silence, that silence counts no more.
+3. While a simulation runs, a node is lost only if it is silent, and a gateway has heard neither it nor any step for
+   long enough. That is brief if the steps stopped as it fell silent, and a spare can take its place. Otherwise it
+   is far longer than the run's steps take. With no status, a silent node only gives up its other roles, so that one
+   can be had.
 4. No restart comes until a gateway hears every node's agent, or that node has been replaced.
 5. While no spare answers, silence takes as long as emptiness. Haste gains nothing, and this host may be cut off.
 
@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 LOST_S_DEFAULT = 5.0
 ROUND_S = 0.5  # also the wait for each answer
 EMPTY_FACTOR = 12
+PATIENT_STEPS = 200  # a run that has shown that it can do without a node's answers may pause for so many steps' time
 STEPPING = ("running", "paused")  # the states of a simulation that works
 _STILL_S = 2.0  # for which the status must show no step, since a gateway that has just started has yet to hear one
 
@@ -90,6 +91,28 @@ def to_probe(cluster: Cluster, status: Status | None) -> dict[str, tuple[str, in
     return {host: (layout.addresses.get(host, host), layout.port) for host in others} | _listeners(cluster)
 
 
+class _Pace:
+    """How the steps go, by the rounds in which a gateway could tell."""
+
+    def __init__(self) -> None:
+        self._step: int | None = None
+        self._steps, self._stepping_s, self._since_s = 0, 0.0, 0.0
+
+    @property
+    def step_s(self) -> float:
+        return self._stepping_s / max(self._steps, 1)
+
+    def take_round(self, status: Status | None) -> bool:
+        """Returns whether there has been a step."""
+        before, self._step = self._step, status.step if status else None
+        self._since_s = self._since_s + ROUND_S if status and status.state in ("running", "stalled") else 0.0
+        if before is None or self._step is None or self._step <= before:
+            return False
+        self._steps, self._stepping_s = self._steps + self._step - before, self._stepping_s + self._since_s
+        self._since_s = 0.0
+        return True
+
+
 class Losses:
     def __init__(self, lost_s: float) -> None:
         self._lost_s = lost_s
@@ -99,8 +122,9 @@ class Losses:
         self._starting_s: dict[str, float] = {}  # of spares with a role that has yet to answer
         self._silent_s: dict[str, float] = {}
         self._empty_s: dict[str, float] = {}
-        self._still_s = 0.0
-        self._step: int | None = None
+        self._outlasted: set[str] = set()  # nodes through whose present silence the steps have gone on
+        self._still_s: dict[str, float] = {}  # the part of each host's silence since the status last showed steps
+        self._pace = _Pace()
 
     def expect_roles(self, spare: str) -> None:
         self._starting_s[spare] = 0.0
@@ -109,11 +133,13 @@ class Losses:
         self._answered.update(host for host, it in answers.items() if it is not Answer.NONE)
         listeners = _listeners(cluster)
         self._served.update(host for host in listeners if answers[host] is Answer.ACCEPTED)
-        heard, before, self._step = heard_nodes(status), self._step, status.step if status else None
-        if None not in (before, self._step) and before != self._step:  # So their ranks live, and are only cut off.
-            self._answered -= {*self.silent_nodes(cluster)}
+        heard = heard_nodes(status)
+        if has_stepped := self._pace.take_round(status):
+            self._outlasted.update(self.silent_nodes(cluster))
         silent = {host for host, it in answers.items() if it is Answer.NONE} & self._answered - heard
-        self._still_s = self._still_s + ROUND_S if can_tell(status) and status.state not in STEPPING else 0.0
+        self._outlasted &= silent
+        is_still = can_tell(status) and status.state not in STEPPING and not has_stepped
+        self._still_s = {host: self._still_s.get(host, 0.0) + ROUND_S for host in silent if is_still}
         empty = [host for host in listeners if answers[host] is Answer.REFUSED and host in self._served]
         nodes = status.nodes if can_tell(status) else []
         awaited = (listeners.keys() - self._served) | (set(cluster.nodes) - heard)
@@ -125,18 +151,21 @@ class Losses:
         self._silent_s = {host: self._silent_s.get(host, 0.0) + round_s for host in silent}
         self._empty_s = {host: self._empty_s.get(host, 0.0) + ROUND_S for host in empty}
 
-    def lost(self, cluster: Cluster, status: Status | None, is_idle: bool, has_closed: bool = False) -> list[str]:
-        """Gateways' hosts come first, since gateways log the others' replacements."""
-        is_still = is_idle or (can_tell(status) and status.state not in STEPPING and self._still_s >= _STILL_S)
-        node_s = self._lost_s * (EMPTY_FACTOR if has_closed and not is_idle else 1)
+    def lost(
+        self, cluster: Cluster, status: Status | None, is_idle: bool, has_closed: bool = False, has_spare: bool = True
+    ) -> list[str]:
+        """Gateways' hosts come first, since gateways log the others' replacements. Closed ranks may be saving."""
+        patient_s = max(EMPTY_FACTOR * self._lost_s, PATIENT_STEPS * self._pace.step_s)
         nodes, hosts = set(cluster.nodes), cluster.layout.hosts
 
         def is_lost(host: str) -> bool:
             is_silent, empty_s = self._silent_s.get(host, 0.0) >= self._lost_s, self._empty_s.get(host, 0.0)
             has_failed = self._starting_s.get(host, 0.0) >= EMPTY_FACTOR * self._lost_s
+            if host in nodes and is_idle:
+                return is_silent or has_failed or empty_s >= self._lost_s
             if host in nodes:
-                has_stopped = is_still and self._silent_s.get(host, 0.0) >= node_s
-                return has_stopped or (is_idle and (has_failed or empty_s >= self._lost_s))
+                is_patient = has_closed or host in self._outlasted or not has_spare
+                return is_silent and self._still_s.get(host, 0.0) >= (patient_s if is_patient else _STILL_S)
             return is_silent or has_failed or empty_s >= EMPTY_FACTOR * self._lost_s
 
         return [host for host in dict.fromkeys([*hosts["gateway"], *hosts["station"], *cluster.nodes]) if is_lost(host)]

@@ -2,7 +2,7 @@
 
 1. A start has ended well only if its attempt has closed, by the folder or by the status, and its command gave 0.
 2. One that has not closed is a death, whatever its launcher's status, unless `tend` itself has been told to end.
-3. Ranks are killed only once the status shows a dead one, or a node is lost by the rules of losses.py.
+3. Ranks are killed only once one is known to have died, or a node is lost by the rules of losses.py.
 4. Every long wait says what it is for.
 """
 
@@ -27,7 +27,7 @@ from livesteer.launch.claims import Claims
 from livesteer.launch.collecting import wait_until_saved
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.losses import ROUND_S, STEPPING, Answer, Losses, Prober, can_tell, free_port, to_probe
-from livesteer.launch.restarts import Restarts, StatusWatch, is_a_death
+from livesteer.launch.restarts import SURVIVORS_S, Restarts, StatusWatch, is_a_death
 from livesteer.launch.sentinel import Sentinel
 from livesteer.launch.supervisor import describe_exit
 from livesteer.launch.system import WARNING_SIGNALS
@@ -97,7 +97,7 @@ class Tender:
                 break
             environment = os.environ | restarts.env | {"LIVESTEER_DIR": str(self._folder)}
             solver = self._solver = subprocess.Popen(command, env=environment)
-            mending = asyncio.create_task(self._mend_until_a_node_is_lost(may_restart=restarts.count_max > 0))
+            mending = asyncio.create_task(self._mend_until_a_node_is_lost())
             code = await self._follow(solver, mending)
             await _end(solver)
             self._solver = None
@@ -116,12 +116,16 @@ class Tender:
 
     async def _follow(self, solver: subprocess.Popen[bytes], mending: asyncio.Task[str]) -> int | None:
         """Its status, or None if it is to be ended. Ranks that have been told to end are left to save."""
-        waits_for, since, looked = "", 0.0, 0.0
+        waits_for, since, looked, whole_at = "", 0.0, 0.0, time.monotonic()
         while solver.poll() is None and not mending.done() and (self._ending or not self._watch.survivors_hang):
             await asyncio.sleep(_POLL_S)
             if (now := time.monotonic()) > looked + ROUND_S:
                 looked = now
                 self._read_record()
+                if self._has_begun or self._ending or not family.lacks_a_rank(_family(solver)):
+                    whole_at = now
+                elif now > whole_at + SURVIVORS_S:
+                    break
             if waits_for != (waits_for := self._waits_for()):
                 since = now
             if waits_for and now > since + (_NEWS_S if self._ending else _REMARK_S):
@@ -190,14 +194,13 @@ class Tender:
             self._say(f"Error: {sentence}")
         return int(bool(unsaved))
 
-    async def _mend_until_a_node_is_lost(self, may_restart: bool) -> str:
-        """If it was never to restart the simulation, it leaves a lost node to the launcher and the scheduler."""
+    async def _mend_until_a_node_is_lost(self) -> str:
         nodes = self._cluster.nodes
         while self._solver:
             lost = await self._mend(is_idle=False)
             if self._watch.state not in STEPPING:  # A person may have replaced one.
                 lost += [it for it in nodes if nodes != self._cluster.nodes and it not in self._cluster.nodes]
-            if lost and (may_restart or nodes != self._cluster.nodes):
+            if lost:
                 return f"{lost[0]} is lost"
         return ""
 
@@ -217,7 +220,8 @@ class Tender:
         """One round. Returns the nodes that were found to be lost, whether they could be replaced or not."""
         await asyncio.gather(self._look(self._watch.status), asyncio.sleep(ROUND_S))
         cluster = self._cluster
-        lost = self._losses.lost(cluster, self._watch.status, is_idle, self._has_closed)
+        has_spare = all(map(self._spare_for, self._losses.silent_nodes(cluster)))
+        lost = self._losses.lost(cluster, self._watch.status, is_idle, self._has_closed, has_spare)
         for host in self._losses.silent_nodes(cluster) if not (is_idle or can_tell(self._watch.status)) else ():
             if len(topology.slots_on(cluster, host)) > 1:
                 await self._replace(host, with_node=False)
