@@ -7,12 +7,12 @@ rank holds an equal copy, so they decide alike with no further collective.
 from __future__ import annotations
 
 import math
-from collections import deque
 
 from livesteer.budget.allowance import Allowance
-from livesteer.budget.controller import TARGET, Controller
+from livesteer.budget.controller import Controller
 from livesteer.budget.lane_choice import UNWATCHED_SHARE, LaneChoice
 from livesteer.budget.reading import Reading
+from livesteer.budget.sharing import Sharing
 
 PERIOD_S = 0.5  # the ranks compare their readings this often, or half as often where ballots are few
 FRESH_S = 0.05  # frames are this far apart where steps are too short to have one each
@@ -31,12 +31,6 @@ _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes te
 _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
 _OVERDRAWN_S = 10.0
-_SAVINGS_LOW = {1: 0.25, 2: -0.25}  # Below these, twice as many steps share a boundary.
-_SAVINGS_FALL_MAX = 0.5
-_SAVINGS_SPENT = -0.5  # Refusals are near, so pairs of steps are tried however little they promise.
-# Sharing must promise this part of the budget if it adds such a wait, and less in proportion for a shorter one.
-_SHARING_GAIN, _SHARING_WAIT_S = 0.3, 0.15
-_BOUNDARY_PERIODS = 8  # The cheapest boundary of so many periods shows the most that can be fixed cost.
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -55,9 +49,7 @@ class Rhythm:
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.backlog_steps = 1.0  # and for those of a backlog of dear ones
         self._lane = LaneChoice()
-        self._shared_steps = 1  # the queries of so many steps share a boundary
-        self._savings = 0.0
-        self._boundaries_s: deque[float] = deque(maxlen=_BOUNDARY_PERIODS)  # what the queries of one have cost
+        self._sharing = Sharing()
         self._blocking_owes_s = 0.0  # what the last ballots that blocked have cost
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
         self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
@@ -78,7 +70,7 @@ class Rhythm:
         self._follow_steps(reading)
         # Steps that have grown longer count at once, so that none of them is left out.
         step_s = max(self.step_s, reading.elapsed_s / (reading.steps or 1), 1e-6)
-        self._plan_sharing(reading, controller, step_s)
+        self._sharing.settle(reading, controller, step_s, self.answer_steps)
         self._plan_answers(reading, allowance.budget, step_s)
         if allowance.period >= STARTING_PERIODS:
             self._plan_ballots(reading, allowance.budget, step_s)
@@ -113,41 +105,15 @@ class Rhythm:
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
         if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:
             span = min(span, self.span_steps - (reading.drift < share))
-        if span == 1 and self._shared_steps > 1:
+        if span == 1 and self._sharing.steps > 1:
             span = 2
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
-
-    def _plan_sharing(self, reading: Reading, controller: Controller, step_s: float) -> None:
-        """Where a boundary costs much the same for one query as for twenty, refusing half saves little.
-
-        A load that is too much is then answered at every second or fourth step instead. That saves only the fixed
-        cost, which no spike raises, and it doubles waits. One user's flood must not do that to modest users.
-        """
-        before, savings = self._savings, controller.savings
-        self._savings = savings
-        steps, budget = self._shared_steps, controller.allowance.budget
-        apart_s = steps * step_s
-        if reading.spent.answers and reading.steps:
-            self._boundaries_s.append(reading.spent.quick / max(reading.steps // self.answer_steps, 1))
-        # Half as many steps to a boundary would add at most this share, and twice as many would save half of it.
-        gain = min(self._boundaries_s, default=0.0) / apart_s
-        more_fit = savings >= 1 or (savings > 0 and sum(controller.recent) + gain < TARGET * budget)
-        is_worthwhile = gain / 2 > _SHARING_GAIN * budget * min(apart_s / _SHARING_WAIT_S, 1.0)
-        fewer_help = 2 * apart_s < _SPAN_S_MAX and (is_worthwhile or (steps == 1 and savings < _SAVINGS_SPENT))
-        # A first sudden fall may be a flood's, and gateways have yet to say whose.
-        is_falling = savings < before and (savings > before - _SAVINGS_FALL_MAX or before < 0 or reading.signals.short)
-        if reading.signals.hogged:
-            self._shared_steps = 1
-        elif more_fit or apart_s >= _SPAN_S_MAX:
-            self._shared_steps = max(steps // 2, 1)
-        elif fewer_help and is_falling and savings < _SAVINGS_LOW.get(steps, -math.inf):
-            self._shared_steps = 2 * steps
 
     def _plan_answers(self, reading: Reading, budget: float, step_s: float) -> None:
         """Fetching the solver's arrays costs the same for one query as for a hundred, so it has a share of its own."""
         share = FOLLOWED_SHARE if reading.signals.followed else FETCHING_SHARE
         fetching_s = min(reading.fetch_s / (share * budget), _SPAN_S_MAX)
-        self.answer_steps = max(math.ceil(fetching_s / step_s), self._shared_steps)
+        self.answer_steps = max(math.ceil(fetching_s / step_s), self._sharing.steps)
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
