@@ -207,6 +207,26 @@ def test_a_note_states_the_unit_of_the_column_that_it_names(tmp_path, note, unit
     assert [it.unit for it in read(tmp_path, f"{note}\n{below}\n0,1\n")] == units
 
 
+@pytest.mark.parametrize(
+    ("text", "units"),
+    [
+        ("time,unit,inflow (m3/s)\n0,hours,1", ["hours", "m3/s"]),
+        ("# Units: hours, m3/s\ntime,inflow (m3/s)\n0,1", ["hours", "m3/s"]),
+        ("# Time units: s; flow units: cfs\ntime (s),inflow\n0,1", ["s", "cfs"]),
+        ("time,inflow (m3/s),unit\n0,1,m3/s\n2,500,cfs", ["", "m3/s, cfs"]),
+        ("# Units of time: hours\ntime,inflow\n0,1", ["hours", ""]),
+        ("time,inflow\n0,1\n# Units: cfs", ["", "cfs"]),
+        ("time,value,unit_of_measure\n0,1,cfs", ["", "cfs"]),
+        ("time,inflow,TimeUnits,FlowUnits\n0,1,hours,cfs", ["hours", "cfs"]),
+        ("# Units: seconds, m3 s-1\ntime (s),inflow (m3/s)\n0,1", ["s", "m3/s"]),
+        ("# Level units: m\ntime,level,inflow (m3/s),level_unit\n0,2,1,m", ["", "m3/s"]),
+        ("# Community: Parrett\n# Unit hydrograph: 100 years\ntime,inflow\n0,1", ["", ""]),
+    ],
+)
+def test_no_statement_of_a_unit_hides_another(tmp_path, text, units):
+    assert [it.unit for it in read(tmp_path, text)] == units
+
+
 def test_units_in_the_rows_are_read_or_refused(tmp_path):
     assert read(tmp_path, "time,time_unit,inflow,Units\n0,h,1,cfs\n1,h,2,l/s\n") == [
         ([0, 1], "h"),

@@ -11,19 +11,17 @@ import re
 from pathlib import Path
 from typing import NamedTuple
 
-from livesteer.client import headings
+from livesteer.client import headings, series_notes
 from livesteer.client.series_numbers import check_no_dates, check_no_marks, is_number, numbers_of
 from livesteer.model.coordinates import brief
 from livesteer.model.errors import BadRequest
 
 FILE_BYTES_MAX = 128 << 20
 _HEAD_LINES_MAX = 1000
-_NOTE_PARTS_MAX = 50
 _DELIMITERS = ("\t", ";", "|", ",", " ")  # A comma comes late, since it may be part of a number.
 _FIGURE = re.compile(r"[-+\u2212]?[.,]?\d")  # A number or a date begins so.
 _COMMENT = re.compile(r'[\s"]*#(?!N/A|[A-Z/0]+[!?])[#\s]*')  # but not a spreadsheet's error
 _SUMMARY = re.compile(r"(?i)((sub|grand )?totals?|sum|mean|average|count)\W*")
-_UNITS_NOTE = re.compile(r"(?i)(?<![a-z])units?\"?\s*[:=,;\t][\s,;]*(\S.*)")
 
 
 class Row(NamedTuple):
@@ -106,10 +104,11 @@ def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> li
     cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
     numbers = numbers_of(cells, decimal, cures.decimal, is_continental=delimiter not in ", ")
     time, value = [f"{''.join(names[at : at + 1])} [{''.join(units[at : at + 1])}]" for at in places]
-    notes = [*lines[:start], *(it for it in lines[start:first] if it.is_comment or not names)]
-    noted = _noted_units([it.text for it in notes] + _columns_of_units(names, rows, places), wanted.parameter)
-    times = Column(numbers[::2], headings.of_time(time).unit or noted[0])
-    values = Column(numbers[1::2], headings.of_value(value, wanted.parameter).unit or noted[1])
+    notes = [it.text for at, it in enumerate(lines) if it.is_comment or at < (start if names else first)]
+    others = [it for at, it in enumerate(names) if at not in places]
+    noted = series_notes.units([*notes, *_columns_of_units(names, rows, places)], wanted.parameter, others)
+    times = Column(numbers[::2], series_notes.joined([headings.of_time(time).unit, *noted[0]]))
+    values = Column(numbers[1::2], series_notes.joined([headings.of_value(value, wanted.parameter).unit, *noted[1]]))
     if not times.unit:
         check_no_dates(cells[::2], times.numbers)
     check_no_marks(cells[1::2], values.numbers)
@@ -201,25 +200,8 @@ def _are_units(cells: list[str], width: int) -> bool:
 
 def _columns_of_units(names: list[str], rows: list[Row], read: list[int]) -> list[str]:
     """What the columns with headings such as `unit` say, as notes."""
-    places = [at for at, it in enumerate(names) if at not in read and _UNITS_NOTE.search(f"{it}: ?")]
+    places = [at for at, it in enumerate(names) if at not in read and series_notes.announces_unit(it)]
     return sorted({f"{names[at]}: {cell}" for at in places for _, row in rows for cell in row[at : at + 1]})
-
-
-def _noted_units(notes: list[str], parameter: str) -> list[str]:
-    """Of the times and of the values, from notes such as `Units: cfs`, `Time units: h` or `time (h), inflow (cfs)`."""
-    times: list[str] = []
-    values: list[str] = []
-    for note in notes:
-        if found := _UNITS_NOTE.search(note):
-            if not (unit := found[1].strip(' \t,;"')).isdecimal():
-                (times if headings.names_time(note[: found.start()]) else values).append(unit)
-            continue
-        for part in re.split(r'[,;|\t"]|(?<=[)\]])', re.sub(r"[:=]\s*", " ", note), maxsplit=_NOTE_PARTS_MAX):
-            if headings.names_value(part, parameter):
-                values.append(headings.of_value(part, parameter).unit)
-            elif headings.names_time(part) and (time := headings.of_time(part)).name:
-                times.append(time.unit)
-    return [", ".join(dict.fromkeys(filter(None, it))) for it in (times, values)]
 
 
 def _called(name: str, names: list[str]) -> list[int]:

@@ -1,0 +1,62 @@
+"""The units that a table states outside its headings. Each statement counts, and none overrides another."""
+
+from __future__ import annotations
+
+import re
+
+from livesteer.client import headings, meanings
+
+_CHARS_MAX = 1000  # that are read of a note
+_UNITS_MAX = 5  # that a refusal names
+_KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))units?(?:[ _]of[ _](\w+))?\"?\s*[:=,;\t]")
+
+
+def announces_unit(heading: str) -> bool:
+    return bool(_KEY.search(f"{heading[:_CHARS_MAX]}:"))
+
+
+def units(notes: list[str], parameter: str, others: list[str]) -> tuple[list[str], list[str]]:
+    """Of the times and of the values, from notes such as `Units: cfs`, `Time units: h` or `time (h), inflow (cfs)`.
+
+    `others` are the headings of the columns that are not read. What is said of those is passed over.
+    """
+    times: list[str] = []
+    values: list[str] = []
+    unread = {headings.of_value(it).name for it in others} - {""}
+    for note in dict.fromkeys(it[:_CHARS_MAX] for it in notes):
+        if _KEY.search(note):
+            for subject, unit in _statements(note):
+                if headings.spelled(subject) not in unread:
+                    is_time = headings.names_time(subject) if subject else not headings.of_time(unit).name
+                    (times if is_time else values).append(unit)
+            continue
+        for part in re.split(r'[,;|\t"]|(?<=[)\]])', re.sub(r"[:=]\s*", " ", note)):
+            if headings.names_value(part, parameter):
+                values.append(headings.of_value(part, parameter).unit)
+            elif headings.names_time(part) and (time := headings.of_time(part)).name:
+                times.append(time.unit)
+    return times, values
+
+
+def joined(stated: list[str]) -> str:
+    """One unit if all are spellings of it, and otherwise a list, which no simulation takes."""
+    distinct: list[str] = []
+    for unit in dict.fromkeys(filter(None, stated)):
+        if len(distinct) < _UNITS_MAX and not any(meanings.is_in(unit, it) for it in distinct):
+            distinct.append(unit)
+    return ", ".join(distinct)
+
+
+def _statements(note: str) -> list[tuple[str, str]]:
+    """Each unit, after what it is said to be of, which may be nothing."""
+    before, *rest = _KEY.split(note)
+    found, parts = [], _parts(before)
+    for at in range(0, len(rest), 2):
+        subject, parts = rest[at] or parts[-1], _parts(rest[at + 1])
+        stated = parts if at + 2 == len(rest) else parts[:-1] or parts
+        found += [(subject, it) for it in stated if it and not it.isdecimal()]
+    return found
+
+
+def _parts(text: str) -> list[str]:
+    return [it.strip(' "_') for it in re.split(r"[,;\t]", text)]
