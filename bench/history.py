@@ -55,6 +55,8 @@ async def _define(connection: Path, records: int, seed: int, row: dict[str, Any]
 async def _count_and_forget(connection: Path, names: list[str], row: dict[str, Any]) -> None:
     async with livesteer.aio.connect(connection, timeout=_TIMEOUT_S) as run:
         tracks = [await run["water"].tracked(name, stride=50, allow_partial=True) for name in names if name in FIVE]
+        if missing := [gap for it in tracks for gap in it.missing]:
+            raise RuntimeError(f"a track lacks ranks: {missing}")
         gauges = [await run.series(name) for name in names if name not in FIVE]
         row["gauge_values"] = sum([it.values.size for it in gauges])
         row["gaps"] = len({gap for it in gauges for gap in it.gaps})
