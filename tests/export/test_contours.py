@@ -63,3 +63,7 @@ def test_a_level_beside_a_float32_field_is_a_float32():
     assert shapes(0 * film, -1e-60, **track)[0].area == shapes(film, 0.001, **track | {"how": "first"})[0].area == 16
     [found] = contours(spec, {"value": film, "extent": SPEC.domain}, 0.001, False, {"field": "h"})["features"]
     assert found["properties"]["level"] == 0.001 and not found["geometry"]["coordinates"]
+
+
+def test_so_is_one_beside_a_window_that_was_asked_for_as_float32():
+    assert [it.area for it in shapes(np.full((4, 4), 0.001, np.float32), [0.001, 0.0009])] == [0, 16]

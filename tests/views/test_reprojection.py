@@ -142,6 +142,14 @@ def test_a_stock_view_with_plain_arguments_minds_the_seam(view, west, east):
     assert Window().plan(spec, args, 1) and view.plan(replace(spec, crs=""), args, 1)
 
 
+def test_a_box_that_begins_on_a_centre_beyond_the_seam_is_refused():
+    spec = replace(mesh(*GLOBE), cells=(360, 180), levels=1)
+    with pytest.raises(BadRequest, match="would miss"):
+        Sum().plan(spec, {"field": "f", "region": [-0.5, 50, 2, 59]}, 1)
+    assert Sum().plan(spec, {"field": "f", "region": [350, 50, 360.5, 59]}, 1)
+    assert Sum().plan(replace(spec, domain=(-0.5, -90, 359.5, 90)), {"field": "f", "region": [0, 50, 360, 59]}, 1)
+
+
 def test_a_line_may_not_pass_the_seam_by_part_of_a_cell():
     spec, args = mesh(*GLOBE), {"x": "f", "y": "f", "start": [355, 31]}
     with pytest.raises(BadRequest, match="would miss"):

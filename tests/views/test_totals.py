@@ -58,3 +58,12 @@ def test_a_whole_number_is_never_rounded():
     ward = {"type": "Polygon", "coordinates": [[[0, 0], [8, 0], [8, 8], [0, 0]]]}
     with pytest.raises(BadRequest, match="would round whole numbers"):
         ask(nodes, "totals", regions=layer(ward), field="level", how="max")
+
+
+@pytest.mark.parametrize("domain", [(0, -90, 360, 90), (-98, 18, -80, 31)])
+def test_totals_are_served_on_a_globe(domain):
+    spec, parts = plain(8, 2, 2)
+    nodes, (x0, y0, x1, y1) = on_nodes(replace(spec, domain=domain, crs="EPSG:4326"), parts, 1), domain
+    ward = {"type": "Polygon", "coordinates": [[[x0, y0], [(2 * x0 + x1) / 3, y0], [x0, y1], [x0, y0]]]}
+    rows = ask(nodes, "totals", regions=layer(ward, None))["value"]["value"]
+    assert rows.tolist() == [ask(nodes, "area", region=ward)["value"], 0] != [0, 0]

@@ -58,6 +58,7 @@ def contours(
     levels = levels.astype(float).tolist()
     is_of_times = picture.get("how", "max") not in ("max", "min")  # as some tracks are
     is_float32 = not is_of_times and names_float32(spec, picture.get("field", facts.get("field")))
+    is_float32 |= np.asarray(picture["value"]).dtype == np.float32
     traced = list(map(beside_float32, levels)) if is_float32 else levels
     passes = sum([np.count_nonzero(np.diff(values > level, axis=axis)) for level in traced for axis in (0, 1)])
     if passes > VERTICES_MAX:

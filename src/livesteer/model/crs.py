@@ -139,11 +139,12 @@ def check_off_seam(name: str, low: float, high: float, spec: ObjectSpec, is_line
     west, east = spec.domain[0], spec.domain[spec.dim]
     if (west <= low and high <= east) or not (turn := turn_of(spec)):
         return
-    slack = (1e-3 if is_line else 0.501) * grain_of(spec)  # A box takes cells by their centres.
+    # A box takes cells by their centres: those on its low edge, and not those on its high one.
+    below, above = [it * grain_of(spec) for it in ((1e-3, 1e-3) if is_line else (0.501, 0.499))]
     cure = "the line within the domain" if is_line else "the box within the domain, or give a GeoJSON polygon"
-    for shift in shifts(low, high, west + slack, east - slack, turn):
+    for shift in shifts(low, high, west + below, east - above, turn):
         start, end = max(low + shift, west), min(high + shift, east)
-        if start < low - slack or end > high + slack:
+        if start < low - below or end > high + above:
             raise BadRequest(
                 f"{name} runs from longitude {low:.15g} to {high:.15g}, and {spec.name} from {west:.15g} to "
                 f"{east:.15g}, so it would miss {start:.15g} to {end:.15g}; keep {cure}"

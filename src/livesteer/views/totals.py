@@ -68,8 +68,8 @@ class Totals(Several):
         path = stock_views(spec.kind)[args["how"] or ("area" if args["field"] is None else "sum")].path
         view, plans = load_view(path), []
         shared = {name: args[name] for name in ("field", "where") if args[name] is not None}
-        beyond = 1 + 2 * max(map(abs, spec.domain))
-        nowhere = view.plan(spec, shared | {"region": [beyond, beyond, 2 * beyond, 2 * beyond]}, nodes)
+        west, east, beyond = spec.domain[0], spec.domain[spec.dim], 1 + 2 * max(map(abs, spec.domain))
+        nowhere = view.plan(spec, shared | {"region": [west, beyond, east, 2 * beyond]}, nodes)
         names, regions = zip(*features.read(args["regions"], args["by"]), strict=True)
         for name, region in zip(names, regions, strict=True):
             try:
