@@ -8,7 +8,7 @@ The verdicts are model-labelled. [The review before](review-last.md) lists what 
 | While paused, any problem about ghosts excused every need for a person | Only that problem is excused, and only at a step whose flags are wrong on purpose | |
 | Two of its three solvers had a budget of 50% | All have 5%. `--budget 0.5` gives the old runs | |
 | Seed 7567's mark took any failure | It takes only a command that is left | It still fails in that way |
-| Marks with no `raises` | Each names its exception | |
+| Marks with no `raises` | Each names its exception | Four were missed at first. `tests/test_marks.py` now checks all |
 | A test of schedules skipped if the machine was slow | It fails instead | |
 
 With seed 901, on three busy cores, the restored last check was sound for all three solvers: 94 faults, 1,735 acked commands and 38,838 replies.

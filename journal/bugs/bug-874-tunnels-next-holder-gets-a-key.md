@@ -11,6 +11,6 @@ State: partly fixed
 **Fix.** A page that is asked for at any port but the gateway's own, or at a loopback name of a gateway that isn't on loopback, is sent to `https://`. The manual's recipe uses that.
 [The decision](../console-identity.md#plain-http) says what a browser can't fix.
 
-**Test.** `tests/console/test_tunnels.py`.
+**Test.** `tests/console/test_tunnels.py`. Its tunnel that keeps the gateway's port is expected to fail.
 
 **Cost.** Through a tunnel, the browser warns of the certificate until it is accepted or `tokens/ca.pem` is trusted. It needs cryptography 45.

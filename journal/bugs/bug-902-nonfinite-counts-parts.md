@@ -17,6 +17,9 @@ A model found it, testing release cdf9a99a. Somebody who watches a blow-up sprea
 | Send the places of those on patches' edges, and merge them | It is exact. But in a blow-up of two million patches, the reply would be too large just when it is wanted |
 | Weigh walls in the kernel, or ask about each wall apart | It cures walls and nothing else. One adds native code, and the other up to 26 questions |
 
+**No small reply can be exact.** A face between two nodes counts if either node's cell beside it meets the `where`, and each node knows only its own cells. So the count is the size of the union of two sets that are held apart,
+which needs about a bit for each shared face, on every boundary between nodes. Only native code could list those at the kernel's speed. `nonfinite` is 0 exactly when there is none, and `nonfinite_position` is right.
+
 **Test.** `test_each_nan_on_a_face_or_a_vertex_counts_once`, in `tests/views/grids/test_nests.py`. Its case of a whole wall is expected to fail.
 
 **Cost.** The undercount above.

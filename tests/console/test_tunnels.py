@@ -23,7 +23,7 @@ from livesteer.wire import certificates
 from tests.console import cloud
 from tests.console.conftest import launch
 from tests.console.support import Console
-from tests.support import wait_until
+from tests.support import unmet, wait_until
 
 
 class Tunnel(socketserver.ThreadingTCPServer):
@@ -96,3 +96,13 @@ def test_a_proxy_that_ends_tls_on_the_gateways_machine_is_redirected_only_once(c
                 return response.status, response.getheader("Location")
 
     assert get(get("/")[1].removeprefix("https://localhost")) == (200, None)
+
+
+@pytest.mark.parametrize("shift", [1, pytest.param(0, marks=unmet("bug 874: it sends what a local browser would"))])
+def test_a_page_is_never_served_plainly_through_a_tunnel(cluster, shift):
+    """The browser is on another machine, where the tunnel's near end may have any port."""
+    host, port = split_address(cluster.cluster.gateways[0].public)
+    with closing(http.client.HTTPConnection(host, port, timeout=60)) as connection:
+        connection.request("GET", "/", headers={"Host": f"127.0.0.1:{port + shift}"})
+        with connection.getresponse() as response:
+            assert response.getheader("Location", "").startswith("https://")

@@ -382,7 +382,9 @@ async def test_with_one_member_gone_another_may_restart(start, second, restart):
     assert await count_commands(members) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="bug 38: two killed members can't show that neither is an old copy")
+@pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="bug 38: two killed members can't show that neither is an old copy"
+)
 async def test_two_sound_members_reopen_the_log_after_all_have_been_killed(start):
     members = start()
     await steer(members, 1)

@@ -72,7 +72,9 @@ def test_closing_gets_to_a_gateway_that_works(boot, trouble, odd):
     assert [it.step for it in history(world.job)] == [outcome(world, sent).step] == [before.step]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 30: no closing can apply a command that has reached no node")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 30: no closing can apply a command that has reached no node"
+)
 def test_a_command_that_only_an_absent_gateway_knows_applies_at_the_end(boot):
     world = boot(toy=Lingering)
     user = world.user("ann").ready()

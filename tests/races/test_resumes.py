@@ -247,7 +247,9 @@ def test_a_resume_begins_only_once_the_steps_that_the_gateway_has_heard_of_are_s
         assert outcome(world, sent).step == shown
 
 
-@pytest.mark.xfail(strict=True, reason="bug 31: a reply can show a command at a step that is never saved")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 31: a reply can show a command at a step that is never saved"
+)
 def test_a_command_keeps_the_step_at_which_a_dead_attempts_reply_showed_it(boot):
     world = boot(toy=Timed)
     user = world.user("ann").ready()
