@@ -183,6 +183,13 @@ class Copies:
             await self.here(Store.begin_to_count)
         return []
 
+    async def hand_to(self, index: int) -> None:
+        """Returns once that gateway holds all that this one does."""
+        if self.exists:
+            (peer,) = [it for it in self._peers if it.index == index]
+            await peer.trade(Holdings(), Parcel())
+            await self._push(peer, await self.here(Store.holdings))
+
     async def serve(self, link: Link, trade: tree.Trade) -> None:
         def work(store: Store) -> Traded:
             store.take(trade.given)
