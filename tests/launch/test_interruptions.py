@@ -12,8 +12,13 @@ from contextlib import closing
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 
 from livesteer.cli import main
+from livesteer.front import tokens
+from livesteer.launch import tending
+from livesteer.launch.folder import write_json
+from livesteer.launch.losses import Answer
 from livesteer.launch.topology import hosts_by_kind
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
@@ -34,6 +39,22 @@ from tests.support.deployment import until
 _WRITES = {"os.rename", "os.link", "os.remove", "os.mkdir", "os.rmdir", "os.truncate", "sqlite3.connect"}
 
 
+def _lose_the_gateways_host(monkeypatch) -> None:
+    """It answers `tend` once. `tend` is told to end once the folder has no spare left."""
+    answers, look = iter([Answer.ACCEPTED]), tending.Tender._look
+
+    async def ask(_, host, port):
+        return next(answers, Answer.NONE) if host == "127.0.0.2" else Answer.ACCEPTED
+
+    async def look_until_replaced(tender, status):
+        await look(tender, status)
+        tender._ending = 0 if tender._cluster.layout.spares else signal.SIGTERM
+
+    monkeypatch.setattr(tending.Prober, "ask", ask)
+    monkeypatch.setattr(tending.Tender, "_look", look_until_replaced)
+    monkeypatch.setattr(tending, "ROUND_S", 0.01)
+
+
 def _run_until(write: int, words: list[str]) -> None:
     numbers = count()
 
@@ -42,12 +63,14 @@ def _run_until(write: int, words: list[str]) -> None:
         if is_write and next(numbers) == write:
             os.kill(os.getpid(), signal.SIGKILL)
 
+    if words[0] == "tend":
+        _lose_the_gateways_host(pytest.MonkeyPatch())
     sys.dont_write_bytecode = True
     sys.addaudithook(audit)
     main(words)
 
 
-def kills(site, *words):
+def kills(site, *words, writes_min=10):
     """Yields after each kill. The command always starts from the same files, and in the end runs whole."""
     context, home, before = multiprocessing.get_context("forkserver"), site.folder.parent, site.home / "before"
     context.set_forkserver_preload([__name__, "livesteer.cli.cluster", "livesteer.cli.recovery"])
@@ -57,7 +80,7 @@ def kills(site, *words):
         process.start()
         process.join()
         if process.exitcode != -signal.SIGKILL:
-            assert process.exitcode == 0 and write >= 10
+            assert process.exitcode == 0 and write >= writes_min
             return
         yield
         shutil.rmtree(home)
@@ -120,6 +143,47 @@ def test_moving_the_gateway(site, backup, kind):
         tool(site, *words)
         assert_agrees(site.folder)
         assert load_cluster(site.folder).layout.hosts["gateway"] == ["127.0.0.3"] and ack(site.folder, 1) == [5]
+
+
+def test_a_move_by_a_backup_that_lacks_waiting_commands(site, backup):
+    tool(site, "backup", backup)
+    ack(site.folder, 2)
+    for _ in kills(site, *(words := ("init", "--resume", "--from", backup, "--port", free_ports(8)))):
+        assert "lacks" not in tool(site, *words)
+        assert_agrees(site.folder)
+        assert ack(site.folder, 1) == [7]
+
+
+def test_tend(site, backup, monkeypatch):
+    tool(site, "init", "--resume", "--gateway-hosts", "127.0.0.2", "--spares", "127.0.0.3")
+    for _ in kills(site, "tend"):
+        with monkeypatch.context() as patch:
+            _lose_the_gateways_host(patch)
+            tool(site, "tend")
+        assert_agrees(site.folder)
+        assert load_cluster(site.folder).layout.hosts["gateway"] == ["127.0.0.3"] and ack(site.folder, 1) == [5]
+
+
+def test_export(site, backup):
+    tool(site, *(words := ("history", "--export", path := backup.with_name("export"))))
+    ack(site.folder, 1)
+    for _ in kills(site, *words):
+        assert WholeLog.read(path)._state.head in (4, 5)
+        tool(site, *words)
+        assert WholeLog.read(path)._state.head == 5 and blobs.read_blob_beside(path, BLOB) == DATA
+
+
+def test_revoke(site):
+    site.folder = site.home / "files/run"
+    site.must(
+        "livesteer", "run", "--dir", site.folder, "--shm-dir", site.shm, "--", sys.executable, SOLVERS / "brief.py"
+    )
+    write_json(site.folder / "cluster.json", replace(load_cluster(site.folder), home=0))  # `kills` makes it a copy.
+    for user in ("ada", "ada", "ada", "ben"):
+        tokens.issue(site.folder, user, True)
+    for _ in kills(site, *(words := ("token", "revoke", "ada")), writes_min=3):
+        tool(site, *words, code=0 if tokens.named(site.folder, "ada") else 2)
+        assert {it.user for it in tokens.permits(site.folder)} == {"owner", "ben"}
 
 
 def test_a_restored_gateway_that_never_loaded_its_records_costs_the_next_backup_none(site, backup):

@@ -3,13 +3,19 @@
 from __future__ import annotations
 
 import signal
+from contextlib import closing
 
 import pytest
 
 from livesteer.cli import recovery
 from livesteer.launch import topology
 from livesteer.model.cluster import load_cluster
-from tests.launch.test_moving import gateway, site, tool  # noqa: F401
+from livesteer.model.entries import Command
+from livesteer.past.store import Store, path_of, reading_store
+from livesteer.wire import blobs, codec
+from livesteer.wire.past import Note, Parcel
+from tests.launch.test_moving import Log, gateway, site, tool  # noqa: F401
+from tests.log.test_exports import BLOB, DATA
 from tests.support.deployment import until
 
 # ruff: noqa: F811
@@ -61,3 +67,25 @@ async def test_no_station_hears_of_a_lone_gateways_replacement_before_the_folder
     with pytest.raises(InterruptedError):
         await topology.replace_host(site.folder, NODE, NEW, False)
     assert load_cluster(site.folder).layout.hosts["gateway"] == [NEW]
+
+
+def test_a_live_gateway_leaves_only_once_the_others_have_its_arrays_and_records(site, monkeypatch):
+    site.init("--gateway-hosts", "127.0.0.[2-4]", "--etcd", site.etcd()[1])
+    cluster = load_cluster(site.folder)
+    with Log(site.folder) as log:
+        log.ack(body=codec.encode(Command("plate", "scatter", {}, blob=BLOB)))
+    homes = [site.folder / "runs" / cluster.run_id / f"gateway{it}" for it in range(3)]
+    (homes[0] / blobs.FOLDER).mkdir()
+    (homes[0] / blobs.FOLDER / BLOB.digest).write_bytes(DATA)
+    with closing(Store.open(path_of(homes[0], cluster.log_id, 0), 1 << 30)) as store:
+        store.take(Parcel(notes=[Note("peak", (1, 1), b"map")]))
+    jobs = [gateway(site, f"gateway{it}", "--index", it) for it in range(2)]
+    with monkeypatch.context() as patch:
+        patch.setattr(topology, "LOGGING_S", 3.0)
+        assert "too few gateways" in tool(site, "replace", "127.0.0.2", NEW, code=1)
+    jobs.append(gateway(site, "gateway2", "--index", 2))
+    tool(site, "replace", "127.0.0.2", NEW)
+    site.kill(*jobs[1:])
+    for index in (1, 2):
+        with reading_store(path_of(homes[index], cluster.log_id, index)) as store:
+            assert store.note("peak").data == b"map" and (homes[index] / blobs.FOLDER / BLOB.digest).exists()

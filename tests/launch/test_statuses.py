@@ -64,7 +64,6 @@ def test_the_status_of_a_rank_that_exits_is_taken_before_mpiexec_kills_all(tmp_p
         assert site.call(*run, "--", sys.executable, "-c", LAST_RANK_EXITS, timeout_s=60)[0] == 3
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="bug 803: the ranks get only 3 s once `run` is killed")
 def test_a_slow_save_outlasts_a_kill_of_run(tmp_path):
     with deployment(tmp_path) as site:
         job = site.start("run", "livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "-c", SAVES_SLOWLY)

@@ -68,7 +68,6 @@ def test_a_dropped_commands_ack_does_not_stand_for_the_one_that_has_its_index_no
         assert "backup that lacks" in http(site, f"commands/3?{urlencode({'proof': it.ack['proof']})}")["message"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 716: a query carries only an index")
 def test_a_client_whose_confirmed_command_was_dropped_is_told_so_by_its_queries(site):
     with restored(site, "step5") as it:
         add(it.job, 110, it.new, 1.0)

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from livesteer.rank.log.takeover import attempt_in
 from tests.support.jobs import Job, connect
 from tests.system.test_backup import add, start
 
@@ -48,3 +49,19 @@ def test_a_restore_that_took_every_command_from_a_checkpoint_is_no_other_history
     start(site, 1, "--resume", "--from", "backup30")
     if isinstance(said := Job(site, "third", last=100, resume="step85").result(), str):
         pytest.fail(said)
+
+
+def test_going_on_from_an_older_copy_of_the_log_gives_no_attempts_number_again(site):
+    """Records and tracks outlive the log, and would pass for the new attempt's."""
+    for attempt in (1, 2, 3):
+        roles = start(site, 1, *["--resume"] * (attempt > 1))
+        job = Job(site, f"job{attempt}", last=20, checkpoints=[5], resume="step5" if attempt > 1 else None)
+        job.state()
+        site.end(*roles)
+        assert attempt_in(next(site.folder.glob("started-*"))) == attempt
+        (log,) = site.folder.glob("runs/*/gateway0/log-*.sqlite")
+        if attempt == 1:
+            shutil.copy(log, site.home / "copy")
+        shutil.copy(site.home / "copy", log)
+        for mark in [*site.folder.glob("log-marks/*"), *log.parent.glob("*-mark")]:
+            mark.unlink()

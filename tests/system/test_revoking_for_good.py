@@ -100,7 +100,6 @@ def test_a_lone_gateway_that_could_not_be_told_refuses_the_token(site):
     assert refusal(site, "ada", copy)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 880: the folder's inode is the only sign of a copy")
 def test_a_folder_that_is_put_back_in_place_with_an_older_backup_refuses_the_token(site):
     site.init()
     gateway = serve(site, "old", "gateway")
@@ -114,3 +113,12 @@ def test_a_folder_that_is_put_back_in_place_with_an_older_backup_refuses_the_tok
     site.init("--resume", "--from", "backup")
     serve(site, "new", "gateway")
     assert refusal(site, "ada", site.folder)
+
+
+def test_tokens_outlast_new_permissions_and_times(site):
+    site.init()
+    give_tokens_and_copy(site)
+    site.must("sh", "-c", f"chmod -R u+w {site.folder} && find {site.folder} -exec touch {{}} +")
+    site.init("--resume")
+    serve(site, "gateway", "gateway")
+    assert not refusal(site, "ada", site.folder)

@@ -93,6 +93,11 @@ class Pipeline:
     def busy(self) -> bool:
         return bool(self._waiting or self._flight)
 
+    def dropped(self) -> int:
+        """The index of the last acked command, if a restore has since dropped that. Otherwise 0."""
+        (index, proof), welcome = self._acked, self._gateways.welcome
+        return index if welcome and welcome.lineage and welcome.lineage.epoch_of(index) != api.epoch_in(proof) else 0
+
     def add(self, order: PendingCommand, upload: Upload | None = None) -> None:
         if len(self._waiting) >= WAITING_MAX or self._waiting_bytes > WAITING_BYTES_MAX:
             raise Overloaded(f"this client already has {len(self._waiting)} commands queued; wait for some of them")

@@ -115,6 +115,7 @@ class Session:
         self.followers = Followers(self.gateways, self._ping)
         self._calls: dict[int, PendingRequest] = {}
         self._timer: asyncio.TimerHandle | None = None
+        self._dropped = 0  # as `Pipeline.dropped` gave it when the link was chosen
         self._ticked_at = 0.0
         self._copies = COPIES_MAX
         self._asked_at = (-FLOOD_S, -FLOOD_S)  # The last two queries were asked at these times.
@@ -222,6 +223,9 @@ class Session:
             return self._finish(id, None)
         message.id = id
         is_query = type(message) in _QUERIES
+        if self._dropped and is_query:
+            lack = f"the log has been restored from a backup that lacks this client's command {self._dropped}"
+            return self._finish(id, BadRequest(f"{lack}; look at its history, and connect again"))
         if is_query or hasattr(message, "timeout_s"):
             left_s = call.deadline - now
             left_s -= MARGIN_S if left_s > 10 * MARGIN_S else left_s / 10
@@ -319,6 +323,7 @@ class Session:
 
     def _moved(self) -> None:
         now = self.loop.time()
+        self._dropped = self.pipeline.dropped()
         self.pipeline.rewind()
         self.followers.moved()
         for id, call in list(self._calls.items()):

@@ -380,6 +380,7 @@ class Connections:
             gateway.fit,
             gateway.run_state.is_whole,
             gateway.lag_s,
+            gateway.log.lineage if gateway.log.epoch else None,
         )
 
     def sweep(self) -> None:

@@ -5,7 +5,8 @@ adds a file too, so copying the folder in either direction can only spread it. B
 clients know those gateways, so that it is copied with them and lasts as they do.
 
 A copy of the folder lacks the revocations since it was made. So the run's log holds them too (see `revocations`), and
-a copy that is made to start or restore a run puts its tokens in doubt, until the owner adopts them.
+a copy that is made to start or restore a run puts its tokens in doubt, until the owner adopts them. So it is with
+a token whose file has been put back into the original.
 
 Release 8e7a9b2 revoked a token by deleting its file, which left it in every copy of the folder. So an earlier release's
 token counts only in the original folder, or once it has been adopted there.
@@ -25,6 +26,7 @@ from pathlib import Path
 
 import msgspec
 
+from livesteer.front.births import Birth, birth_of, is_same
 from livesteer.front.impatient import Impatient
 from livesteer.log.disk import sync_folder
 from livesteer.model.errors import BadRequest, Unauthorized, Unavailable
@@ -54,6 +56,7 @@ class Permit(msgspec.Struct, frozen=True):
     issued_at: float  # Unix time
     adopted: bool = False  # Earlier releases' files lack this.
     in_doubt: bool = False  # It may have been revoked in the folder that this one was copied from.
+    birth: Birth | None = None  # of the file that it was written in
 
     @property
     def id(self) -> str:
@@ -66,9 +69,8 @@ def issue(folder: str | Path, user: str, can_steer: bool) -> str:
     if not 0 < len(user) <= USER_CHARS_MAX or not user.isprintable() or user != user.strip():
         raise BadRequest(f"a user's name has 1 to {USER_CHARS_MAX} printable characters, and no space at either end")
     token = public.new_token(pin(authority(folder)))
-    permit = Permit(digest_of(token), user, can_steer, time.time(), adopted=True)
-    home = Path(folder) / FOLDER_NAME
-    _create(home / f"{permit.digest}.json", msgspec.json.encode(permit))
+    permit = Permit(digest_of(token), user, can_steer, time.time())
+    mark(folder, [permit], in_doubt=False)
     return token
 
 
@@ -77,8 +79,20 @@ def mark(folder: str | Path, marked: Iterable[Permit], in_doubt: bool) -> None:
     home = Path(folder) / FOLDER_NAME
     for permit in marked:
         changed = msgspec.structs.replace(permit, adopted=not in_doubt, in_doubt=in_doubt)
-        os.replace(_draft(home, msgspec.json.encode(changed)), home / f"{permit.digest}.json")
+        os.replace(_draft(home, partial(_encoded, changed)), home / f"{permit.digest}.json")
         sync_folder(home)
+
+
+def _encoded(permit: Permit, file: Path) -> bytes:
+    return msgspec.json.encode(msgspec.structs.replace(permit, birth=birth_of(file)))
+
+
+def is_put_back(folder: str | Path, permit: Permit) -> bool:
+    """Whether its file is a copy. Revoking renames the original, so only a copy can bring a revoked token back."""
+    with suppress(FileNotFoundError):
+        now = birth_of(Path(folder) / FOLDER_NAME / f"{permit.digest}.json")
+        return not is_same(permit.birth or now, now)
+    return False
 
 
 def authority(folder: str | Path) -> bytes:
@@ -101,11 +115,11 @@ def _certificate(authority_pem: bytes) -> str:
     return "".join(authority_pem.decode().partition(ssl.PEM_FOOTER + "\n")[:2])
 
 
-def _draft(home: Path, content: bytes) -> Path:
+def _draft(home: Path, content_for: Callable[[Path], bytes]) -> Path:
     """A new file on the disk, for this user alone."""
     draft = home / f"{secrets.token_urlsafe(8)}.new"
     with open(draft, "xb", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-        file.write(content)
+        file.write(content_for(draft))
         file.flush()
         os.fsync(file.fileno())
     return draft
@@ -113,7 +127,7 @@ def _draft(home: Path, content: bytes) -> Path:
 
 def _create(path: Path, content: bytes) -> None:
     """Whole or not at all. If two processes race, the first one's stays."""
-    draft = _draft(path.parent, content)
+    draft = _draft(path.parent, lambda _: content)
     with suppress(FileExistsError):
         os.link(draft, path)
     draft.unlink()

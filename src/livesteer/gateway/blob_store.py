@@ -146,6 +146,15 @@ class BlobStore:
             return os.utime(self._folder / blob.digest)
         await asyncio.shield(self.heal(blob))
 
+    async def hand_to(self, peer: int) -> None:
+        """Returns once that gateway has each logged array that this one has."""
+        await self._log.refresh(reserved=True)
+        for index in list(self._log.with_arrays):
+            for _, uploads in blobs.blobs_in(await self._log.entries(index - 1, 1)):
+                for blob in filter(self.has, uploads):
+                    if trouble := await self._copy_to(peer, blob):
+                        raise Unavailable(trouble)
+
     def heal(self, blob: Blob) -> asyncio.Task[None]:
         if blob.digest not in self._pulls:
             self._pulls[blob.digest] = task = self._loop.create_task(self._in_thread(self._pull, blob))

@@ -62,7 +62,13 @@ class LogServer:
                 await self._recorder.weigh_checkpoint(request.progress)
                 return tree.Granted(
                     await log.begin_attempt(
-                        request.nonce, request.progress, request.skip, request.after, reached, request.revise
+                        request.nonce,
+                        request.progress,
+                        request.skip,
+                        request.after,
+                        reached,
+                        request.revise,
+                        request.begun,
                     )
                 )
             case tree.Seal():

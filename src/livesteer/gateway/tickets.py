@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import asyncio
 import hmac
-import re
 from hashlib import blake2b
 from typing import TYPE_CHECKING
 
@@ -22,7 +21,6 @@ from livesteer.wire import api, codec
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
-_EPOCH = re.compile(r"([0-9]{1,9})\.")
 _decode_command = codec.decoder(Command).decode
 
 
@@ -40,8 +38,7 @@ class Tickets:
 
     def check_not_lost(self, index: int, proof: str) -> None:
         """Refuses a client whose acked command a restore has dropped. Its proof is void, since the secret is new."""
-        named = _EPOCH.match(proof)
-        if proof and self._log.has_lost(int(named[1]) if named else 0, index):
+        if proof and self._log.has_lost(api.epoch_in(proof), index):
             raise BadRequest(
                 f"the log has been restored from a backup that lacks this client's command {index}; "
                 "look at the run and its history, and connect again"

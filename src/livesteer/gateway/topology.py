@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Protocol
 
 from livesteer.model.cluster import Cluster, Topology
 from livesteer.model.errors import SteeringError, Unavailable
@@ -16,9 +17,20 @@ from livesteer.wire.link import Link
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
+_HANDING_S = 2.0
+
+
+class Handing(Protocol):
+    async def hand_to(self, index: int, /) -> None:
+        """Gives that gateway all that this store has."""
+
 
 class Mover:
-    def __init__(self, cluster: Cluster, log: CommandLog, children: Children) -> None:
+    def __init__(
+        self, cluster: Cluster, log: CommandLog, children: Children, index: int, stores: Sequence[Handing]
+    ) -> None:
+        self._index, self._stores = index, stores
+        self._handing: asyncio.Task[None] | None = None
         self._cluster = cluster
         self._log = log
         self._children = children
@@ -29,6 +41,7 @@ class Mover:
                 if request.topology.layout.id != self._cluster.layout.id:
                     raise Unavailable("it was started before the last `livesteer init`; start it again")
                 await self._check_quorum(request.topology)
+                await self._hand_over(request.topology)
                 request = tree.Moved(await self._log.set_topology(request.topology))
         except SteeringError as error:
             caller.send(tree.Denied(str(error), final=False))
@@ -45,6 +58,35 @@ class Mover:
                     f"the log would lose its quorum, since the member at {', '.join(absent)} doesn't vote; first start "
                     "`livesteer log` there, or replace that host"
                 )
+
+    async def _hand_over(self, wanted: Topology) -> None:
+        """Its arrays and records must be on a majority of the disks without its own. That may take many calls."""
+        cluster = self._cluster
+        is_leaving = wanted.gateways[self._index] != cluster.gateways[self._index]
+        if is_leaving and wanted.layout.version > cluster.layout.version and len(cluster.gateways) > 1:
+            if not self._handing or self._handing.done():
+                self._handing = asyncio.create_task(self._fill_others())
+                self._handing.add_done_callback(lambda it: it.cancelled() or it.exception())
+            if not (await asyncio.wait([self._handing], timeout=_HANDING_S))[0]:
+                raise Unavailable(topology.HANDING_OVER)
+            self._handing.result()
+
+    async def _fill_others(self) -> None:
+        count, troubles = len(self._cluster.gateways), []
+        needed = min(count // 2 + 1, count - 1)
+        for other in [it for it in range(count) if it != self._index]:
+            try:
+                for store in self._stores:
+                    await store.hand_to(other)
+            except SteeringError as error:
+                troubles.append(str(error))
+                continue
+            if not (needed := needed - 1):
+                return
+        raise Unavailable(
+            f"too few gateways would have the run's large arrays and records: {'; '.join(troubles)}; first start "
+            "`livesteer gateway` there, or replace that host"
+        )
 
     async def keep_up(self) -> None:
         """A station that it lacks may not know where it is, or may know that it has been replaced."""

@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from livesteer.front.tokens import Permit, issue, mark, permits, revoke, revoke_digests
+from livesteer.front.tokens import Permit, is_put_back, issue, mark, permits, revoke, revoke_digests
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -107,7 +107,8 @@ def issue_owner_token(folder: Path, resumed: bool) -> str:
     _revoke_printed(folder)
     with suppress(UsageError):  # There has been no run here.
         if load_cluster(folder).home == folder.stat().st_ino:
-            mark(folder, [it for it in permits(folder) if not (it.adopted or it.in_doubt)], in_doubt=False)
+            mark(folder, [it for it in permits(folder) if is_put_back(folder, it)], in_doubt=True)
+            mark(folder, [it for it in permits(folder) if not (it.birth or it.in_doubt)], in_doubt=False)
         else:
             mark(folder, permits(folder), in_doubt=True)
     if any(it.in_doubt and it.user != OWNER for it in permits(folder)):
@@ -122,7 +123,7 @@ def issue_owner_token(folder: Path, resumed: bool) -> str:
 def adopt_tokens(folder: Path) -> list[Permit]:
     """Keep the tokens that are in doubt, or that earlier releases left, on the owner's word. Returns them."""
     _revoke_printed(folder)
-    adopted = [it for it in permits(folder) if not it.adopted]
+    adopted = [it for it in permits(folder) if not it.adopted or is_put_back(folder, it)]
     mark(folder, adopted, in_doubt=False)
     return adopted
 

@@ -33,6 +33,7 @@ from livesteer.launch import family, process_list, roles, system
 from livesteer.model.errors import SteeringError, UsageError
 
 GRACE_S = 3.0  # from SIGTERM to SIGKILL
+SAVE_S = 60.0  # the same for a simulation whose owner has been killed, since it may write a checkpoint
 SETTLED_S = 2.0  # a child that fails sooner than this waits before its next start
 PAUSE_S_MAX = 5.0
 EXIT_USAGE = 2  # starting again won't help
@@ -251,7 +252,7 @@ class Supervisor:
     def _end_all(self) -> None:
         self._ending = True
         if self._mark:
-            family.end(self._mark, GRACE_S, self._tells)
+            family.end(self._mark, SAVE_S, self._tells)
         for pid in self._running:
             os.kill(pid, signal.SIGTERM)
             os.kill(pid, signal.SIGCONT)

@@ -6,6 +6,7 @@
 4. A role whose slot has moved ends, so a host that was only cut off does no harm when it returns.
 5. A gateway logs no replacement of a member unless the others are a quorum without it.
 6. A topology is in the log or the folder before any role hears of it, so no version is ever given twice.
+7. A gateway that still answers logs its own replacement, once a majority of the others has its arrays and records.
 
 journal/topology.md gives the reasons.
 """
@@ -119,9 +120,12 @@ async def replace_host(
     deadline = asyncio.get_running_loop().time() + LOGGING_S
     before = slots_on(cluster, new)
     member = dict(slots_on(cluster, old)).get("log")
+    slot = dict(slots_on(cluster, old)).get("gateway") if by_hand and not is_lone else None  # `tend` has found it lost.
+    leaving = "" if slot is None else cluster.gateways[slot].tree
     planned, trouble = None, "none answers"
     while True:
-        gateway = await calls.swap_with_a_gateway(cluster)
+        is_there = leaving and await calls.swap(cluster, leaving)
+        gateway = leaving if is_there else await calls.swap_with_a_gateway(cluster)
         if cluster.topology == planned:
             break
         if asyncio.get_running_loop().time() > deadline:
@@ -136,6 +140,8 @@ async def replace_host(
                 await calls.call(cluster, gateway, tree.Move(planned), LOGGING_S / 4)
         except OSError as error:
             trouble = str(error) or "it took too long"
+            if trouble == calls.HANDING_OVER:
+                deadline = asyncio.get_running_loop().time() + LOGGING_S
         is_stuck = is_lone or (by_hand and cluster.topology != planned and await _log_waits_for(cluster, member))
         if is_stuck and cluster.layout.version < planned.layout.version:
             # A version is left out, since a gateway that is only cut off may yet log an earlier request for that one.

@@ -261,16 +261,26 @@ class CommandLog(Committed):
         after: int = 0,
         reached: int = -1,
         revise: Sequence[int] = (),
+        begun: int = 0,
     ) -> int:
         """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce.
 
         With `after`, it returns 0 and changes nothing unless that is still the newest attempt.
+        The number is greater than `begun`, since records and tracks outlive a log that has gone back, and go by it.
         """
 
         async def decide(draft: Draft) -> int:
             if after and draft.control.attempt != after and clip(nonce) not in draft.control.nonces:
                 return 0
-            return await resume.begin_attempt(draft, self._history, clip(nonce), progress, list(skip), reached, revise)
+            if begun > (before := draft.control).attempt and clip(nonce) not in before.nonces:
+                draft.control = replace(before, attempt=begun, nonces=())
+            try:
+                return await resume.begin_attempt(
+                    draft, self._history, clip(nonce), progress, list(skip), reached, revise
+                )
+            except SteeringError:
+                draft.control = before
+                raise
 
         return await self._enqueue(decide, alone=True, reserved=True)
 

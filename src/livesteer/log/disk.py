@@ -23,3 +23,9 @@ def try_lock(descriptor: int) -> bool:
     except OSError:
         return False
     return True
+
+
+def sync_tree(folder: Path) -> None:
+    """All that is in it, but not its own name."""
+    for path in [*folder.rglob("*"), folder]:
+        sync_folder(path)

@@ -179,7 +179,9 @@ async def _copy(
     if path in logs:
         raise UsageError(f"{path} is a log in use; export to another path")
     Target(path, run_id)  # This refuses the wrong file before any work is done.
-    arrays = _Arrays([*(it.parent / blobs.FOLDER for it in logs), *folders], [*logs, path], cluster)
+    arrays = _Arrays(
+        [*(it.parent / blobs.FOLDER for it in logs), *folders], [*logs, path], cluster, source.acked is not None
+    )
     try:
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
             copied = await _copy_records(source, copy := Path(scratch) / "log", run_id, arrays)
@@ -252,7 +254,10 @@ async def _copy_records(source: _Source, path: Path, run_id: str, arrays: _Array
 class _Arrays:
     """The arrays that a log names, and the places that may have them."""
 
-    def __init__(self, folders: Sequence[Path], exports: Sequence[Path], cluster: Cluster | None) -> None:
+    def __init__(
+        self, folders: Sequence[Path], exports: Sequence[Path], cluster: Cluster | None, is_live: bool
+    ) -> None:
+        self._is_live = is_live
         self.named: dict[int, list[Blob]] = {}
         self.skipped = frozenset[int]()
         self._folders, self._exports, self._cluster = folders, exports, cluster
@@ -283,5 +288,6 @@ class _Arrays:
         try:
             return blobs.download_blob(self._cluster, blob, _GATEWAYS_S) if self._cluster else None
         except Unavailable:
-            self._cluster = None  # the export is incomplete anyway, and each try takes seconds
+            if not self._is_live:
+                self._cluster = None  # Each try takes seconds.
             return None

@@ -10,8 +10,8 @@ import asyncio
 import secrets
 import shutil
 import socket
-from collections.abc import AsyncIterator, Callable
-from contextlib import ExitStack, asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
@@ -226,9 +226,12 @@ class Trials:
 
     @asynccontextmanager
     async def _running(self, data: Path, options: dict[str, str]) -> AsyncIterator[Voice]:
-        with ExitStack() as probes:
-            ports = [probes.enter_context(socket.create_server((LOOPBACK, 0))).getsockname()[1] for _ in range(2)]
-        url, peer = (f"https://{LOOPBACK}:{port}" for port in ports)
+        with _reserved_url() as url, _reserved_url() as peer:
+            async with self._running_at(data, options, url, peer) as voice:
+                yield voice
+
+    @asynccontextmanager
+    async def _running_at(self, data: Path, options: dict[str, str], url: str, peer: str) -> AsyncIterator[Voice]:
         options |= {"listen-client-urls": url, "listen-peer-urls": peer}
         patience_s = START_S + sum(path.stat().st_size for path in data.glob("member/*/*")) / START_BYTES_PER_S
         client, now = connect(self._cluster), asyncio.get_running_loop().time
@@ -240,6 +243,15 @@ class Trials:
                     raise Damaged(f"etcd has not come up on it in {patience_s:.0f} s")
                 await asyncio.sleep(0.02)
             yield voice
+
+
+@contextmanager
+def _reserved_url() -> Iterator[str]:
+    """Linux gives a bound port to nobody who asks for just any, but lets etcd listen there."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind((LOOPBACK, 0))
+        yield f"https://{LOOPBACK}:{holder.getsockname()[1]}"
 
 
 async def to_the_end(work: Callable[..., T], *args: Any) -> T:

@@ -15,6 +15,7 @@ from livesteer.wire import codec, secure, tree
 from livesteer.wire.link import Link, dial
 
 CALL_EVERY_S = 0.5
+HANDING_OVER = "it is still copying its large arrays and records to the other gateways"
 _answers = codec.decoder(tree.Moved | tree.Denied)
 
 

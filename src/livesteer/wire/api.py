@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import re
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
 from livesteer.model import errors
 from livesteer.model.entries import PAUSE_S_DEFAULT, PAUSE_S_MAX, Blob, Command, Outcome
+from livesteer.model.lineage import Lineage
 from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
 
@@ -19,6 +21,7 @@ TRACKED = "tracked"  # This view of the run itself reads a track.
 
 Step = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 Index = Annotated[int, Meta(ge=1, le=2**62)]
+_EPOCH = re.compile(r"([0-9]{1,9})\.")
 
 
 class Message(Struct, tag=True, omit_defaults=True):
@@ -40,6 +43,9 @@ class Session(Message):
     fit: bool = False
     whole: bool = False  # True if the gateway reaches every rank.
     lag_s: float = 0.0  # The gateway's own pauses, or its link to the stations, add so much to a query.
+    lineage: Lineage | None = (
+        None  # A restored log gives its own, by which a client can tell if its commands are there.
+    )
 
 
 class Moves(Message):
@@ -52,6 +58,12 @@ class Moves(Message):
 
 class Ping(Message):
     """Sent straight back, so that a client can tell a slow request from a silent gateway."""
+
+
+def epoch_in(proof: str) -> int:
+    """That of the log which gave the Ack."""
+    named = _EPOCH.match(proof)
+    return int(named[1]) if named else 0
 
 
 class Seen(Struct, frozen=True, array_like=True):

@@ -24,7 +24,7 @@ from livesteer.model.entries import SCHEDULE, Blob, Command, Entry, Outcome, Pro
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
 from livesteer.model.lineage import Lineage
 from livesteer.rank.log.run_folder import COPIED_BYTES_PER_S
-from livesteer.rank.log.takeover import note_attempt, started_file
+from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
 from livesteer.wire import blobs, codec, link, secure, tree
 
 RESUME_S, CLOSE_S, FIRST_S = 60.0, 8.0, 0.5
@@ -55,10 +55,13 @@ class LogClient:
                 plans={},
                 schedules=dict.fromkeys(progress.schedules, _SOME_SCHEDULE),
             )
+        begun = attempt_in(started_file(self.folder, self.cluster.run_id))
         while not attempt:
             newest = self._call(tree.Fetch(_BEYOND_ANY_LOG)).attempt
             try:
-                attempt = self._ask_to_begin(tree.Begin(nonce, progress, skip, newest, abandons, revise=revise)).number
+                attempt = self._ask_to_begin(
+                    tree.Begin(nonce, progress, skip, newest, abandons, revise=revise, begun=begun)
+                ).number
             except UsageError:
                 self._show_the_others(progress)
                 raise
