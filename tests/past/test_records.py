@@ -290,28 +290,32 @@ def test_an_alarm_whose_firing_is_skipped_goes_by_the_new_past(skips_its_cause):
         assert len(notes(world)) == skips_its_cause
 
 
-def test_the_dearer_orders_yield_first_and_a_step_that_is_left_out_takes_no_turn(monkeypatch):
+@pytest.mark.parametrize("firm", [False, True])
+def test_only_records_leave_steps_out_and_such_a_step_takes_no_turn_of_its_own(monkeypatch, firm):
     paces = [1.0]
     monkeypatch.setattr(Diarist, "may_track", True)
     monkeypatch.setattr(OrdersPace, "pace", property(lambda _: paces[-1], lambda *_: None), raising=False)
     with World(SHAPE) as world:
         user = start(world)
         first = do(user, "record", "quay", *PROBE).step
-        arm(user, 10**6)
-        do(user, "track", "row", "peak", "level", shape=(200, 600))
-        paces.append(0.25)
-        world.run(3)
-        assert user.call(lambda run: run["row"].tracked("peak", allow_partial=True)).steps_missed > 20
-        assert not (read(user).gaps or alarms(user)[0].steps_missed)
+        if firm:
+            arm(user, 10**6)
+            do(user, "track", "row", "peak", "level", shape=(200, 600))
         paces.append(1 / 16)
         world.run(3)
-        assert "'wet' can't be tested: the budget was short" in str(user.call(lambda run: run.status()).problems)
+        for _ in range(20):
+            [problem] = user.call(lambda run: run.status()).problems
+            assert "'quay' can't be kept: the budget was short" in problem
+            world.run(world.shape.step_s)
         paces.append(1.0)
         world.run(2)
         check_exact(world, series := read(user), first)
-        [(_, turns)] = world.roles["gateway0"].past.copies.holdings.turns[1]
-        assert turns == len(series)
-        assert alarms(user)[0].steps_missed == sum([high + 1 - low for low, high in series.gaps]) > 20
+        assert sum([high + 1 - low for low, high in series.gaps]) > 20
+        if firm:
+            assert user.call(lambda run: run["row"].tracked("peak")).complete and not alarms(user)[0].steps_missed
+        else:
+            [(_, turns)] = world.roles["gateway0"].past.copies.holdings.turns[1]
+            assert turns == len(series)
         assert not user.call(lambda run: run.status()).problems
 
 

@@ -23,8 +23,8 @@ class Noting(Duty):
 
     name = KIND
 
-    def __init__(self, orders, objects, comm, saved):
-        super().__init__(orders, objects, comm)
+    def __init__(self, orders, objects, comm, laps, saved, pace):
+        super().__init__(orders, objects, comm, laps)
         self.notes = saved.decode().split()
 
     def follow(self):

@@ -29,9 +29,7 @@ def test_four_stock_writes_a_second_fit_the_budget_of_a_solver_with_no_reduction
     assert writes.served > 0
 
 
-@pytest.mark.parametrize(
-    "gauge", [False, pytest.param(True, marks=unmet("bug 942: orders get all that upkeep leaves"))]
-)
+@pytest.mark.parametrize("gauge", [False, True])
 def test_short_steps_fit_the_budget(gauge):
     with CoreWorld(SHORT_STEPS, "", True, nodes=1, ranks_per_core=1) as world:
         world.enter_context(watch(Boundary, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S)))

@@ -6,7 +6,6 @@ import asyncio
 import math
 import os
 import re
-from collections import defaultdict
 from dataclasses import replace
 from functools import cache
 from pathlib import Path
@@ -23,7 +22,6 @@ from livesteer.gateway import tracks as gateway_tracks
 from livesteer.model.entries import TRACK
 from livesteer.rank.orders import tracks as rank_tracks
 from livesteer.tracks import sheet, windows
-from tests.simulator.seams import watch
 from tests.simulator.toy import Toy
 from tests.simulator.trial import Trial, random_shape
 from tests.simulator.world import Shape, World
@@ -59,8 +57,7 @@ def window(step, shape, min_level=0):
     return np.where(fine, at[1], np.nan if min_level else at[0]), fine | (not min_level)
 
 
-def check(reply, left_out=(), thinned=()):
-    """The next step stands for the time of those that the budget has `thinned` out."""
+def check(reply, left_out=()):
     assert reply.steps_missed == len(left_out) and reply.complete == (not left_out), reply.problem
     field, how, more = ORDERS[reply.name]
     steps = np.array([it for it in range(reply.since_step, reply.step + 1) if it not in left_out])
@@ -70,11 +67,7 @@ def check(reply, left_out=(), thinned=()):
     values, sampled = map(np.array, zip(*[window(it, SHAPE, **more) for it in steps.tolist()], strict=True))
     values = {"h": values, "2 * h": 2 * values, "h > 7": values > 7, "h > 4": values > 4}[field]
     if how == "duration":
-        timed = np.array(
-            [it for it in range(reply.since_step, reply.step) if it == reply.since_step or it not in thinned]
-        )
-        before = timed[timed.searchsorted(steps) - 1] if len(timed) else steps
-        elapsed = (steps / 10 - before / 10) * (steps > reply.since_step)
+        elapsed = (steps / 10 - (steps - 1) / 10) * (steps > reply.since_step)
         expected = np.apply_along_axis(math.fsum, 0, values * elapsed[:, None, None])
     elif how == "first":
         expected = np.where(values.any(0), steps[values.argmax(0)] / 10, np.nan)
@@ -224,43 +217,36 @@ class Tracking(Trial):
             pass
 
 
-def unserved(job, thinned):
-    """The steps that the budget has left out, in this attempt and in those that it goes on from."""
-    parents = [it for it in job.world.jobs if any(job.resume is own for own in it.checkpoints + it.around_closing)]
-    return thinned[job] | {step for it in parents for step in unserved(it, thinned) if step <= job.resume.step}
+@pytest.mark.parametrize("fitting", [None, 1.0, 0.7])
+def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, fitting):
+    """No step is excused but those after a named stop. `fitting` is the part of the tracks that a period keeps."""
 
+    def settle(pace, *args):
+        pace.firm_fitting = fitting
+        return args[-1]
 
-@pytest.mark.parametrize("pace", [None, 1.0, 0.7])
-def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, pace):
-    """A `pace` fixes the share of steps that the budget affords. With all of them, no step is excused."""
-
-    def note(_, mark, pieces_of, node):
-        if not pieces_of and pace != 1:
-            (job,) = [it for it in world.jobs if any(rank.process is world.scheduler.running for rank in it.ranks)]
-            thinned[job].add(mark[0])
-
-    if pace:
-        monkeypatch.setattr(OrdersPace, "settle", lambda it, *_: setattr(it, "pace", pace))
+    if fitting:
+        monkeypatch.setattr(OrdersPace, "settle", settle)
     checked = resumed = lacking = 0
     for seed in range(int(os.environ.get("TRACK_SEEDS", 12))):
         print("seed", seed)
         random = Random(seed)
         shape = replace(random_shape(random), toy=(Sea, NestedSea)[seed % 2], lane=("", "boundary", "both")[seed % 3])
-        thinned = defaultdict(set)
-        with World(shape, seed) as world, watch(rank_tracks.Tracks, "serve", before=note):
+        with World(shape, seed) as world:
             trial = Tracking(world, random)
             trial.run()
         for reply in trial.replies:
             if math.isnan(reply.time):  # It was forgotten at its first step.
                 assert reply.mask.all()
+            elif reply.complete:
+                check(reply)
             else:
-                (job,) = [it for it in world.jobs if it.attempt == reply.attempt]
-                left_out = {it for it in unserved(job, thinned) if reply.since_step <= it <= reply.step}
-                check(reply, left_out, left_out)
-                lacking += reply.steps_missed > 0
+                assert fitting != 1 and reply.problem.startswith(f"it was stopped at step {reply.step + 1},")
+                check(reply, range(reply.step + 1, reply.step + 1 + reply.steps_missed))
+                lacking += 1
         checked += len(trial.replies)
         resumed += any(it.attempt > 1 for it in trial.replies)
-    assert checked > 100 and resumed and (lacking > 20 or pace != 0.7)
+    assert checked > 100 and resumed and (lacking > 20 or fitting != 0.7)
 
 
 def test_a_reply_names_the_node_that_it_lacks():
@@ -294,9 +280,6 @@ def overheads(world, user):
     return [(world.run(0.5), user.call(lambda run: run.status()).overhead)[1] for _ in range(40)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with a dear track, the overhead swings by a point or two"
-)
 def test_a_dear_track_keeps_every_reading_near_the_budget():
     with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
         user = begin(world, ["peak"])
@@ -305,19 +288,20 @@ def test_a_dear_track_keeps_every_reading_near_the_budget():
         assert max([user.call(lambda run: run.status()).overhead, *overheads(world, user)]) < 0.055
 
 
-def test_tracks_that_prove_too_dear_leave_steps_out_until_the_budget_is_raised():
+def test_tracks_that_prove_too_dear_are_stopped_and_fit_once_the_budget_is_raised():
     """On a nested mesh the ranks must meet at each step, which this solver's would otherwise never do."""
     with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
         user = begin(world, ["peak"])
         world.run(20.0)
         reply = read(user, "peak", allow_partial=True)
-        assert 0 < reply.steps_missed < reply.step - reply.since_step and "budget" in reply.problem
+        assert reply.step > reply.since_step and f"stopped at step {reply.step + 1}" in reply.problem
+        check(reply, range(reply.step + 1, reply.step + 1 + reply.steps_missed))
         assert np.mean(overheads(world, user)) < 0.05
         user.call(lambda run: run.set_budget(0.5))
-        world.run(10.0)
-        missed = read(user, "peak", allow_partial=True).steps_missed
-        world.run(2.0)
-        assert read(user, "peak", allow_partial=True).steps_missed == missed
+        user.call(lambda run: run.forget("peak"))
+        user.call(lambda run: define(run, ["peak"]))
+        world.run(12.0)
+        check(read(user, "peak"))
 
 
 class SavingAlone(Sea):

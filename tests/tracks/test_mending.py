@@ -9,12 +9,10 @@ import numpy as np
 import pytest
 
 from livesteer import Incomplete
-from livesteer.budget.orders import OrdersPace
 from livesteer.gateway import track_copies
 from livesteer.tracks import shares
-from tests.past.ponds import DEPTH, POND, end, reach
+from tests.past.ponds import end, reach
 from tests.past.test_keeping import collect
-from tests.past.test_records import alarms, do
 from tests.simulator.test_tracks import Sea, begin, check, read
 from tests.simulator.world import Shape, World
 
@@ -72,23 +70,3 @@ def test_a_duration_survives_a_resume_from_an_old_checkpoint():
         world.launch(world.job.checkpoints[1])
         reach(world, world.jobs[0].step + 5)
         check(read(user, "wet"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="alarms share one duty with records, and are thinned too")
-def test_an_alarm_misses_no_step_while_a_record_could_yield(monkeypatch):
-    with World(POND) as world:
-        user = begin(world, [])
-        world.run(1)
-        do(user, "record", "map", "sea", "window", {"field": "h", "shape": (50, 50)})
-        do(user, "alarm", "high", *DEPTH, above=1)
-        monkeypatch.setattr(OrdersPace, "settle", lambda it, *_: setattr(it, "pace", 0.5))
-        world.run(3)
-        assert not alarms(user)[0].steps_missed
-
-
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="a track that proves too dear is thinned, and not ended")
-def test_a_track_that_proves_too_dear_is_whole_up_to_a_named_step():
-    with World(Shape(toy=type("Nested", (Sea,), {"nested": True}), reduces=False, unevenness=0.5)) as world:
-        user = begin(world, ["peak"])
-        world.run(12)
-        check(read(user, "peak"))

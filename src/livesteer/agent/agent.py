@@ -222,7 +222,7 @@ class Agent:
         if not self._speak(answers, is_usual, in_full):
             courier.stop_sending()
             self._look(in_full)
-        elif is_usual or answers:
+        elif is_usual or any([it.serial != tree.TURN for it in answers]):
             self.meter.charge()
         else:
             self.meter.charge_reports()

@@ -42,6 +42,7 @@ _FALL_MAX = 4.0  # in one period, so that a rank that was paused in a call holds
 _BURST_MAX = 2.5  # times their aim: queries that take more in one period are an overload, whatever came before
 _SAVING_S = 8.0  # queries that have been under their aim may use the last tenth too, for about this long
 _GRACE = 1.0  # times those savings may be owed before the rate is cut, so that shared boundaries are tried first
+_PAST_GRACE = 1.25  # However small their aim is, queries may owe so many times that, or no cut would ever come.
 _LEAP = 0.25  # of the budget: a kind of work that takes so much more than usual in one period may have had a hiccup
 _LEAPS_S = 16.0  # A leap is remembered for about this long.
 _FLOOD_MARGIN = 1.15  # A flood settles lower by this factor, since its refusals also stir the machines.
@@ -124,7 +125,8 @@ class Controller:
         commanded = min(recent.commands, commands_floor)
         least = max(LEFT_MIN * target, commanded + _BESIDE_COMMANDS_MIN * target)
         if recent.orders:
-            self.orders.settle(now, recent, budget, elapsed_s, reading.steps, least)
+            spared = self.orders.settle(now, recent, budget, target, elapsed_s, reading.steps, least) / least
+            commands_floor, commanded, least = spared * commands_floor, spared * commanded, spared * least
         left = max(target - fixed, least)
         background_floor = min(BACKGROUND_FLOOR * left, (left - commanded) / 2)
         for_background = min(recent.background + recent.copies, background_floor)
@@ -196,8 +198,9 @@ class Controller:
 
     def _balance(self, spent_s: float, aim: float, own_s: float, budget: float, stretch: float) -> float:
         """By how much queries may now pass their aim. They pay back what they have taken beyond it."""
-        saved_s = max(self._saved_s + (aim * own_s - spent_s) / stretch, -_OWING_S * aim)
         most_s = (1 - TARGET) * budget * _SAVING_S
+        owing_s = max(_OWING_S * aim, _PAST_GRACE * _GRACE * most_s)
+        saved_s = max(self._saved_s + (aim * own_s - spent_s) / stretch, -owing_s)
         self._saved_s = saved_s = min(saved_s, most_s)
         self.savings = saved_s / most_s
         return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s / stretch), -aim / 2)

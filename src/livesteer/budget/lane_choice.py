@@ -51,7 +51,7 @@ class LaneChoice:
         share = min(share, max(felt, share / 2))
         in_lane = (recent.frames + recent.agents + recent.reports) / budget
         crowded = reading.signals.sharing and controller.pressure > 1 and in_lane > FRAMES_SHARE
-        if share <= _HYSTERESIS * FRAMES_SHARE and not crowded:
+        if share <= _HYSTERESIS * FRAMES_SHARE and not (crowded or controller.orders.needs_frames_time):
             self._too_dear_s = max(self._too_dear_s - reading.elapsed_s / 4, 0.0)
             self._next_rest_s = max(self._next_rest_s - reading.elapsed_s / 4, _REST_S_MIN)
             return

@@ -192,6 +192,8 @@ def show_history(records: Sequence[api.Record]) -> None:
 def show_orders(orders: Sequence[Order]) -> None:
     rows = [(it.name, str(it.index), it.command.user, str(it.step), _call(it.command)) for it in orders]
     table(rows, ("name", "index", "by", "since step", "command"))
+    for it in [it for it in orders if it.problem]:
+        click.echo(f"{it.name}: {it.problem}.")
 
 
 def _call(command: Command) -> str:

@@ -118,7 +118,7 @@ def recorded(run: Run, as_json: bool, name: str, out: Path | None, **moment: Any
 
 @click.command()
 @click.argument("names", metavar="[NAME]...", nargs=-1)
-@click.option("--wait", is_flag=True, help="End once one has fired, or with status 1 if the run ends first.")
+@click.option("--wait", is_flag=True, help="End once one has fired. Fail if one is stopped, or the run ends.")
 @connected
 def alarms(run: Run, as_json: bool, names: tuple[str, ...], wait: bool) -> None:
     """List the alarms, or those that are named.
@@ -136,7 +136,7 @@ def alarms(run: Run, as_json: bool, names: tuple[str, ...], wait: bool) -> None:
             it.name,
             f"{it.object}.{it.view}({it.args.get('field', '')})",
             f"below {it.below}" if it.above is None else f"above {it.above}",
-            f"fired at step {it.step}, with {it.value}" if it.fired else "armed",
+            _state_of(it),
             str(it.steps_missed),
             str(it.index or ""),
         )
@@ -145,6 +145,12 @@ def alarms(run: Run, as_json: bool, names: tuple[str, ...], wait: bool) -> None:
     output.table(rows, ("alarm", "view", "limit", "state", "steps missed", "action"))
     for it in [it for it in found if it.steps_missed and it.problem]:
         click.echo(f"{it.name} has missed steps: {it.problem}.")
+
+
+def _state_of(alarm: Alarm) -> str:
+    if alarm.fired:
+        return f"fired at step {alarm.step}, with {alarm.value}"
+    return "armed" if alarm.stopped_step is None else f"stopped at step {alarm.stopped_step}"
 
 
 def _listed(run: Run, names: tuple[str, ...]) -> list[Alarm]:
@@ -162,6 +168,8 @@ def _wait(run: Run, names: tuple[str, ...]) -> list[Alarm]:
             listed = _listed(run, names)
             if fired := [it for it in listed if it.fired]:
                 return fired
+            for it in [it for it in listed if it.stopped_step is not None]:
+                raise click.ClickException(f"the alarm {it.name!r} can't fire: {it.problem}")
             if has_ended:
                 untested = "".join(
                     [f"; {it.name!r} missed {it.steps_missed} steps" for it in listed if it.steps_missed]

@@ -53,7 +53,7 @@ def room_us(run_state: RunState) -> float:
 
 def turns_us(run_state: RunState, command: Command) -> float:
     """What all orders would share with this one, which goes by the one that is due most often."""
-    others = [it.command for it in run_state.expected_orders().live.values() if it.kind != DEFINE and not it.state]
+    others = [it.command for it in run_state.expected_orders().live.values() if it.kind != DEFINE and it.is_served]
     every: int = min([it.args.get("every", 1) for it in (command, *others)])
     return budget.TURN_US * max(run_state.allowance.crowding, 1.0) / every
 

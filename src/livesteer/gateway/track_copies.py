@@ -92,7 +92,7 @@ class TrackCopies:
     def _kept(self) -> dict[_Key, Order]:
         run_state = self._run_state
         return {
-            (run_state.attempt, it.index, it.ended_step is not None or run_state.vitals.ended): it
+            (run_state.attempt, it.index, it.closed_step is not None or run_state.vitals.ended): it
             for it in windows.kept_by_ranks(run_state.orders)
             if run_state.published
         }
@@ -122,7 +122,7 @@ class TrackCopies:
 
     async def _copy(self, order: Order, periods: float, is_final: bool) -> None:
         run_state = self._run_state
-        step = run_state.step if order.ended_step is None else order.ended_step
+        step = run_state.step if order.closed_step is None else order.closed_step
         step -= 0 if is_final else int(periods * PERIOD_S / (run_state.vitals.step_s or 1.0))
         wanted = version_of(run_state.attempt, max(step, order.step + (not is_final)), is_final)
         if await self._store.version(order) >= wanted:
@@ -130,7 +130,7 @@ class TrackCopies:
         sheet = await self._tracks.fetch(self._caller, order, api.Seen(), self._clock() + periods * _FETCH_S)
         if sheet.missing:
             raise SteeringError(f"{sheet.missing[0].node or 'a node'} has not sent its share")
-        step = sheet.account.step if order.ended_step is None else order.ended_step
+        step = sheet.account.step if order.closed_step is None else order.closed_step
         if sheet.account.is_paused:
             raise SteeringError("its last step is not finished")
         await self._store.write(sheet, version_of(sheet.attempt, step, is_final))

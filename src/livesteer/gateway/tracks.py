@@ -65,7 +65,7 @@ class Tracks:
         if asked.object not in ("", sheet.order.object):
             raise BadRequest(f"the track {asked.name!r} is of {sheet.order.object}, not of {brief(asked.object)}")
         self._hold(sheet)
-        return sheet.reply(query.id, asked.first_row, asked.stride)
+        return self._with_steps_since_stop(sheet).reply(query.id, asked.first_row, asked.stride)
 
     def close(self) -> None:
         while self._held:
@@ -75,7 +75,7 @@ class Tracks:
         """From a step that is no older than the newest of which this gateway had heard when it was called."""
         run_state = self._run_state
         attempt, step = max((run_state.attempt, run_state.step), (seen.attempt, seen.step))
-        step = step if order.ended_step is None else -1
+        step = step if order.closed_step is None else -1
         async with self._turns.setdefault(order.index, asyncio.Lock()):
             for it in self._held:
                 is_fresh = (it.attempt, it.account.step) >= (attempt, step) and self._is_final_or_shown(it, seen)
@@ -87,6 +87,15 @@ class Tracks:
                 return await self._store.mended(await self._fetch(caller, order, seen, deadline))
             finally:
                 self._fetching -= samples
+
+    def _with_steps_since_stop(self, sheet: Sheet) -> Sheet:
+        """The ranks do nothing for a track that they have stopped, so they don't count what it goes on to miss."""
+        if (stopped_step := sheet.order.stopped_step) is None:
+            return sheet
+        order, reached = self._store.as_listed(sheet.order)
+        until = reached + 1 if order.ended_step is None else order.ended_step
+        account = replace(sheet.account, missed=sheet.account.missed + max(until - stopped_step, 1))
+        return replace(sheet, order=order, account=account)
 
     async def _newest(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         run_state, seen, name = self._run_state, query.seen, asked.name
@@ -114,7 +123,7 @@ class Tracks:
         """The copy from the track's last step, if the run's ranks are gone."""
         run_state = self._run_state
         sheet = None if run_state.is_current else await self._store.read(asked.name, asked.order)
-        if sheet and sheet.order.ended_step is not None:
+        if sheet and sheet.order.closed_step is not None:
             return sheet
         if not (sheet and sheet.ended and sheet.attempt >= max(self._store.attempt, seen.attempt)):
             return None
@@ -135,7 +144,7 @@ class Tracks:
 
     async def _from_store(self, asked: api.Tracked, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
         sheet = await self._store.read(asked.name, asked.order)
-        if not sheet or (sheet.order.ended_step is None and not last_kept):
+        if not sheet or (sheet.order.closed_step is None and not last_kept):
             raise otherwise
         self._make_room(windows.samples_in(sheet.order))
         return sheet
@@ -162,7 +171,7 @@ class Tracks:
                     raise BadRequest(f"the track {order.name!r} has just been replaced; ask again")
             shown = max(run_state.step, seen.step * (seen.attempt == attempt)), max(run_state.applied, seen.index)
             sheet, lacking = await self._collect(order, attempt, reader, step, deadline)
-            is_paused = reader == snapshot.AT_REST and order.ended_step is None and not run_state.vitals.ended
+            is_paused = reader == snapshot.AT_REST and order.closed_step is None and not run_state.vitals.ended
             if is_paused and (not sheet or (sheet.account.step, sheet.account.index) < shown):
                 if self._loop.time() > deadline:  # The ranks leave their snapshots just after they have stopped.
                     raise Unavailable(f"the ranks have not shown the paused step of the track {order.name!r}")

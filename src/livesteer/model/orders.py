@@ -32,6 +32,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     size: int = 0  # of its command, in bytes
     ended_step: int | None = None  # the first that no longer counts
     state: dict[str, Any] = {}  # see `Orders.amend`
+    stopped_step: int | None = None  # the first that it lacks, if the ranks have found it too dear for the budget
 
     @property
     def name(self) -> str:
@@ -49,8 +50,28 @@ class Order(Struct, frozen=True, omit_defaults=True):
     def args(self) -> dict[str, Any]:
         return self.command.args
 
+    @property
+    def is_served(self) -> bool:
+        """False for an alarm that has fired, and for whatever has been stopped. Those cost nothing."""
+        return not self.state and self.stopped_step is None
+
+    @property
+    def closed_step(self) -> int | None:
+        """The first for which it can never have a value."""
+        return self.ended_step if self.stopped_step is None else self.stopped_step
+
+    @property
+    def problem(self) -> str:
+        if self.stopped_step is None:
+            return ""
+        return (
+            f"it was stopped at step {self.stopped_step}, since it cost more than the budget had left; forget it, and "
+            "order it anew once you have raised the budget or made it cheaper"
+        )
+
     def __repr__(self) -> str:
-        return f"<{NOUNS[self.kind]} {self.name!r} of {self.object}, by {self.command.user} since step {self.step}>"
+        steps = f"since step {self.step}" + f", stopped at {self.stopped_step}" * (self.stopped_step is not None)
+        return f"<{NOUNS[self.kind]} {self.name!r} of {self.object}, by {self.command.user} {steps}>"
 
 
 class Orders(Struct, omit_defaults=True):
@@ -69,7 +90,7 @@ class Orders(Struct, omit_defaults=True):
 
     @property
     def cost_us(self) -> int:
-        return sum([it.command.cost_us for it in self.live.values() if not it.state])  # A fired alarm is free.
+        return sum([it.command.cost_us for it in self.live.values() if it.is_served])
 
     def begin_attempt(self, attempt: int, parent: int, step: int) -> None:
         self.origins = (*self.origins, (attempt, parent, step))[-_ORIGINS_MAX:]
@@ -119,6 +140,11 @@ class Orders(Struct, omit_defaults=True):
         """Note what has become of an order, for checkpoints and gateways. Call it alike on all ranks, and seldom."""
         self.revision += 1
         self.live[name] = replace(self.live[name], state=state)
+
+    def stop(self, name: str, step: int) -> None:
+        """It stays listed until it is forgotten. This is not logged, so a resume from before here undoes it."""
+        self.revision += 1
+        self.live[name] = replace(self.live[name], stopped_step=step)
 
 
 def _size(command: Command) -> int:

@@ -60,6 +60,7 @@ class Sheet(Struct, eq=False):
         if args["how"] == "duration":  # A unit such as "hours since 2024-01-01" would make it a date.
             result["unit"] = re.split(r"(?i)\s+since\s", args["unit"])[0]
         result |= {name: args[name] for name in ("axis", "offset") if args["offset"] is not None}
+        problem = "; and ".join(filter(None, [account.problem, self.order.problem]))
         result |= {
             "extent": [left, bottom, right, top],
             "shape": [rows, columns],
@@ -67,10 +68,11 @@ class Sheet(Struct, eq=False):
             "order": self.order.index,
             "since_step": self.order.step,
             "steps_missed": account.missed + account.failed,
-            "problem": account.problem if account.missed + account.failed else "",
+            "problem": problem if account.missed + account.failed else "",
             "forgotten": self.order.ended_step is not None,
         }
         time = math.nan if account.time is None else account.time
-        lacking = [api.Gap(None, [], f"{result['steps_missed']} of the track's steps: {account.problem}")]
+        which = "the last" if self.order.problem else result["steps_missed"]  # All pages of a reply must agree.
+        lacking = [api.Gap(None, [], f"{which} of the track's steps: {problem}")]
         missing = self.missing + lacking * bool(result["steps_missed"])
         return api.Reply(id, self.attempt, account.step, time, account.index, result, missing, self.ended)

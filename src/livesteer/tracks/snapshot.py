@@ -45,7 +45,7 @@ class Account(Struct, array_like=True):
     missed: int = 0  # steps that it knows no rank to have folded. Another rank may know better
     failed: int = 0  # steps at which a rank could not fold its own samples
     problem: str = ""  # why the last of either was left out
-    counted_to: float | None = None  # the time of the last step that was folded, if the budget has left out later ones
+    unused: float | None = None  # It keeps the places of the next two in stored accounts.
     is_paused: bool = False  # The solver has yet to finish the last step.
     lost: Loss | None = None
 

@@ -455,6 +455,7 @@ class Alarm(Struct, frozen=True):
     index: int | None = None  # Its action, if it has one, was logged at this index.
     unit: str = ""
     problem: str = ""  # It says why a step was last missed.
+    stopped_step: int | None = None  # It has not been tested from this step on, since it was too dear for the budget.
 
 
 class AlarmList(Message):

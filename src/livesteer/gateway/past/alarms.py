@@ -140,7 +140,11 @@ class Alarms:
             told = {name: it.get(name, "") for name in told}
             return api.Alarm(*asked, True, it["steps_missed"], it["step"], it["value"], index, **told)
         if watch.value is None:
-            if untested := series.lacking_after(subject, watch.last, self._copies.holdings.turns):
+            untested = series.lacking_after(subject, watch.last, self._copies.holdings.turns)
+            if stopped := self._bearings.stopped(alarm.index):
+                told |= {"problem": stopped.problem, "stopped_step": stopped.stopped_step}
+                untested = untested or range(1)
+            elif untested:
                 told["problem"] = _lacking(untested[0], untested[-1])
             return api.Alarm(*asked, False, watch.missed + len(untested), **told)
         if has_ended:  # That came before the firing could be logged.

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from livesteer.gateway.run_state import RunState
 from livesteer.model.entries import DEFINE
-from livesteer.model.orders import Orders
+from livesteer.model.orders import Order, Orders
 from livesteer.model.spec import ObjectSpec
 from livesteer.past.owed import Reach
 from livesteer.past.peers import Copies
@@ -70,6 +70,16 @@ class Bearings:
         if self._has_stepped and self._run_state.attempt >= self.attempt:
             return self._run_state.orders
         return self._orders if self._loaded.get(_ORDERS, (0, 0))[0] == self.attempt else Orders()
+
+    @property
+    def step(self) -> int:
+        return self._run_state.reached if self._has_stepped else self._reach.step
+
+    def stopped(self, index: int) -> Order | None:
+        """That order, if the ranks have found it too dear."""
+        orders = self.orders
+        listed = *orders.live.values(), *orders.ended.values()
+        return next((it for it in listed if it.stopped_step is not None and it.index == index), None)
 
     @property
     def is_catching_up(self) -> bool:

@@ -43,27 +43,38 @@ class Finisher:
         self.specs: dict[str, ObjectSpec] = {}  # of the objects that have been asked about
         self._book, self._run_state, self._on_alarm = book, run_state, on_alarm
         self._plans: dict[int, _Planned] = {}
+        self._left_out: dict[int, int] = {}  # the orders that the last turn left out, each with its step
         self.answered = Reach()  # the step of the last turn
 
     async def finish(self, turn: Answered) -> Turn:
         answers = batches.split([batches.join(turn.records)])
         roll, dues, count = codec.decode(answers[unattended.ROLL].partials[0]), [], 0
+        left_out = {}
         for *beat, indices in roll["dues"]:
             dues.append(due := Due(*beat))
             for order in np.frombuffer(indices, "<i8").tolist():
                 if order not in self._book.commands:
                     await self._book.learn_of(order)
-                result = due.results[order] = LEFT_OUT if roll["left_out"] else self._result(order, answers)
+                is_left_out = roll["left_out"] or (roll.get("records_left_out") and not self._is_alarm(order))
+                result = due.results[order] = LEFT_OUT if is_left_out else self._result(order, answers)
                 if isinstance(result, str):
                     self.lacks[order] = result
-                elif roll["is_short"] and due.previous > self.answered.step:
+                elif roll["is_short"] and (
+                    due.previous > self.answered.step or self._left_out.get(order) == due.previous
+                ):
                     self.lacks[order] = LEFT_OUT
                 elif self.lacks:
                     self.lacks.pop(order, None)
+                if is_left_out:
+                    left_out[order] = turn.mark.step
                 if not (count := count + 1) % _IN_ONE_PASS:
                     await asyncio.sleep(0)
+        self._left_out = left_out
         self.answered = Reach(turn.attempt, turn.mark.step, turn.mark.time)
         return Turn(turn.attempt, turn.number, turn.mark.step, turn.mark.time, turn.mark.index, dues)
+
+    def _is_alarm(self, order: int) -> bool:
+        return order in self._book.commands and self._book.commands[order].name == ALARM
 
     def _result(self, order: int, answers: dict[int, batches.Answer]) -> bytes | str:
         try:

@@ -20,7 +20,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import ALARM, RECORD
 from livesteer.model.errors import BadRequest, Unavailable
-from livesteer.model.orders import Order
+from livesteer.model.orders import NOUNS, Order
 from livesteer.model.params import offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.past import series
@@ -114,16 +114,18 @@ class Past:
         is_cut_off = run_state.settled and run_state.published and not (run_state.is_whole or self._log.sealed)
         general = "not every rank is heard" if is_cut_off or self.collector.stalled_s > _STALLED_S else ""
         alarms: dict[str, list[str]] = {}
-        for alarm in self._alarms.armed():
+        stopped = {it.index: it for it in run_state.orders.live.values() if it.problem and not it.state}
+        for alarm in [it for it in self._alarms.armed() if it.index not in stopped]:
             own = self._alarms.trouble(alarm) or self._finisher.lacks.get(alarm.index, "")
             if why := self.copies.failure or general or own:
                 alarms.setdefault(why, []).append(repr(alarm.command.args["name"]))
         records: dict[str, list[str]] = {}
         for record in self._book.in_force(RECORD) if self._finisher.lacks else ():
-            if why := self._finisher.lacks.get(record.index, ""):
+            if record.index not in stopped and (why := self._finisher.lacks.get(record.index, "")):
                 records.setdefault(why, []).append(repr(record.command.args["name"]))
         return [
             *filter(None, [self.copies.problem]),
+            *sorted([f"the {NOUNS[it.kind]} {it.name!r}: {it.problem}" for it in stopped.values()])[:8],
             *[f"{_named(ALARM, names, len(names))} can't be tested: {why}" for why, names in alarms.items()],
             *[f"{_named(RECORD, names, _NAMED_MAX)} can't be kept: {why}" for why, names in records.items()][:8],
         ]
@@ -189,7 +191,10 @@ class Past:
             last, time = end, math.nan
         is_short = reach.has_stopped or self._finisher.lacks.get(placed.index) == LEFT_OUT or bool(placed.ended_by)
         often = args.get("every", 1), args.get("every_time", 0.0)
-        owed = Owed(last, *often, placed.time, time, reach.is_heard, is_short)
+        stopped = self.bearings.stopped(placed.index)
+        if stopped and ends[0] is None:
+            last = max(last, stopped.stopped_step or 0)
+        owed = Owed(last, *often, placed.time, time, reach.is_heard and not stopped, is_short)
         return series.Subject(args["name"], placed.index, placed.step, self.bearings.lineage, owed)
 
     async def _spec_of(self, name: str) -> ObjectSpec:

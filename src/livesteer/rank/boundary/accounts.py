@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from livesteer.budget import clock
 from livesteer.budget.controller import Controller
+from livesteer.budget.laps import Laps
 from livesteer.budget.reading import Signals, Spent
 from livesteer.budget.rhythm import PERIOD_S, STARTING_PERIODS, Rhythm
 from livesteer.budget.sensor import Sensor
@@ -24,12 +25,13 @@ _LANE_TURN_S = 3.0
 class Accounts:
     """They are settled once a period, by votes that ride in a ballot."""
 
-    WIDTH = 3 + Sensor.WIDTH
+    WIDTH = 3 + Sensor.WIDTH + Laps.WIDTH
 
     def __init__(self, budget: float, sensor: Sensor) -> None:
         self.sensor = sensor
         self.controller = Controller(budget)
         self.rhythm = Rhythm()
+        self.laps = Laps()
         self.due_s = 0.0  # how long the sensor's period is to be
         self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
@@ -51,9 +53,10 @@ class Accounts:
         now = clock.now_s()
         self._voted_step = self.commands_step
         self._node = node
+        laps = self.laps.cast(self.controller.orders.is_firm_in_debt)
         if not node:
             signals = Signals(frameless=cramped or self._keeps_no_frames(now))
-            return [0.0, 0.0, -1.0, *self.sensor.cast_period(signals, 1.0)]
+            return [0.0, 0.0, -1.0, *self.sensor.cast_period(signals, 1.0), *laps]
         floats, words = node.board.floats, node.outbox.ints
         self.calls = node.board.ints[board.CALLS]
         signals = Signals(
@@ -74,11 +77,12 @@ class Accounts:
         admitted_s = max(map(sub, self._admitted_s, before_s), default=0.0)
         # The newest budget counts, since a node whose agent is lost hears of no change.
         most = [floats[board.BUDGET], max(admitted_s, 0.0), self.sharers]
-        return [-it for it in most] + self.sensor.cast_period(signals, self.sharers)
+        return [-it for it in most] + self.sensor.cast_period(signals, self.sharers) + laps
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
-        reading = self.sensor.count_period(votes[3:], in_step and not rhythm.skipped_steps)
+        controller.orders.records_part = Laps.records_part(votes[-Laps.WIDTH :])
+        reading = self.sensor.count_period(votes[3 : -Laps.WIDTH], in_step and not rhythm.skipped_steps)
         reading = reading._replace(admitted_s=-votes[1])
         if starting := controller.allowance.period < STARTING_PERIODS:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands))

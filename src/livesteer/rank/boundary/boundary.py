@@ -26,6 +26,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.budget import clock
+from livesteer.budget.orders import OrdersPace
 from livesteer.budget.rhythm import STARTING_PERIODS
 from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, ORDERS, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
@@ -100,7 +101,8 @@ class Boundary:
         self._binding_clock: Callable[[], float] | None = None
         self._binding_s = 0.0
         self._voter = Voter(commands, comm, writer, self.accounts, objects, self._gateways, publisher.report)
-        self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties, shelf)
+        pace = self.accounts.controller.orders if opening.attempt else OrdersPace()  # A replay has no budget.
+        self._duties = Duties(commands.orders, objects, comm, commands.resumed.duties, shelf, pace, self.accounts.laps)
         commands.resumed.duties.clear()
         self._lane = Lane(objects, publisher.bindings, self._duties)
         self._init_state()
@@ -241,8 +243,11 @@ class Boundary:
             self._finish_work(step, time)
         else:
             self._passed = step, time
+            is_showing = self._answering or self._keeping is not _NONE or self._duties.has_work
+            if self._duties.busy and not is_showing:
+                self._duties.pass_over(int(step))
             self._sensor.add_quick(began)
-            if self._answering or self._keeping is not _NONE or self._duties.busy:
+            if is_showing:
                 self._sensor.begin()
                 self._show(step, time, False)
         if self._voter.standing_least < inf:
@@ -594,18 +599,17 @@ class Boundary:
 
     def _serve(self, step: int, time: float) -> bool:
         """True if the orders have left something for the agent."""
-        mark = int(step), time, self._ledger.applied, self._ordinal
-        busy = self._duties.busy
-        afforded = (
-            self.accounts.controller.orders.affords(len(busy)) if self._duties.looking and not self._deferring else 0
-        )
-        for duty in busy:
+        duties = self._duties
+        if not duties.has_work:
+            duties.pass_over(int(step))
+            return False
+        looks = duties.looking and not self._deferring
+        for duty in duties.busy:
             duty.step_s = self._rhythm.step_s
-        if afforded and self._objects.audited:
+        if looks and self._objects.audited:
             self._objects.prepare_look(self._comm, self._steps, self._voter.parted)
-        news = self._lane.serve(self._node, mark, afforded)
-        if afforded:  # Other steps count as upkeep, since leaving more out would save none of their time.
-            self._sensor.end_orders()
+        news = self._lane.serve(self._node, (int(step), time, self._ledger.applied, self._ordinal), looks)
+        self._sensor.end_orders()
         return news
 
     def _answer(self, step: int, time: float) -> None:

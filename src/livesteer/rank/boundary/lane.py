@@ -50,9 +50,9 @@ class Lane:
         if self._holding:
             self._let_go()
 
-    def serve(self, node: Node | None, mark: tuple[int, float, int, int], afforded: int) -> bool:
+    def serve(self, node: Node | None, mark: tuple[int, float, int, int], may_look: bool) -> bool:
         self._mark = mark
-        news = self._duties.serve(mark, self._pieces_of, afforded, node)
+        news = self._duties.serve(mark, self._pieces_of if may_look else None, node)
         if self._holding:
             self._let_go()
         return news

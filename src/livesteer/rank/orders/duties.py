@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any, ClassVar
 
+from livesteer.budget.laps import Laps
 from livesteer.model.orders import Orders
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.node import Node
@@ -18,16 +19,13 @@ class Duty:
     """All ranks call each method but `save` at the same moments."""
 
     name: ClassVar[str]  # under which checkpoints keep what it saves
-    kinds: ClassVar[tuple[str, ...]] = ()  # of the orders that it serves
     step_s = 0.0  # how long steps take, alike on all ranks
 
-    def __init__(self, orders: Orders, objects: Objects, comm: Communicator) -> None:
+    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, laps: Laps) -> None:
         self.orders = orders
         self.objects = objects
         self.comm = comm
-
-    def cost_us(self) -> int:
-        return sum([it.command.cost_us for it in self.orders.live.values() if it.kind in self.kinds])
+        self.laps = laps
 
     def follow(self) -> bool:
         """The orders have changed, or the run has been resumed. Returns whether it has any to serve."""
@@ -37,8 +35,19 @@ class Duty:
         """Whether the next `serve` may need the objects. It must be the same on all ranks."""
         return True
 
+    def is_idle(self) -> bool:
+        """Whether `pass_over` will do for the next step. It is asked only if no duty `looks`."""
+        return False
+
+    def pass_over(self, step: int) -> None:
+        raise NotImplementedError
+
+    def firm_costs(self) -> dict[int, float]:
+        """By order, in any unit of time: what each has lately taken of this rank that no leaving out could save."""
+        return {}
+
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
-        """In every `publish`. `pieces_of` is None on all ranks if no duty `looks`, or the budget leaves the step out.
+        """In `publish`. `pieces_of` is None on all ranks if no duty `looks`, or the objects may be stale.
 
         `node` is None in a replay, and while shared memory is full. Return True to wake the agent, on all ranks alike.
         """

@@ -2,29 +2,48 @@
 
 from __future__ import annotations
 
+import logging
 from typing import Any
 
-from livesteer.model.orders import Orders
+import numpy as np
+
+from livesteer.budget.laps import Laps
+from livesteer.budget.orders import OrdersPace
+from livesteer.model.orders import NOUNS, Orders
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
 from livesteer.rank.orders.duties import Duty, Mark, PiecesOf
 from livesteer.rank.orders.recording import Recording
+from livesteer.rank.orders.stopping import too_dear
 from livesteer.rank.orders.tracks import Tracks
 from livesteer.tracks.shares import Shelf
+
+logger = logging.getLogger(__name__)
 
 
 class Duties:
     def __init__(
-        self, orders: Orders, objects: Objects, comm: Communicator, saved: dict[str, bytes], shelf: Shelf | None
+        self,
+        orders: Orders,
+        objects: Objects,
+        comm: Communicator,
+        saved: dict[str, bytes],
+        shelf: Shelf | None,
+        pace: OrdersPace,
+        laps: Laps,
     ) -> None:
-        self.busy: list[Duty] = []  # those that have orders to serve, the cheapest first
+        self.busy: list[Duty] = []  # those that have orders to serve
         self.looking = False  # whether any needs the objects at the next `publish`
+        self.has_work = False  # whether that must call `serve`. Otherwise `pass_over` will do, if any is busy.
         self._orders = orders
         self._objects = objects
+        self._comm = comm
+        self._pace = pace
+        self._laps = laps
         self._all = [
-            Recording(orders, objects, comm, saved.get(Recording.name, b"")),
-            Tracks(orders, objects, comm, saved.get(Tracks.name, b""), shelf),
+            Recording(orders, objects, comm, laps, saved.get(Recording.name, b""), pace),
+            Tracks(orders, objects, comm, laps, saved.get(Tracks.name, b""), shelf),
         ]
         self._revision = 0
         self._step: int | None = None  # the last that was served
@@ -37,21 +56,32 @@ class Duties:
     def follow(self) -> None:
         """Call it when the orders may have changed."""
         if self._revision != self._orders.revision:
-            self.busy = sorted([it for it in self._all if it.follow()], key=Duty.cost_us)
+            self.busy = [it for it in self._all if it.follow()]
             self._revision = self._orders.revision
             self._objects.list_orders(self._orders)
-            self.looking = any([it.looks() for it in self.busy])
+            self._plan()
 
-    def serve(self, mark: Mark, pieces_of: PiecesOf, afforded: int, node: Node | None) -> bool:
-        """The first `afforded` may look. A step that is published twice counts once. True if the agent has news."""
+    def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
+        """A step that is published twice counts once. True if the agent has news."""
         if mark[0] == self._step:
             return False
         self._step = mark[0]
-        news = [it.serve(mark, pieces_of if at < afforded else None, node) for at, it in enumerate(self.busy)]
+        if self._pace.firm_fitting < 1:
+            self._stop_too_dear(mark[0])
+        self._laps.start()
+        news = [it.serve(mark, pieces_of, node) for it in self.busy]
         self._orders.published += 1
         self.follow()
-        self.looking = any([it.looks() for it in self.busy])
+        self._plan()
         return any(news)
+
+    def pass_over(self, step: int) -> None:
+        if step != self._step:
+            self._step = step
+            for it in self.busy:
+                it.pass_over(step)
+            self._orders.published += 1
+            self._plan()
 
     def join(self, node: Node) -> None:
         for it in self._all:
@@ -72,6 +102,25 @@ class Duties:
     def save(self, step: int, together: bool) -> dict[str, bytes]:
         """It waits for no other rank, unless they are `together` already."""
         return self._save(step, together) if self._last_saved is None else self._last_saved
+
+    def _plan(self) -> None:
+        self.looking = self.has_work = False
+        for it in self.busy:
+            self.looking |= it.looks()
+            self.has_work = self.has_work or self.looking or not it.is_idle()
+
+    def _stop_too_dear(self, step: int) -> None:
+        """Collective."""
+        own = {index: cost for it in self.busy for index, cost in it.firm_costs().items()}
+        orders = [it for it in self._orders.live.values() if it.index in own]
+        self._comm.minimum(costs := -np.array([0.0, *[own[it.index] for it in orders]]))
+        for order in too_dear(orders, (-costs[1:]).tolist(), self._pace.firm_fitting):
+            self._orders.stop(order.name, step)
+            if self._comm.rank == 0:
+                logger.warning("the %s %r: %s", NOUNS[order.kind], order.name, self._orders.live[order.name].problem)
+        self._pace.note_stop()
+        self._laps.firm_s.clear()
+        self.follow()
 
     def _save(self, step: int, together: bool) -> dict[str, bytes]:
         return {it.name: data for it in self._all if (data := it.save(step, together))}

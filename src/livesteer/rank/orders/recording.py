@@ -4,7 +4,7 @@ Orders that are always due together share a beat, so a thousand gauges cost a st
 answers, rank 0 gives the roll: which orders were due, and when each beat was due before.
 
 A turn with no answers costs nearly as much as one with a few. So a step that the budget leaves out takes no turn if the
-next roll will soon show the gap.
+next roll will soon show the gap. The budget leaves out only records, and never alarms.
 """
 
 from __future__ import annotations
@@ -15,6 +15,8 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
+from livesteer.budget.laps import RECORDS, Laps
+from livesteer.budget.orders import OrdersPace
 from livesteer.model.beats import always_takes_turn, intervals_in
 from livesteer.model.entries import ALARM, RECORD
 from livesteer.model.orders import Order, Orders
@@ -30,6 +32,7 @@ from livesteer.wire import codec, tree
 
 _WAKE_S, _WAKE_STEPS = 0.06, 12  # Waking the agent costs more than a turn does, so short steps share a wake.
 _ROLL = batches.pack(unattended.ROLL, "", unattended.ROLL_PATH, Plan({}))
+_LAP = "\n"  # No object's key begins so. A question about such a key has no answer, and shows when it is reached.
 
 
 class _Beat(Struct, array_like=True):
@@ -42,6 +45,18 @@ class _Beat(Struct, array_like=True):
     first_time: float = 0.0
     intervals: float = 0.0  # how many of `every_time` had passed at the last
 
+    def is_told_at_once(self) -> bool:
+        """Whether its next due step takes a turn even if it is left out."""
+        return self.count < 2 or always_takes_turn(self.every, self.every_time)
+
+    def note(self, step: int) -> tuple[int, int, int]:
+        """Count a due step. Returns what the roll says of it."""
+        count, previous = self.count, self.previous
+        if count:
+            self.spacing = min(self.spacing or step - previous, step - previous)
+        self.count, self.previous = count + 1, step
+        return count, previous, self.spacing
+
 
 class _Members(Struct):
     orders: list[Order] = []
@@ -50,94 +65,132 @@ class _Members(Struct):
     questions: bytes = b""
     indices: bytes = b""
 
+    def add(self, order: Order) -> None:
+        self.orders.append(order)
+        self.objects[order.object] = self.objects.get(order.object) or "nested" in order.args
+        self.indices += order.index.to_bytes(8, "little")
+
 
 class Recording(Duty):
     name = "records"
-    kinds = (RECORD, ALARM)
 
-    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes) -> None:
-        super().__init__(orders, objects, comm)
+    def __init__(
+        self, orders: Orders, objects: Objects, comm: Communicator, laps: Laps, saved: bytes, pace: OrdersPace
+    ) -> None:
+        super().__init__(orders, objects, comm, laps)
+        self._pace = pace
         self._beats: dict[str, _Beat] = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
-        self._members: dict[str, _Members] = {}
+        self._groups: list[tuple[_Beat, _Members, _Members]] = []  # each beat, with its alarms and its records
+        self._alarms = _Members()
+        self._timed: list[int] = []  # the records by time
         self._plans: dict[int, tuple[str, Any]] = {}  # by order, each with its query key
         self._finer = FinerLevels(comm)
-        self._is_timed = False
+        self._is_afforded = True  # True if the next step's records are to be taken. The solver may be told beforehand.
         self._is_short = False  # True if a due step has been left out since the last turn.
         self._turn = 0
         self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
 
     def follow(self) -> bool:
-        beats: dict[str, _Beat] = {}
-        self._members = {}
-        served = [it for it in self.orders.live.values() if it.kind in self.kinds and not it.state]
+        groups: dict[str, tuple[_Beat, _Members, _Members]] = {}
+        served = [it for it in self.orders.live.values() if it.kind in (RECORD, ALARM) and it.is_served]
         for order in served:
             every, every_time = order.args.get("every", 1), order.args.get("every_time", 0.0)
             key = f"{every_time}@{order.born}" if every_time else f"{every}+{order.born % every}"
-            if key not in beats:
-                beats[key] = self._beats.get(key) or _Beat(every, order.born % every, every_time)
-                self._members[key] = _Members()
-            members = self._members[key]
-            members.orders.append(order)
-            members.objects[order.object] = members.objects.get(order.object) or "nested" in order.args
-        self._beats = beats
-        self._is_timed = any([it.every_time for it in beats.values()])
+            if key not in groups:
+                beat = self._beats.get(key) or _Beat(every, order.born % every, every_time)
+                groups[key] = beat, _Members(), _Members()
+            _, alarms, records = groups[key]
+            (alarms if order.kind == ALARM else records).add(order)
+        self._is_afforded |= not self._groups
+        self._beats, self._groups = {key: it[0] for key, it in groups.items()}, list(groups.values())
+        self._alarms = next((it for _, it, _ in self._groups if it.orders), _Members())
+        self._timed = [it.index for it in served if it.args.get("every_time")]
         self._plans = {it.index: self._plans[it.index] for it in served if it.index in self._plans}
-        return bool(beats)
+        return bool(groups)
 
     def looks(self) -> bool:
+        if self._alarms.orders:
+            return True
         published = self.orders.published
-        return any([published % it.every == it.phase for it in self._beats.values()])
+        return self._is_afforded and any([published % it.every == it.phase for it in self._beats.values()])
+
+    def is_idle(self) -> bool:
+        published = self.orders.published
+        for beat in self._beats.values():
+            if published % beat.every == beat.phase and beat.is_told_at_once():
+                return False
+        return not self._is_wake_due(self._quiet_steps + 1)
+
+    def pass_over(self, step: int) -> None:
+        published, was_due = self.orders.published, False
+        for beat in self._beats.values():
+            if published % beat.every == beat.phase and step > beat.previous:
+                beat.note(step)
+                was_due = self._is_short = True
+        self._end_step(was_due, False)
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
         (step, time, _, _), published = mark, self.orders.published
-        if self._is_timed:  # Ranks' clocks may differ in their last bits.
+        if self._timed:  # Ranks' clocks may differ in their last bits.
             self.comm.minimum(times := np.array([time if math.isfinite(time) else -math.inf], np.float64))
             time = float(times[0])
-        roll, questions = [], []
-        takes_turn = False
-        for key, beat in self._beats.items():
+            self.laps.end(self._timed[0])
+        roll: list[Any] = []
+        for_alarms = for_records = b""
+        takes_turn = was_due = False
+        for beat, alarms, records in self._groups:
             if published % beat.every != beat.phase or (beat.count and step <= beat.previous):
                 continue
             if beat.every_time and not _time_has_come(beat, time):
                 continue
-            members = self._members[key]
-            if pieces_of:
-                questions.append(self._ask(members, pieces_of))
-            if pieces_of or beat.count < 2 or always_takes_turn(beat.every, beat.every_time):
-                takes_turn = True
-            if beat.count:
-                beat.spacing = min(beat.spacing or step - beat.previous, step - beat.previous)
-            members.indices = members.indices or np.array([it.index for it in members.orders], "<i8").tobytes()
-            roll.append((beat.count, beat.previous, beat.spacing, members.indices))
-            beat.count += 1
-            beat.previous = step
+            was_due |= bool(records.orders)
+            if pieces_of and alarms.orders:
+                for_alarms, takes_turn = self._ask(alarms, pieces_of), True
+                self.laps.end(_first_nested(alarms).index)
+            if pieces_of and records.orders and self._is_afforded:
+                for_records, takes_turn = for_records + self._ask(records, pieces_of), True
+                self.laps.end(RECORDS)
+            takes_turn = takes_turn or beat.is_told_at_once()
+            due = beat.note(step)
+            roll += [(*due, it.indices) for it in (alarms, records) if it.orders]
         if takes_turn:
             if node:
-                self._answer(node, mark, questions, roll, pieces_of)
+                self._answer(node, mark, for_alarms + for_records, roll, pieces_of)
+                self.laps.end(self._alarms.orders[0].index if for_alarms and not for_records else RECORDS)
             self._turn += 1
         if roll:
-            self._is_short = not pieces_of
-        self._quiet_steps += 1
-        if self._turn == self._told or (self._quiet_steps * self.step_s < _WAKE_S and self._quiet_steps < _WAKE_STEPS):
+            self._is_short = not pieces_of or (was_due and not self._is_afforded)
+        self._end_step(was_due, self._is_afforded)
+        if not self._is_wake_due(self._quiet_steps):
             return False
         self._told, self._quiet_steps = self._turn, 0
         return True
 
+    def firm_costs(self) -> dict[int, float]:
+        return {it: self.laps.firm_s[it] for it in (*[it.index for it in self._alarms.orders], *self._timed)}
+
     def save(self, step: int, together: bool) -> bytes:
         return codec.encode(self._beats) if self._beats else b""
 
-    def _answer(
-        self, node: Node, mark: Mark, questions: list[bytes], roll: list[Any], pieces_of: PiecesOf | None
-    ) -> None:
-        if self.comm.rank == 0:
-            questions.insert(0, _ROLL)
+    def _end_step(self, was_due: bool, is_taken: bool) -> None:
+        if was_due:
+            self._pace.note_due_step(is_taken)
+        self._is_afforded = self._pace.affords
+        self._quiet_steps += 1
 
+    def _is_wake_due(self, quiet_steps: int) -> bool:
+        return self._turn != self._told and (quiet_steps * self.step_s >= _WAKE_S or quiet_steps >= _WAKE_STEPS)
+
+    def _answer(self, node: Node, mark: Mark, questions: bytes, roll: list[Any], pieces_of: PiecesOf | None) -> None:
         def find(key: str) -> Any:
+            if key.startswith(_LAP):
+                return self.laps.end(int(key))
             if key and pieces_of:
                 return pieces_of(key)
-            return {"dues": roll, "left_out": pieces_of is None, "is_short": self._is_short}
+            lacks = {"left_out": pieces_of is None, "records_left_out": not self._is_afforded}
+            return {"dues": roll, "is_short": self._is_short} | lacks
 
-        asked = [(tree.EVERY_GATEWAY, 0, self._turn, b"".join(questions))]
+        asked = [(tree.EVERY_GATEWAY, 0, self._turn, _ROLL * (self.comm.rank == 0) + questions)]
         batches.answer_staged(node.board, node.outbox, asked, mark, find)
 
     def _ask(self, members: _Members, pieces_of: PiecesOf) -> bytes:
@@ -147,7 +200,9 @@ class Recording(Duty):
             basis.append((key, self._finer.of(name, pieces_of(key)) if is_nested else b""))
         if basis != members.basis:
             by_object = dict(zip(members.objects, basis, strict=True))
-            members.questions = b"".join([self._question(it, *by_object[it.object]) for it in members.orders])
+            members.questions = b"".join(
+                [self._question(it, *by_object[it.object]) + _lap_of(it) for it in members.orders]
+            )
             members.basis = basis
         return members.questions
 
@@ -165,6 +220,16 @@ class Recording(Duty):
             raise
         except VIEW_ERRORS:
             return b""
+
+
+def _lap_of(order: Order) -> bytes:
+    """Each alarm is timed, so that the one that is too dear is the one that is stopped."""
+    return batches.pack(0, f"{_LAP}{order.index}", unattended.ROLL_PATH, Plan({})) if order.kind == ALARM else b""
+
+
+def _first_nested(members: _Members) -> Order:
+    """The oldest for which the ranks must meet, or else the oldest."""
+    return next(it for it in members.orders if "nested" in it.args or not any(members.objects.values()))
 
 
 def _time_has_come(beat: _Beat, time: float) -> bool:

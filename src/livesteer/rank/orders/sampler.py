@@ -60,6 +60,7 @@ class Sampler:
 
     def __init__(self, tracks: list[Track], objects: Objects, comm: Communicator) -> None:
         args = tracks[0].order.args
+        self.orders = [it.order for it in tracks]
         self._tracks = tracks
         self._objects = objects
         self._comm = comm
@@ -95,7 +96,7 @@ class Sampler:
         before = self._tracks[0].account.time
         is_timed = math.isfinite(time) and (before is None or time >= before)
         if not pieces_of:
-            self._miss("the budget was short")
+            self._miss("the solver had been told that nothing was looking")
         else:
             slots = self._sample(pieces_of)
             if self._meets and is_so_anywhere(self._comm, [self._routes is None])[0]:
@@ -115,7 +116,6 @@ class Sampler:
                 self._one_pass.stacks = ()
         for track in self._tracks:
             account = track.account
-            account.counted_to = None if pieces_of else track.counted_to(time if is_timed else before)
             account.step, account.index, account.time = step, index, time if is_timed else before
 
     def age_tiles(self) -> None:
@@ -163,7 +163,7 @@ class Sampler:
             samples = self._claims.located.samples()[self._won].astype(np.int64)
             self._routes = _native.route_points(samples, self._won, self._shape[1])
         which = slice(0, 0)
-        for since, tracks in groupby([it.counted_to(time) for it in self._plans]):
+        for since, tracks in groupby([it.account.time for it in self._plans]):
             which, passed = slice(which.stop, which.stop + len(list(tracks))), time - (time if since is None else since)
             if self._one_pass:
                 self._one_pass.fold(self._natives, which, self._routes, are_new, (time, passed))

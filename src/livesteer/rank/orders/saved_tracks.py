@@ -1,6 +1,6 @@
 """What a checkpoint keeps of the tracks. A resume takes either every rank's share or none, and then says why.
 
-Ranks that have met anyway, at the run's end or after `vouch_for_writes`, put all shares in rank 0's checkpoint.
+Ranks that have met anyway, at the run's end or for a checkpoint that is taken `together`, put all shares in rank 0's.
 Otherwise each leaves its own in a file (tracks/shares.py), so that a client's track never makes one wait for another.
 """
 

@@ -21,11 +21,6 @@ class Track:
         self.tiles = Tiles(order.args["how"], order.args["shape"])
         self.account = Account(order.step, index=order.index)
 
-    def counted_to(self, otherwise: float | None) -> float | None:
-        """A step stands for the time since this one, and so for the steps that the budget has left out before it."""
-        account = self.account
-        return otherwise if account.time is None else account.time if account.counted_to is None else account.counted_to
-
     def miss(self, why: str) -> None:
         """Of a step that no rank folds."""
         self.account.missed += 1

@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer.budget.laps import Laps
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
 from livesteer.model.orders import Orders
@@ -41,10 +42,11 @@ _STRAYS_MIN = 64  # So many tiles are not worth a meeting.
 
 class Tracks(Duty):
     name = TRACK
-    kinds = (TRACK,)
 
-    def __init__(self, orders: Orders, objects: Objects, comm: Communicator, saved: bytes, shelf: Shelf | None) -> None:
-        super().__init__(orders, objects, comm)
+    def __init__(
+        self, orders: Orders, objects: Objects, comm: Communicator, laps: Laps, saved: bytes, shelf: Shelf | None
+    ) -> None:
+        super().__init__(orders, objects, comm, laps)
         self._shelf = shelf
         self._kept: dict[int, Track] = {}  # By index. It has the last few that were forgotten too.
         self._live: list[Track] = []
@@ -61,7 +63,7 @@ class Tracks(Duty):
         self.orders.let_go(
             [key for key, it in self.orders.ended.items() if it.kind == TRACK and it.index not in self._kept]
         )
-        if (live := [self._kept[it.index] for it in self.orders.of(TRACK)]) != self._live:
+        if (live := [self._kept[it.index] for it in self.orders.of(TRACK) if it.is_served]) != self._live:
             self._live, self._samplers = live, samplers_of(live, self.objects, self.comm)
         for index in self._files.keys() - self._kept.keys():
             for path in self._files.pop(index):
@@ -76,9 +78,19 @@ class Tracks(Duty):
             if sweeps:
                 sampler.age_tiles()
             sampler.serve(step, time, index, pieces_of)
+            self.laps.end(sampler.orders[0].index)
         if sweeps:
             self._sweep()
         return False
+
+    def firm_costs(self) -> dict[int, float]:
+        """Tracks that are sampled together divide their time by what each was expected to add."""
+        costs: dict[int, float] = {}
+        for sampler in self._samplers:
+            guesses = {it.index: 1 + it.command.cost_us for it in sampler.orders}
+            unit = self.laps.firm_s[sampler.orders[0].index] / sum(guesses.values())
+            costs |= {index: unit * it for index, it in guesses.items()}
+        return costs
 
     def join(self, node: Node) -> None:
         self._node = node

@@ -1,0 +1,183 @@
+"""Alarms and tracks never leave a step out. All else yields first, and what still can't fit stops at a named step."""
+
+from __future__ import annotations
+
+from contextlib import contextmanager
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+import livesteer
+from livesteer import Incomplete
+from livesteer.model.entries import ALARM, Command
+from livesteer.model.orders import Order
+from livesteer.rank.orders.stopping import too_dear
+from tests.past import ponds
+from tests.past.ponds import Depth, Pond
+from tests.past.test_keeping import collect
+from tests.past.test_records import alarms, do, read
+from tests.simulator import test_tracks as tracks
+from tests.simulator.cores import CoreWorld, Costs
+from tests.simulator.test_budget import BUDGET
+from tests.simulator.traffic import Stream, Team, measure, probe
+
+STEP_S = 0.05
+
+
+class DearDepth(Depth):
+    params = {"name": livesteer.Param("")}  # noqa: RUF012
+
+    def evaluate(self, pieces, args):
+        DearPond.spend(args["name"])
+        return super().evaluate(pieces, args)
+
+
+class DearPond(Pond):
+    """`world.dear` has the share of a step that fetching the sea takes, and that each order's view does."""
+
+    @classmethod
+    def spend(cls, name):
+        cls.world.scheduler.running.compute(STEP_S * cls.world.dear.get(name, 0.0))
+
+    def declare(self):
+        super().declare()
+        self.pond.view("dear", f"{__name__}:DearDepth")
+
+    def _fetch(self):
+        self.spend("sea")
+        return super()._fetch()
+
+
+@contextmanager
+def day(lane="boundary", reduces=True, unevenness=0.0, **costs):
+    world = DearPond.world = CoreWorld(
+        Costs(step_s=STEP_S, view_s=1e-5, **costs), lane, True, nodes=2, ranks_per_core=1
+    )
+    steps = {"step_s": STEP_S, "reduces": reduces, "unevenness": unevenness}
+    world.shape, world.dear = replace(world.shape, toy=DearPond, checkpoint_every=40, **steps), {}
+    with world:
+        world.boot()
+        world.run(2)
+        yield world, world.user("ada").ready()
+
+
+def order(user, kind, name, **more):
+    return do(user, kind, name, "pond", "dear", {"name": name}, **more)
+
+
+def problems(user):
+    return str(user.call(lambda run: run.status()).problems)
+
+
+def test_records_and_floods_of_requests_yield_to_an_alarm_and_a_track_that_fit():
+    with day(query_s=1e-3) as (world, user):
+        order(user, "record", "quay")
+        order(user, "alarm", "high", above=1)
+        user.call(lambda run: tracks.define(run, ["peak", "wet"]))
+        world.dear |= {"quay": 0.1, "high": 0.02, "sea": 0.02}
+        team = Team(world, "team", 4)
+        streams = Stream(team, probe, 30), Stream(team, lambda run, _: run["pond"].set(gate=1.0), 10)
+        world.run(15)
+        assert measure(world, 30).added < BUDGET and all([it.served for it in streams])
+        assert read(user).gaps and not alarms(user)[0].steps_missed
+        tracks.check(tracks.read(user, "wet", timeout=60))
+
+
+def test_fresh_frames_yield_to_an_alarm():
+    with day("") as (world, user):
+        order(user, "alarm", "high", above=1)
+        Stream(Team(world, "team", 1), probe, 1)
+        world.dear |= {"high": 0.035, "sea": 0.02}
+        world.run(40)
+        assert measure(world, 30).added < BUDGET and not alarms(user)[0].steps_missed
+
+
+def test_a_track_that_proves_too_dear_is_whole_up_to_a_named_step_and_costs_no_other_order_one():
+    with day() as (world, user):
+        user.call(lambda run: tracks.define(run, ["wet"]))
+        order(user, "record", "quay")
+        order(user, "alarm", "high", above=1)
+        world.dear |= {"quay": 0.01, "high": 0.01, "sea": 0.2}
+        world.run(8)
+        assert measure(world, 5).added < BUDGET
+        [stopped] = [it.stopped_step for it in user.call(lambda run: run.orders()) if it.problem]
+        assert f"the track 'wet': it was stopped at step {stopped}" in problems(user)
+        assert not (read(user).gaps or alarms(user)[0].steps_missed)
+        ponds.end(world)
+        collect(world, user)
+        ponds.leave_only_gateways(world)
+        with pytest.raises(Incomplete, match=f"stopped at step {stopped}"):
+            tracks.read(user, "wet")
+        reply = tracks.read(user, "wet", allow_partial=True)
+        tracks.check(reply, range(stopped, world.job.step + 1))
+        assert reply.step == stopped - 1 and not reply.forgotten
+
+
+@pytest.mark.parametrize("is_before", [False, True])
+def test_only_a_resume_from_before_a_stop_undoes_it(is_before):
+    with day() as (world, user):
+        user.call(lambda run: tracks.define(run, ["wet"]))
+        order(user, "alarm", "high", above=1)
+        world.run(3)
+        before = world.job.checkpoints[-1]
+        world.dear |= {"high": 0.2, "sea": 0.2}
+        world.run(10)
+        stopped = alarms(user)[0].stopped_step
+        ponds.end(world)
+        world.dear.clear()
+        user = ponds.resume(world, before if is_before else world.job.checkpoints[-1])
+        ponds.reach(world, world.jobs[0].step + 5)
+        forgotten = do(user, "forget", "wet").step
+        ponds.end(world)
+        tracks.check(tracks.read(user, "wet", allow_partial=True), () if is_before else range(stopped, forgotten))
+        [alarm] = alarms(user)
+        expected = (None, 0) if is_before else (stopped, world.job.step + 1 - stopped)
+        assert (alarm.stopped_step, alarm.steps_missed) == expected
+
+
+@pytest.mark.parametrize("dear", ["first", "second"])
+def test_only_the_alarm_that_is_too_dear_is_stopped_and_it_says_so(dear):
+    with day() as (world, user):
+        user.call(lambda run: tracks.define(run, ["peak"]))
+        for name in ("first", "second"):
+            order(user, "alarm", name, above=1)
+        world.dear[dear] = 0.1
+        world.run(10)
+        ponds.pour(user, inflow=1)
+        world.run(2)
+        cheap, stopped = sorted(alarms(user), key=lambda it: it.name == dear)
+        assert cheap.fired and not (cheap.steps_missed or stopped.fired) and stopped.steps_missed
+        assert f"stopped at step {stopped.stopped_step}" in stopped.problem and stopped.problem in problems(user)
+        assert read(user, dear).gaps[0][0] == stopped.stopped_step
+        tracks.check(tracks.read(user, "peak"))
+        do(user, "forget", dear)
+        assert "stopped" not in problems(user)
+
+
+def test_a_track_makes_way_for_a_later_alarm():
+    with day() as (world, user):
+        user.call(lambda run: tracks.define(run, ["peak"]))
+        order(user, "alarm", "high", above=1)
+        world.dear |= {"high": 0.04, "sea": 0.04}
+        world.run(20)
+        assert "the track 'peak'" in problems(user) and not alarms(user)[0].steps_missed
+
+
+def test_a_record_by_time_is_stopped_if_the_ranks_cannot_afford_to_meet():
+    with day(reduces=False, unevenness=0.5) as (world, user):
+        world.run(10)
+        order(user, "record", "quay", every_time=1.0)
+        world.run(20)
+        assert max(tracks.overheads(world, user)) < BUDGET
+        [stopped], [(first, last)] = user.call(lambda run: run.orders()), read(user).gaps[-1:]
+        assert first <= stopped.stopped_step < last
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_those_that_go_on_fit_and_none_is_stopped_that_would_have(seed):
+    random = Random(seed)
+    costs, fitting = [random.expovariate(1) ** 3 for _ in range(random.randint(1, 9))], random.random()
+    orders = [Order(it, Command("", ALARM, {})) for it in range(len(costs))]
+    saved = [costs[it.index] for it in too_dear(orders, costs, fitting)]
+    assert -1e-9 < fitting * sum(costs) - sum(costs) + sum(saved) < min(saved)
