@@ -24,7 +24,9 @@ box = shapely.box
 
 
 def mesh(system, domain, kind="mesh"):
-    return ObjectSpec("m", kind, domain=domain, cells=(201, 201) * (kind == "mesh"), crs=system, fields={"f": Field()})
+    return ObjectSpec(
+        "m", kind, domain=domain, cells=(201, 201) * (kind == "mesh"), crs=system, fields={"f": Field(writable=True)}
+    )
 
 
 def placed(spec, shape, source):
