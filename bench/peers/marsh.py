@@ -23,7 +23,7 @@ FIELDS = ("level", "u", "v", "inflow")
 
 def declare(domain: Any, cells: Any) -> list[ObjectSpec]:
     """`water`, `breach` and `turns`, with as much of each as the load uses."""
-    fields = {name: Field() for name in FIELDS} | {"speed": Field(derive=SPEED)}
+    fields = {name: Field(writable=True) for name in FIELDS} | {"speed": Field(derive=SPEED)}
     water = ObjectSpec("water", "mesh", domain=tuple(domain), cells=tuple(cells), levels=5, fields=fields)
     breach = ObjectSpec("breach", "parameters", params={"inflow": Param(0.0, type="float")})
     timetable = {name: Param(type=type(value).__name__) for name, value in Plan()._asdict().items()}

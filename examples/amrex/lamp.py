@@ -96,7 +96,13 @@ def steer(plate, steps):
     """Runs the plate, and yields each step after its boundary."""
     steering = livesteer.attach()
     mesh = steering.mesh(
-        "plate", domain=(0, 0, *SIZE), cells=CELLS, levels=LEVELS, ghosts=GHOSTS, nested=True, fields={"heat": "K"}
+        "plate",
+        domain=(0, 0, *SIZE),
+        cells=CELLS,
+        levels=LEVELS,
+        ghosts=GHOSTS,
+        nested=True,
+        fields={"heat": livesteer.Field("K", writable=True)},
     )
     lamp = steering.parameters("lamp", power=livesteer.Param(40.0, "K/s", low=0, high=1000))
 

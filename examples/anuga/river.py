@@ -20,7 +20,8 @@ import livesteer
 from livesteer import Field, Param
 
 LENGTH_M, WIDTH_M, FLOW_M3_S = 400.0, 200.0, 20.0
-STORED = {"stage": "m", "elevation": Field("m", writable=False), "xmomentum": "m2/s", "ymomentum": "m2/s"}
+STAGE, MOMENTUM = Field("m", writable=True), Field("m2/s", writable=True)
+STORED = {"stage": STAGE, "elevation": "m", "xmomentum": MOMENTUM, "ymomentum": MOMENTUM}
 SPEED = "where(depth > 0.001, hypot(xmomentum, ymomentum) / depth, 0)"
 FIELDS = STORED | {"depth": Field("m", derive="stage - elevation"), "speed": Field("m/s", derive=SPEED)}
 

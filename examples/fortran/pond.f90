@@ -75,7 +75,8 @@ contains
 
   subroutine declare()
     real(dp), parameter :: domain(4) = [0.0_dp, 0.0_dp, nx*dx, ny*dx]
-    call livesteer_mesh("water", domain, [nx, ny], "level = 'm', u = 'm/s', v = 'm/s', " // &
+    call livesteer_mesh("water", domain, [nx, ny], "level = {unit = 'm', writable = true}, " // &
+                        "u = {unit = 'm/s', writable = true}, v = {unit = 'm/s', writable = true}, " // &
                         "speed = {unit = 'm/s', derive = 'hypot(u, v)'}", &
                         ghosts=1, options="unit = 'm', time_unit = 's'")
     call livesteer_set_layout("water", [0], reshape([0, first - 1], [2, 1]), reshape([nx, last], [2, 1]))

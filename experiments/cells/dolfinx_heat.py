@@ -34,7 +34,9 @@ problem = LinearProblem(
 )
 
 steering = livesteer.attach(comm)
-plate = steering.unstructured("plate", domain=(0, 0, 1, 1), fields={"T": livesteer.Field("K", association="vertex")})
+plate = steering.unstructured(
+    "plate", domain=(0, 0, 1, 1), fields={"T": livesteer.Field("K", association="vertex", writable=True)}
+)
 at, cells = space.tabulate_dof_coordinates(), space.dofmap.list
 plate.set_topology(
     at,

@@ -24,7 +24,7 @@ def solve(top: Path, changes: bool) -> None:
     from mpi4py import MPI
 
     rank, steering, depth = MPI.COMM_WORLD.rank, livesteer.attach(MPI.COMM_WORLD), np.zeros(2)
-    bay = steering.unstructured("bay", domain=(0, 0, RANKS, 1), fields={"depth": "m"})
+    bay = steering.unstructured("bay", domain=(0, 0, RANKS, 1), fields={"depth": livesteer.Field("m", writable=True)})
     bay["depth"], trace = lambda: depth, (top / f"steps{rank}").open("w", buffering=1)
     for step in range(1, 10**6):
         if step == 1 or (changes and rank == 1 and step % 5 == 0):

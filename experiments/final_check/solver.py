@@ -32,7 +32,12 @@ def summed(whole: np.ndarray) -> np.ndarray:
 class Grid:
     def __init__(self, steering, lends: bool) -> None:
         self.steering, self.lends, self.arrays = steering, lends, {}
-        fields = {"age": FIXED, "wave": FIXED, "load": "", "plan": ""}
+        fields = {
+            "age": FIXED,
+            "wave": FIXED,
+            "load": livesteer.Field(writable=True),
+            "plan": livesteer.Field(writable=True),
+        }
         self.mesh = steering.mesh("grid", domain=DOMAIN, cells=(SIDE, SIDE), levels=2, fields=fields)
         for name in fields:
             self.mesh[name] = lambda name=name: self.arrays[name]
@@ -83,7 +88,9 @@ class Bay:
     VERTICES = np.concatenate([CORNERS, SQUARE * (np.array([(x, y) for y, x in np.ndindex(16, 16)]) + 0.5)])
 
     def __init__(self, steering) -> None:
-        self.mesh = steering.unstructured("bay", domain=DOMAIN, fields={"age": FIXED, "load": ""})
+        self.mesh = steering.unstructured(
+            "bay", domain=DOMAIN, fields={"age": FIXED, "load": livesteer.Field(writable=True)}
+        )
         self.mesh["age"], self.mesh["load"] = lambda: self.age, lambda: self.load
         self.shape = None
 

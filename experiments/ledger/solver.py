@@ -18,7 +18,12 @@ from livesteer import Field
 LO = np.array([(16 * (patch % 4), 16 * (patch // 4)) for patch in range(16)])
 CELLS = np.arange(4096.0).reshape(4, 16, 4, 16).swapaxes(1, 2).reshape(16, 16, 16)
 MOVE_STEPS, SAVE_STEPS, BRIEF_STEPS = 10, 100, 200
-FIELDS = {"age": Field(writable=False), "load": Field(), "bank": Field(static=True), "mark": Field(static=True)}
+FIELDS = {
+    "age": Field(writable=False),
+    "load": Field(writable=True),
+    "bank": Field(static=True, writable=True),
+    "mark": Field(static=True, writable=True),
+}
 
 
 def main(folder: Path, memory: str, agree: bool, step_s: float) -> None:

@@ -23,7 +23,7 @@ def main(lends: bool, lies: bool, agrees: bool) -> None:
     Path(f"pid-{comm.rank}").write_text(str(os.getpid()))
     step, whole, state = pickle.loads(saved.read_bytes()) if saved.exists() else (0, np.zeros_like(ROWS), None)
     steering = livesteer.attach(comm, resume=state, node=f"c{comm.rank % NODES}")
-    fields = {"age": livesteer.Field(writable=False), "load": livesteer.Field()}
+    fields = {"age": livesteer.Field(writable=False), "load": livesteer.Field(writable=True)}
     grid = steering.mesh("grid", domain=(0, 0, SIDE, SIDE), cells=(SIDE, SIDE), fields=fields)
     arrays: dict[str, np.ndarray] = {}
     for name in fields:

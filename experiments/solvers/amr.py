@@ -24,7 +24,11 @@ else:
     wrap, advance = lambda it: torch.tensor(it).mT.contiguous().mT, torch.clone
 
 steering, q = livesteer.attach(comm), {}
-fields = {"u": Field(dtype="float32", high=50), "k": Field(dtype="int32"), "wet": Field(dtype="bool")}
+fields = {
+    "u": Field(dtype="float32", high=50),
+    "k": Field(dtype="int32", writable=True),
+    "wet": Field(dtype="bool", writable=True),
+}
 sea = steering.mesh("sea", domain=(0, 0, 64, 32), cells=(32, 16), levels=2, ghosts=1, nested=True, fields=fields)
 for name in fields:
     get, put = lambda name=name: q[name], lambda new, name=name: q.update({name: new})

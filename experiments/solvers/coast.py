@@ -34,17 +34,24 @@ if __name__ == "__main__":
         steering.parameters(effect).command(lambda target: None, name="now", effects=(effect,))
     shapes = {"h": (8, 12), "u": (8, 13), "v": (9, 12), "z": (9, 13), "a": 12, "q": 13}
     whole = {name: random.normal(size=it) for name, it in shapes.items()} | {"wet": WET} | kept
-    fields = {name: Field(association=it) for name, it in zip("uvz", ("face_x", "face_y", "vertex"), strict=True)}
-    fields |= {"h": Field("m", valid="wet"), "wet": Field(dtype="bool")}
+    fields = {
+        name: Field(association=it, writable=True)
+        for name, it in zip("uvz", ("face_x", "face_y", "vertex"), strict=True)
+    }
+    fields |= {"h": Field("m", valid="wet", writable=True), "wet": Field(dtype="bool", writable=True)}
     sea = steering.mesh("sea", coordset=(X, Y), fields=fields, ghosts=(1, 0), unit="m", crs="EPSG:32630")
-    reach = steering.mesh("reach", coordset=[X], fields={"a": "m2", "q": fields["u"]}, ghosts=1, unit="m")
+    reach = steering.mesh(
+        "reach", coordset=[X], fields={"a": Field("m2", writable=True), "q": fields["u"]}, ghosts=1, unit="m"
+    )
     first, end = 12 * comm.rank // comm.size, 12 * (comm.rank + 1) // comm.size
     sea.set_layout(0, (first, 0), (end, 8))
     reach.set_layout(0, (first,), (end,))
     for name in whole:
         get, put = lambda name=name: local[name], lambda new, name=name: local.update({name: new})
         (sea if name in fields else reach)[name] = get if wrap is np.array else (get, put)
-    coast = steering.unstructured("coast", domain=(170, -50, 190, -30), fields={"n": ""}, crs="EPSG:4326")
+    coast = steering.unstructured(
+        "coast", domain=(170, -50, 190, -30), fields={"n": Field(writable=True)}, crs="EPSG:4326"
+    )
     numbers = np.arange(len(CELLS), dtype=float)[comm.rank :: comm.size]
     coast.set_topology(np.column_stack([LON.ravel(), LAT.ravel()]), CELLS[comm.rank :: comm.size], ghost=False)
     coast["n"] = lambda: numbers

@@ -35,7 +35,7 @@ if mode == "resume":
     first, points, triangles, heat, source, saved = pickle.loads(Path(path).read_bytes())
     mesh = skfem.MeshTri(points, triangles)
 steering = livesteer.attach(comm, resume=saved, replay=path if mode == "replay" else None)
-fields = {"heat": Field("K", association="vertex"), "source": "K/s"}
+fields = {"heat": Field("K", association="vertex", writable=True), "source": Field("K/s", writable=True)}
 plate, local = steering.unstructured("plate", domain=(0, 0, 1, 1), fields=fields, unit="m", crs="EPSG:27700"), {}
 for name in fields:
     get, put = lambda name=name: local[name], lambda new, name=name: local.update({name: new})

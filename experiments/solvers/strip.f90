@@ -33,11 +33,12 @@ program main
   cells = merge(2, 1, r < 2)
   ghost = [.false., command_argument_count() == 0]
   call livesteer_attach_mpi(MPI_COMM_WORLD)
-  call livesteer_unstructured("bay", [0d0, 0d0, 3d0, 1d0], "depth = 'm', level = {association = 'vertex'}")
+  call livesteer_unstructured("bay", [0d0, 0d0, 3d0, 1d0], &
+                              "depth = {unit = 'm', writable = true}, level = {association = 'vertex', writable = true}")
   call livesteer_set_topology("bay", 1d0*reshape([r, 0, r, 1, r + 1, 0, r + 1, 1, r + 2, 0, r + 2, 1], [2, 6]), &
     corners(:, :cells), ghost=ghost(:cells), vertex_ghost=[r > 0, r > 0, .false., .false., .true., .true.])
   call livesteer_binder("bay", bind_bay)
-  call livesteer_rectilinear("sea", [3, 1], 1d0*[0, 1, 3, 7, 0, 1], "u = {association = 'face_x'}")
+  call livesteer_rectilinear("sea", [3, 1], 1d0*[0, 1, 3, 7, 0, 1], "u = {association = 'face_x', writable = true}")
   call livesteer_set_layout("sea", [0], reshape([r, 0], [2, 1]), reshape([r + 1, 1], [2, 1]))
   call livesteer_binder("sea", bind_sea)
   do step = 1, 1000000

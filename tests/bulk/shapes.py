@@ -22,13 +22,19 @@ def cells(level, lo, hi, step):
 
 def main():
     steering = livesteer.attach(None)
-    fields = {"heat": livesteer.Field("K", dtype="float32")}
+    fields = {"heat": livesteer.Field("K", dtype="float32", writable=True)}
     nested = steering.mesh(
         "nested", domain=(-8, 0, 24, 6), cells=(16, 6), levels=3, nested=True, ghosts=2, fields=fields, crs=27700
     )
-    fields = {"count": livesteer.Field("whatsits", dtype="int32")}
+    fields = {"count": livesteer.Field("whatsits", dtype="int32", writable=True)}
     solid = steering.mesh("solid", domain=(0, 0, 0, 1, 2, 4), cells=(4, 4, 4), levels=1, ghosts=1, fields=fields)
-    plain = steering.mesh("plain", domain=(0, 0, 4, 3), cells=(4, 3), fields={"7": "m"}, regions={"2.10": (0, 0, 2, 3)})
+    plain = steering.mesh(
+        "plain",
+        domain=(0, 0, 4, 3),
+        cells=(4, 3),
+        fields={"7": livesteer.Field("m", writable=True)},
+        regions={"2.10": (0, 0, 2, 3)},
+    )
     plain.set_layout(0, (0, 0), (4, 3))
     plain["7"] = lambda array=np.ones((3, 4)): array
     cloud = steering.points("cloud", domain=(0, 0, 1, 1), fields={"h": livesteer.Field("m", high=100)})

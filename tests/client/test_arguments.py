@@ -28,7 +28,7 @@ SEEDS = [2**63 + 1, 2**62 + 1]
 
 @pytest.mark.parametrize("form", [list, lambda it: np.array(it, "u8")])
 def test_a_list_of_64_bit_numbers_is_not_rounded(start_cluster, tmp_path, form):
-    declarations = JOB + 'mesh("land", (0, 0, 2, 1), (2, 1), {"key": Field(dtype="uint64")})'
+    declarations = JOB + 'mesh("land", (0, 0, 2, 1), (2, 1), {"key": Field(dtype="uint64", writable=True)})'
     with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
         with contextlib.suppress(BadRequest):
             run["land"].scatter("key", form([SEEDS])).wait()
@@ -165,7 +165,8 @@ def test_a_scatter_never_writes_what_lies_under_a_mask(start_cluster, tmp_path, 
 @pytest.mark.parametrize("dtype", ["int32", "int64"])
 def test_a_window_scattered_back_leaves_the_cells_that_it_lacks(start_cluster, tmp_path, dtype):
     pytest.importorskip("xarray")
-    declarations = f'mesh("land", (0, 0, 8, 8), (8, 8), {{"use": Field(dtype={dtype!r})}})["use"][...] = 5'
+    field = f"Field(dtype={dtype!r}, writable=True)"
+    declarations = f'mesh("land", (0, 0, 8, 8), (8, 8), {{"use": {field}}})["use"][...] = 5'
     corner = {"type": "Polygon", "coordinates": [[[0, 0], [8, 0], [0, 8], [0, 0]]]}
     with start_solver(start_cluster, tmp_path, declarations).connect(timeout=60) as run:
         land = run["land"]

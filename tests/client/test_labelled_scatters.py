@@ -24,7 +24,9 @@ RAIN = DataArray(VALUES, {"y": Y, "x": X}, ("y", "x"))
 
 def sent(values, *more, kind="mesh", domain=(0, 10, 4, 16), crs="", mesh=None, **named):
     target = Declared()
-    spec = ObjectSpec("m", kind, domain=domain, fields={"f": Field("mm/h")}, regions={"west": [0, 10, 2, 16]}, crs=crs)
+    spec = ObjectSpec(
+        "m", kind, domain=domain, fields={"f": Field("mm/h", writable=True)}, regions={"west": [0, 10, 2, 16]}, crs=crs
+    )
     spec = replace(spec, **mesh or {})
     target.spec = replace(spec, commands={name: it[0] for name, it in commands.stock_commands(spec).items()})
     return commands.prepare(
@@ -354,7 +356,7 @@ def in_system(system, **attrs):
     return RAIN.assign_coords(spatial_ref=((), 0, {"crs_wkt": pyproj.CRS(system).to_wkt()})).assign_attrs(attrs)
 
 
-NAVD88 = {"crs": "EPSG:26918+5703", "mesh": {"fields": {"f": Field("m")}}}
+NAVD88 = {"crs": "EPSG:26918+5703", "mesh": {"fields": {"f": Field("m", writable=True)}}}
 COARSE = (340 + (np.arange(4) + 0.5) / 1200).astype("f4")
 
 

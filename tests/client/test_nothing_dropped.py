@@ -28,7 +28,12 @@ from livesteer.wire import api
 from tests.views.test_commands import declared
 
 WATER = ObjectSpec(
-    "water", "mesh", domain=(0, 0, 2, 2), cells=(2, 2), unit="m", fields={"bed": Field("m"), "n": Field()}
+    "water",
+    "mesh",
+    domain=(0, 0, 2, 2),
+    cells=(2, 2),
+    unit="m",
+    fields={"bed": Field("m", writable=True), "n": Field(writable=True)},
 )
 WATER = replace(WATER, views={"window": ViewSpec("livesteer.views.window:Window", Window.params)})
 NORTH_UP = xarray.DataArray([[3.0, 4], [1, 2]], {"y": [1.5, 0.5], "x": [0.5, 1.5]}, name="bed")

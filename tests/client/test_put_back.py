@@ -62,7 +62,7 @@ def test_its_dataset_goes_back_too():
 
 
 def test_points_go_back_by_id():
-    spec = ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field("m")})
+    spec = ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field("m", writable=True)})
     facts = {"object": {"name": "wells", "kind": "points", "domain": spec.domain}, "field": "f", "unit": "m"}
     facts |= {"region": None, "attempt": 1, "step": 1, "time": 0.0, "index": 0}
     args = sent(spec, "f", Gathered(facts, np.array([(9,), (4,)], [("id", "i8")]), {"f": np.array([0.9, 0.4])}, []))
@@ -72,7 +72,7 @@ def test_points_go_back_by_id():
 @pytest.mark.parametrize(
     ("declaration", "source", "named", "cause"),
     [
-        ({"fields": {"f": Field("cm")}}, {}, {}, "must be in 'cm'"),
+        ({"fields": {"f": Field("cm", writable=True)}}, {}, {}, "must be in 'cm'"),
         ({"unit": "km"}, {"unit": "m"}, {}, "must be in 'km'"),
         ({"crs": "EPSG:27700"}, {"crs": "EPSG:3857"}, {}, "reproject it"),
         ({"crs": "EPSG:26918+5703"}, {"crs": "EPSG:26918+7968"}, {}, "heights above"),
@@ -104,7 +104,7 @@ def test_only_the_cells_near_its_region_are_sent_and_only_those_in_it_must_be_wi
 
 
 def test_a_gather_of_points_that_lacks_a_number_is_not_put_back_in_part():
-    spec = ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field("m")})
+    spec = ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field("m", writable=True)})
     facts = {"object": {"name": "wells", "kind": "points", "domain": spec.domain}, "field": "f", "unit": "m"}
     facts |= {"region": None, "attempt": 1, "step": 1, "time": 0.0, "index": 0}
     saved = Gathered(facts, np.array([(9,), (4,)], [("id", "i8")]), {"f": np.array([0.9, np.nan])}, [])

@@ -41,6 +41,12 @@ class Ranks:
         self.targets = [declare(steering, rank) for rank, steering in enumerate(self._steerings)]
         self.spec = self.targets[0].spec
 
+    def compare(self):
+        """As after the first ballot."""
+        with ThreadPoolExecutor(len(self._steerings)) as pool:
+            list(pool.map(lambda it: it._objects.compare(it._comm, False), self._steerings))
+        self.spec = self.targets[0].spec
+
     def command(self, name, **args):
         spec, declared = self.spec, self.spec.commands[name]
         args, effects = commands.prepare(spec, name, carried(args))

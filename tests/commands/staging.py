@@ -26,7 +26,7 @@ def write(spec, parts, name, **args):
 
 def one_patch(cells, domain=(0, 0, 1000, 1000), field=None, **more):
     """A mesh with the field "f", which is `cells` itself."""
-    field = field or Field("m", dtype=cells.dtype.name)
+    field = field or Field("m", dtype=cells.dtype.name, writable=True)
     spec = ObjectSpec("m", "mesh", 0, domain, cells.shape[::-1], fields={"f": field}, **more)
     layout = Layout(np.array([0]), np.zeros((1, cells.ndim), int), np.array([cells.shape[::-1]]), np.array([0]))
     return spec, [MeshPart(0, layout, {"f": cells[None]})]

@@ -42,7 +42,10 @@ class Scene:
 
     def _declare(self, steering, rank):
         own = {"association": self.association}
-        fields = {"u": Field(dtype=self.dtype, valid="wet" * self.masked, **own), "wet": Field(dtype="bool", **own)}
+        fields = {
+            "u": Field(dtype=self.dtype, valid="wet" * self.masked, **own, writable=True),
+            "wet": Field(dtype="bool", **own, writable=True),
+        }
         shape = {"domain": (0, 0, SIDE, SIDE), "cells": (SIDE, SIDE), "levels": self.levels, "nested": self.nested}
         mesh = steering.mesh("sea", fields=fields, **shape)
 

@@ -13,8 +13,10 @@ from livesteer.model.spec import Field, ObjectSpec
 from tests.commands.ranks import Ranks
 from tests.views.test_commands import declared
 
-WELLS = declared(ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field()}))
-LAND = declared(ObjectSpec("land", "mesh", 0, (0, 0, 800, 800), (8, 8), levels=3, nested=True, fields={"f": Field()}))
+WELLS = declared(ObjectSpec("wells", "points", domain=(0, 0, 1, 1), fields={"f": Field(writable=True)}))
+LAND = declared(
+    ObjectSpec("land", "mesh", 0, (0, 0, 800, 800), (8, 8), levels=3, nested=True, fields={"f": Field(writable=True)})
+)
 
 
 def objection(spec, targets, name="set", uploaded=None, **args):
@@ -74,7 +76,14 @@ def test_a_region_that_only_hidden_cells_can_hold_is_rejected(box, hidden):
 @pytest.mark.parametrize(("bottom", "fate", "hidden"), [(2.9, "partial", 6), (1.9, "applied", None)])
 def test_a_dike_that_shows_on_the_finest_level_and_is_hidden_by_another_is_partial(bottom, fate, hidden):
     def declare(steering, level):
-        land = steering.mesh("land", domain=(0, 0, 64, 64), cells=(8, 8), levels=3, nested=True, fields={"bed": "m"})
+        land = steering.mesh(
+            "land",
+            domain=(0, 0, 64, 64),
+            cells=(8, 8),
+            levels=3,
+            nested=True,
+            fields={"bed": Field("m", writable=True)},
+        )
         land.set_layout(level, (0, 0), (width := [8, 16, 8][level], 8))
         land["bed"] = lambda bed=np.zeros((8, width)): bed
         return land

@@ -17,7 +17,9 @@ def sea(arrays, offered=lambda it: it):
 
     def declare(steering, rank):
         width = 8 * len(arrays)
-        mesh = steering.mesh("sea", domain=(0, 0, -2, width, 4, 0), cells=(width, 4, 2), fields={"dye": ""})
+        mesh = steering.mesh(
+            "sea", domain=(0, 0, -2, width, 4, 0), cells=(width, 4, 2), fields={"dye": Field(writable=True)}
+        )
         lo = np.array([(8 * rank, 0, 0), (8 * rank + 4, 0, 0)])
         mesh.set_layout([0, 0], lo, lo + np.array([4, 4, 2]))
         mesh["dye"] = lambda array=arrays[rank]: offered(array)
@@ -70,7 +72,7 @@ def test_an_array_on_faces_does_not_fit_by_having_the_shape_of_one_on_cells():
     arrays = [{"h": np.zeros((4, 4)), "q": np.zeros((4, 5 - rank))} for rank in range(2)]
 
     def declare(steering, rank):
-        fields = {"h": "m", "q": Field(association="face_x")}
+        fields = {"h": Field("m", writable=True), "q": Field(association="face_x", writable=True)}
         mesh = steering.mesh("sea", domain=(0, 0, 8, 4), cells=(8, 4), fields=fields)
         mesh.set_layout(0, (4 * rank, 0), (4 * rank + 4, 4))
         for name, array in arrays[rank].items():
@@ -87,7 +89,9 @@ def test_a_group_keeps_only_the_cells_that_it_writes_and_no_more_than_a_few_fiel
     bed = np.zeros((512, 512))
 
     def declare(steering, rank):
-        mesh = steering.mesh("land", domain=(0, 0, 512, 512), cells=(512, 512), fields={"bed": "m"})
+        mesh = steering.mesh(
+            "land", domain=(0, 0, 512, 512), cells=(512, 512), fields={"bed": Field("m", writable=True)}
+        )
         mesh.set_layout(0, (0, 0), (512, 512))
         mesh["bed"] = lambda: bed
         mesh.command(lambda target: 1 / 0, name="stumble")

@@ -19,15 +19,15 @@ from tests.commands.staging import one_patch, write
         (Field(low=0), [-9], 5, None),
         (Field(high=0.3), [0.1], 0.2, None),
         (Field(high=10), [50, np.nan], 0, None),
-        (Field(), [1, np.nan, np.inf], 2, Shortfall(nonfinite=2, asked=4)),
-        (Field(dtype="float32"), [1500, 1], 5e-5, Shortfall(rounded=1, asked=5e-5)),
-        (Field(dtype="float32"), [1500], 7e-5, Shortfall(rounded=1, asked=7e-5, changed=2**-13)),
-        (Field(dtype="float32"), [1500], 0.1, None),
-        (Field(), [1e17], 1, Shortfall(rounded=1, asked=1)),
-        (Field(dtype="uint8"), [250, 3], 10, Shortfall(clipped=1, asked=10, changed=5)),
-        (Field(dtype="bool"), [1, 0], 1, Shortfall(clipped=1, asked=1)),
-        (Field(dtype="int64"), [2**63 - 3], 2, None),
-        (Field(dtype="int64"), [2**63 - 2], 2, Shortfall(clipped=1, asked=2, changed=1)),
+        (Field(writable=True), [1, np.nan, np.inf], 2, Shortfall(nonfinite=2, asked=4)),
+        (Field(dtype="float32", writable=True), [1500, 1], 5e-5, Shortfall(rounded=1, asked=5e-5)),
+        (Field(dtype="float32", writable=True), [1500], 7e-5, Shortfall(rounded=1, asked=7e-5, changed=2**-13)),
+        (Field(dtype="float32", writable=True), [1500], 0.1, None),
+        (Field(writable=True), [1e17], 1, Shortfall(rounded=1, asked=1)),
+        (Field(dtype="uint8", writable=True), [250, 3], 10, Shortfall(clipped=1, asked=10, changed=5)),
+        (Field(dtype="bool", writable=True), [1, 0], 1, Shortfall(clipped=1, asked=1)),
+        (Field(dtype="int64", writable=True), [2**63 - 3], 2, None),
+        (Field(dtype="int64", writable=True), [2**63 - 2], 2, Shortfall(clipped=1, asked=2, changed=1)),
     ],
 )
 def test_the_shortfall_of_an_add(field, old, value, shortfall):
@@ -63,7 +63,9 @@ def test_a_shortfall_says_what_was_asked_and_what_changed():
 def test_a_face_that_two_patches_keep_in_one_memory_is_added_to_once(dtype, stacked):
     u = np.zeros((4, 9), dtype)
     tiles = np.lib.stride_tricks.sliding_window_view(u, (4, 5), writeable=True)[0, ::4]
-    spec = ObjectSpec("m", "mesh", 0, (0, 0, 8, 4), (8, 4), fields={"f": Field(dtype=dtype, association="face_x")})
+    spec = ObjectSpec(
+        "m", "mesh", 0, (0, 0, 8, 4), (8, 4), fields={"f": Field(dtype=dtype, association="face_x", writable=True)}
+    )
     layout = Layout(*map(np.array, ([0, 0], [(0, 0), (4, 0)], [(4, 4), (8, 4)], [0, 1])))
     assert (
         write(spec, [MeshPart(0, layout, {"f": tiles if stacked else list(tiles)})], "add", field="f", value=1)[0] == 2

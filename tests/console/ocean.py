@@ -41,7 +41,7 @@ class Fixed(Series):
 
 
 def mesh(steering, name, cells, arrays, **options):
-    made = steering.mesh(name, cells=cells, fields=dict.fromkeys(arrays, "K"), **options)
+    made = steering.mesh(name, cells=cells, fields=dict.fromkeys(arrays, Field("K", writable=True)), **options)
     made.set_layout(0, (0,) * len(cells), cells)
     for field, array in arrays.items():
         made[field] = lambda array=array: array
@@ -66,7 +66,13 @@ def main():
     def weigh(target, weights: np.ndarray = np.array([1.0, 2.0]), cap: float = np.inf):
         print("weigh", weights.dtype, weights.tolist(), cap, flush=True)
 
-    fields = {"mass": "kg", "length": "mm", "area": "ha", "velocity": "m/s", "tag": Field(dtype="int64")}
+    fields = {
+        "mass": Field("kg", writable=True),
+        "length": Field("mm", writable=True),
+        "area": Field("ha", writable=True),
+        "velocity": Field("m/s", writable=True),
+        "tag": Field(dtype="int64", writable=True),
+    }
     floats, ids = steering.points("floats", fields=fields, ids=True, **DEPTHS), np.arange(1, 4)
     floats.set_rows(ids, [(20, 4, 8), (24, 16, 3), (2, 14, 1)])
     floats["mass"] = lambda array=ids * 10.0: array
@@ -74,7 +80,7 @@ def main():
     floats["area"] = lambda array=ids * 2.0: array
     floats["velocity"] = lambda array=np.outer(ids, [-3.0, -4.0, 0.0]): array
     floats["tag"] = lambda array=ids + LARGE: array
-    gauges = steering.points("gauges", domain=(0, 0, 32, 16), fields={"since": "steps"}, ids=True)
+    gauges = steering.points("gauges", domain=(0, 0, 32, 16), fields={"since": Field("steps", writable=True)}, ids=True)
     gauges.view("series", "tests.console.ocean:Series")
     plasma = steering.parameters(
         "plasma",

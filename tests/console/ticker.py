@@ -27,7 +27,7 @@ class Series(livesteer.View):
 
 def main() -> None:
     steering = livesteer.attach(None)
-    gauges = steering.points("gauges", domain=(0, 0, 32, 16), fields={"level": "m"})
+    gauges = steering.points("gauges", domain=(0, 0, 32, 16), fields={"level": livesteer.Field("m", writable=True)})
     gauges.view("series", "tests.console.ticker:Series")
     gauges.set_rows([1], [(1, 1)])
     gauges["level"] = lambda level=np.zeros(1): level

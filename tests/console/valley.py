@@ -15,9 +15,14 @@ def main():
     """bed = x + 100 y, of each 10 m cell's index. `age` is the step, and the step sets where the patches meet."""
     steering = livesteer.attach(None)
     units = {"domain": (0, 0, 160, 80), "unit": "m", "time_unit": "s"}
-    fields = {"bed": "m", "age": "steps", "pressure": "Pa", "cell": Field(dtype="int64")}
+    fields = {
+        "bed": Field("m", writable=True),
+        "age": Field("steps", writable=True),
+        "pressure": Field("Pa", writable=True),
+        "cell": Field(dtype="int64", writable=True),
+    }
     valley = steering.mesh("valley", cells=(16, 8), levels=3, ratio=(2, 4), fields=fields, **units)
-    gauges = steering.points("gauges", fields={"level": "m"}, **units)
+    gauges = steering.points("gauges", fields={"level": Field("m", writable=True)}, **units)
     steering.points("foam", fields={}, ids=False, **units).set_rows(positions=[(105, 45)])
     gate = steering.parameters("gate", opening=Param(0.0, "m"), label=Param(FORMULA))
     sluice = steering.parameters("sluice", opening=Param(0.0, "m"))

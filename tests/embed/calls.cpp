@@ -128,7 +128,7 @@ int main() {
     std::iota(eight.begin(), eight.end(), 0);
     std::iota(**flipped, **flipped + 16, 0);
     const int64_t ids[] = {7, 9};
-    OK(livesteer_mesh("flat", 2, SQUARE, CELLS, 1, nullptr, 0, "block = 'm'", nullptr));
+    OK(livesteer_mesh("flat", 2, SQUARE, CELLS, 1, nullptr, 0, "block = {unit = 'm', writable = true}", nullptr));
     OK(livesteer_set_layout("flat", 2, 2, LEVEL, LO, HI));
     OK(livesteer_mesh("cube", 3, CUBE, CELLS, 1, nullptr, 0, "flipped = {dtype = 'int32'}, age = 'steps'", nullptr));
     OK(livesteer_binder("cube", bind_fields, nullptr));

@@ -15,7 +15,7 @@ int main(void) {
     const int corners[] = {0, 1, 4, 3, 1, 2, 5, 5, 1, 5, 4, 4};
     const bool ghost[] = {false, true, false};
     livesteer_attach(NULL, NULL, 0, NULL);
-    livesteer_unstructured("bay", 2, domain, "depth = 'm', level = {association = 'vertex'}", NULL);
+    livesteer_unstructured("bay", 2, domain, "depth = 'm', level = {association = 'vertex', writable = true}", NULL);
     livesteer_set_topology("bay", 6, xy, 3, 4, corners, 0, ghost, NULL);
     livesteer_binder("bay", bind_fields, NULL);
     for (int step = 1; level[5] < 8; step++) {

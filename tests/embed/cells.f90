@@ -23,7 +23,7 @@ program main
   double precision :: xy(2, 6) = reshape([0, 0, 1, 0, 2, 0, 0, 1, 1, 1, 2, 1], [2, 6])
   integer :: corners(4, 3) = reshape([1, 2, 5, 4, 2, 3, 6, 6, 2, 6, 5, 5], [4, 3]), step, stat
   call livesteer_attach()
-  call livesteer_unstructured("bay", [0d0, 0d0, 2d0, 1d0], "depth = 'm', level = {association = 'vertex'}")
+  call livesteer_unstructured("bay", [0d0, 0d0, 2d0, 1d0], "depth = 'm', level = {association = 'vertex', writable = true}")
   call livesteer_set_topology("bay", xy, corners - 1, stat=stat)
   if (stat /= LIVESTEER_MISUSE .or. index(livesteer_error(), "are 1 to 6") == 0) error stop "vertex 0 was taken"
   call livesteer_set_topology("bay", xy, corners, ghost=[.false., .true., .false.])

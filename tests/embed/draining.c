@@ -23,7 +23,7 @@ int main(void) {
     depth = mmap(NULL, BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (livesteer_attach(NULL, NULL, 0, NULL) || livesteer_parameters("job", "turns = 0.0", 0, NULL, NULL) ||
         livesteer_parameters("sluice", "opening = 0.0", 0, NULL, "effects = ['drain']") ||
-        livesteer_mesh("pond", 2, domain, cells, 1, NULL, 0, "depth = 'm'", NULL) ||
+        livesteer_mesh("pond", 2, domain, cells, 1, NULL, 0, "depth = {writable = true}", NULL) ||
         livesteer_set_layout("pond", 1, 2, &level, lo, cells) ||
         livesteer_binder("pond", bind_depth, NULL) ||
         livesteer_command("job", "drain_and_fail", NULL, NULL, drain_and_fail, NULL, NULL) ||

@@ -13,7 +13,7 @@ static int64_t bind_fields(void *mesh) {
 int main(void) {
     const double coordset[] = {0, 1, 4, 0, 2}, centres[] = {0.5, 2, 1}, domain[] = {0, 4};
     const int cells[] = {2, 1}, zeros[] = {0, 0};
-    const char *fields = "h = 'm', u = {association = 'face_x'}";
+    const char *fields = "h = 'm', u = {association = 'face_x', writable = true}";
     static char sea[] = "sea", river[] = "river";
     livesteer_attach(NULL, NULL, 0, NULL);
     livesteer_rectilinear(sea, 2, cells, coordset, centres, fields, "ghosts = [1, 0]");

@@ -25,7 +25,7 @@ program main
       integer(c_int), value :: us
     end subroutine
   end interface
-  character(*), parameter :: fields = "h = 'm', u = {association = 'face_x'}"
+  character(*), parameter :: fields = "h = 'm', u = {association = 'face_x', writable = true}"
   double precision :: x(3) = [0, 1, 4], y(2) = [0, 2]
   integer :: step, stat
   call livesteer_attach()

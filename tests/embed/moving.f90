@@ -67,7 +67,7 @@ program main
   real(c_double) :: dt
   call get_command_argument(1, how)
   call livesteer_attach()
-  call livesteer_mesh("water", [0d0, 0d0, 8d0, 4d0], [8, 4], "h = 'm', bed = {static = true}")
+  call livesteer_mesh("water", [0d0, 0d0, 8d0, 4d0], [8, 4], "h = {unit = 'm', writable = true}, bed = {static = true}")
   call livesteer_set_layout("water", [0, 0], reshape([0, 0, 4, 0], [2, 2]), reshape([4, 4, 8, 4], [2, 2]))
   do i = 1, 2
     call make(q(i))

@@ -19,7 +19,7 @@ static int64_t bind_fields(void *data) {
 int main(void) {
     livesteer_attach(NULL, NULL, 0, NULL);
     livesteer_mesh("plate", 2, (double[]){0, 0, 1, 1}, (int[]){2, 2}, 1, NULL, 0,
-                   "own = 'm', refilled = 'm', alternating = 'm'", NULL);
+                   "own = {writable = true}, refilled = {writable = true}, alternating = {writable = true}", NULL);
     livesteer_set_layout("plate", 1, 2, (int[]){0}, (int[]){0, 0}, (int[]){2, 2});
     livesteer_binder("plate", bind_fields, NULL);
     for (int step = 1; step < 1000000; step++) {

@@ -24,7 +24,7 @@ program main
   implicit none
   integer :: step, slept
   call livesteer_attach()
-  call livesteer_mesh("mud", [0d0, 0d0, 2d0, 2d0], [2, 2], "depth = 'm'")
+  call livesteer_mesh("mud", [0d0, 0d0, 2d0, 2d0], [2, 2], "depth = {unit = 'm', writable = true}")
   call livesteer_set_layout("mud", [0], reshape([0, 0], [2, 1]), reshape([2, 2], [2, 1]))
   call livesteer_binder("mud", bind_fields)
   call livesteer_parameters("device", "broken = false")

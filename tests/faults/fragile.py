@@ -46,7 +46,7 @@ def main(full: Path, stop: Path) -> None:
     if comm.rank == 1:
         run_out_of_memory_while(full)
     steering = livesteer.attach(comm)
-    fields = {"age": "steps", "count": "1"}
+    fields = {"age": livesteer.Field("steps", writable=True), "count": livesteer.Field("1", writable=True)}
     grid = steering.mesh("grid", domain=(0, 0, comm.size, 1), cells=(4 * comm.size, 4), fields=fields)
     grid.set_layout([0], [[4 * comm.rank, 0]], [[4 * comm.rank + 4, 4]])
     grid.view("total", "fragile:Total")

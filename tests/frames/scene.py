@@ -20,7 +20,7 @@ class Scene:
         self.writer = FrameWriter(folder / "node", 1, rank, 2)
         self.writer.appear(0, 0)
         self.publisher, self.frames = Publisher(self.writer), NodeFrames(folder / "node")
-        fields = {"level": "m", "bed": Field("m", static=True)}
+        fields = {"level": Field("m", writable=True), "bed": Field("m", static=True, writable=True)}
         shape = {"cells": (6 * cells, cells), "levels": levels, "ratio": 2, "ghosts": ghosts}
         self.water = Mesh(spatial_spec("water", "mesh", DOMAIN, fields, None, **shape), 0, self.publisher)
         self.lo = np.stack([np.arange(6) * cells, np.zeros(6, int)], axis=1)

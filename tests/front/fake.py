@@ -32,7 +32,7 @@ WATER = ObjectSpec(
     "water",
     "mesh",
     domain=(0.0, 0.0, 8.0, 4.0),
-    fields={"level": Field("m", doc="<script>alert(1)</script>")},
+    fields={"level": Field("m", doc="<script>alert(1)</script>", writable=True)},
     views={
         "window": ViewSpec("", {"field": FIELD, "region": REGION, "shape": Param([2, 4], type="shape")}),
         "echo": ViewSpec("", {"text": Param(type="str"), "region": REGION}, "Gives back its arguments."),

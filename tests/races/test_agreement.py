@@ -27,7 +27,11 @@ class Dusty(Gauged):
 
     def declare(self):
         super().declare()
-        self.dust = self.steering.points("dust", domain=BOX, fields={"mass": "kg", "charge": "C"})
+        self.dust = self.steering.points(
+            "dust",
+            domain=BOX,
+            fields={"mass": livesteer.Field("kg", writable=True), "charge": livesteer.Field("C", writable=True)},
+        )
         self.dust.set_rows([2 * self.rank, 2 * self.rank + 1], [(self.rank, 0.5)] * 2)
         self.mass = np.zeros(2)
         self.dust["mass"] = lambda: self.mass
@@ -91,7 +95,12 @@ def haunted(count, ids=True):
         def declare(self):
             super().declare()
             if self.rank < 2:
-                dots, xs = self.steering.points("dots", domain=BOX, fields={"u": "m"}, ids=ids), np.full(count, 5.0)
+                dots, xs = (
+                    self.steering.points(
+                        "dots", domain=BOX, fields={"u": livesteer.Field("m", writable=True)}, ids=ids
+                    ),
+                    np.full(count, 5.0),
+                )
                 xs[0] = 9.9 if self.rank and ids else -0.1
                 dots.set_rows(np.arange(count) if ids else None, np.c_[xs, xs * 0 + 0.5], np.full(count, self.rank))
                 self.u = np.zeros(count)
@@ -327,7 +336,7 @@ class Unready(Toy):
     def declare(self):
         super().declare()
         self.dike = self.steering.parameters("dike", inflow=Param(0.0))
-        dust = self.steering.points("dust", domain=BOX, fields={"mass": "kg"})
+        dust = self.steering.points("dust", domain=BOX, fields={"mass": livesteer.Field("kg", writable=True)})
         dust.set_rows([self.rank], [(self.rank, 0.5)])
         dust["mass"] = lambda array=np.zeros(1): array
         if self.rank == 1:
@@ -342,7 +351,7 @@ def test_a_group_of_stock_writes_ends_on_all_ranks_at_an_on_edit_that_raises_on_
     assert (ended.status, ended.ranks) == ("failed", (1,)) and "after command 1 did not run" in ended.error
 
 
-@pytest.mark.xfail(strict=True, reason="bug 71: what a solver's own handler did before one raised can't be undone")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 71: a solver's own variables can't be put back")
 def test_a_handler_that_raises_on_one_rank_leaves_all_as_they_were(boot):
     world = boot(toy=Stoneless)
     assert steer(world.user("ann").ready(), "dike", "heighten").status == "failed"

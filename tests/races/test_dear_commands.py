@@ -410,7 +410,9 @@ def test_an_untimed_scheduled_write_is_priced_by_all_its_cells(boot):
     class Wide(Toy):
         def declare(self):
             super().declare()
-            self.steering.mesh("sea", domain=(0, 0, 1, 1), cells=(8000, 8000), fields={"level": "m"})["level"] = list
+            self.steering.mesh(
+                "sea", domain=(0, 0, 1, 1), cells=(8000, 8000), fields={"level": livesteer.Field("m", writable=True)}
+            )["level"] = list
 
     world = boot(toy=Wide, **SMALL)
     user = world.user("ann").ready()

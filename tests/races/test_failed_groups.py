@@ -25,11 +25,13 @@ class Site(Toy):
         steering = self.steering
         others = {"gaps": Param(type="array"), "at": Param((1, 1), type="point"), "area": Param(BOX, type="region")}
         self.dike = steering.parameters("dike", effects=("flow",), inflow=Param(5.0), **others)
-        dust = steering.points("dust", domain=BOX, fields={"mass": "kg"})
+        dust = steering.points("dust", domain=BOX, fields={"mass": Field("kg", writable=True)})
         dust.set_rows([self.rank], [(self.rank, 0.5)])
         self.mass = np.ones(1)
         dust["mass"] = lambda: self.mass
-        mud = steering.mesh("mud", domain=(0, 0, 8, 2), cells=(8, 2), fields={"depth": Field(static=True)})
+        mud = steering.mesh(
+            "mud", domain=(0, 0, 8, 2), cells=(8, 2), fields={"depth": Field(static=True, writable=True)}
+        )
         mud.set_layout(0, (2 * self.rank, 0), (2 * self.rank + 2, 2))
         self.depth = np.ones((2, 2))
         mud["depth"] = lambda array=([self.depth] if self.rank % 2 else self.depth): array
@@ -126,7 +128,7 @@ def test_a_long_error_leaves_room_to_say_what_became_of_the_group(boot, after):
 class Guarded(Site):
     def declare(self):
         super().declare()
-        silt = self.steering.points("silt", domain=BOX, fields={"mass": "kg"})
+        silt = self.steering.points("silt", domain=BOX, fields={"mass": Field("kg", writable=True)})
         silt.set_rows([self.rank], [(self.rank, 0.5)])
         self.silt = np.ones(1)
         silt["mass"] = lambda: self.silt
@@ -148,7 +150,9 @@ class Refreshed(Site):
     def declare(self):
         super().declare()
         self.fetched, self.host = set(), {it: np.zeros(1) for it in ("fixed", "moved")}
-        silt = self.steering.points("silt", domain=BOX, fields={"fixed": "kg", "moved": "kg"})
+        silt = self.steering.points(
+            "silt", domain=BOX, fields={"fixed": Field("kg", writable=True), "moved": Field("kg", writable=True)}
+        )
         silt.set_rows([self.rank], [(self.rank, 0.5)])
         silt["fixed"] = lambda: self.host["fixed"]
         silt["moved"] = lambda: self.host["moved"]

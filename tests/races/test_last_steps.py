@@ -5,6 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
+from livesteer import Field
 from tests.races.support import restart_ranks
 from tests.simulator.toy import Toy
 
@@ -16,7 +17,7 @@ class Mortal(Toy):
 
     def declare(self):
         super().declare()
-        mud = self.steering.mesh("mud", domain=(0, 0, 8, 2), cells=(8, 2), fields={"depth": "m"})
+        mud = self.steering.mesh("mud", domain=(0, 0, 8, 2), cells=(8, 2), fields={"depth": Field("m", writable=True)})
         mud.set_layout(0, (2 * self.rank, 0), (2 * self.rank + 2, 2))
         self.depth = np.zeros((2, 2))
         mud["depth"] = lambda: self.depth

@@ -183,7 +183,9 @@ class Periodic(Toy):
     def declare(self):
         super().declare()
         if self.rank < 2:
-            self.dots = self.steering.points("dots", domain=(0, 0, 1, 1), fields={"u": "m"})
+            self.dots = self.steering.points(
+                "dots", domain=(0, 0, 1, 1), fields={"u": livesteer.Field("m", writable=True)}
+            )
             xs = [0.0, 0.3] if self.rank == 0 else [1.0, 1.3, 0.3]
             self.dots.set_rows([-(2**62), 5, 5][: len(xs)], [(x, 0.5) for x in xs], ghost=[self.rank == 1] * len(xs))
             self.dots["u"] = lambda array=np.zeros(len(xs)): array

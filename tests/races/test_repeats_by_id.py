@@ -5,6 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
+from livesteer import Field
 from tests.races.support import restart_ranks, steer
 from tests.races.test_agreement import group
 from tests.races.test_schedules import done, run_to
@@ -20,7 +21,9 @@ class Wells(Toy):
 
     def declare(self):
         super().declare()
-        wells = self.steering.points("wells", domain=(0, 0, 12 + self.comm.size, 1), fields={"flow": "m3/s"})
+        wells = self.steering.points(
+            "wells", domain=(0, 0, 12 + self.comm.size, 1), fields={"flow": Field("m3/s", writable=True)}
+        )
         self.places = np.arange(self.rank, 12, self.comm.size)
         wells.set_rows(self.ids(), [(it + 0.5 + 1e-15 * self.comm.size, 1e-17 * self.comm.size) for it in self.places])
         self.flow = np.zeros(len(self.places))

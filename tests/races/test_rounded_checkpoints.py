@@ -5,6 +5,7 @@ from __future__ import annotations
 import numpy as np
 import pytest
 
+from livesteer import Field
 from tests.races.support import restart_ranks, steer
 from tests.races.test_repeats_by_id import WRITE, flowing
 from tests.races.test_schedules import run_to
@@ -19,7 +20,7 @@ class Wells(Toy):
 
     def declare(self):
         super().declare()
-        wells = self.steering.points("wells", domain=(0, 0, 12, 1), fields={"flow": "m3/s"})
+        wells = self.steering.points("wells", domain=(0, 0, 12, 1), fields={"flow": Field("m3/s", writable=True)})
         self.places = np.arange(self.rank, 12, self.comm.size)
         wells.set_rows(self.places, np.round([(it + 1 / 3, 0.5) for it in self.places], self.decimals))
         self.flow = np.zeros(len(self.places))

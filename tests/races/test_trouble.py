@@ -195,7 +195,9 @@ def test_a_mesh_that_outgrows_shared_memory_is_still_answered_fresh_and_status_s
     class Growing(Toy):
         def declare(self):
             super().declare()
-            self.grown = self.steering.mesh("grown", domain=(0, 0, 1, 1), cells=(8, 8), levels=6, fields={"f": "m"})
+            self.grown = self.steering.mesh(
+                "grown", domain=(0, 0, 1, 1), cells=(8, 8), levels=6, fields={"f": livesteer.Field("m", writable=True)}
+            )
 
         def between_steps(self):
             if self.rank == 0:

@@ -170,7 +170,10 @@ class Solver:
     # The mesh, whose patches move between ranks.
 
     def _declare_row(self, saved: State) -> None:
-        fields = {"level": "m", "bed": livesteer.Field("m", static=True, effects=("dt",))}
+        fields = {
+            "level": livesteer.Field("m", writable=True),
+            "bed": livesteer.Field("m", static=True, effects=("dt",)),
+        }
         row = self._row = self.steering.mesh("row", domain=(0, 0, PATCHES, 1), cells=(PATCHES, 1), fields=fields)
         self._take_patches(saved)
         self._lay_out()
@@ -254,7 +257,9 @@ class Solver:
         self._ids = [it for it in range(FLOATS) if it % max(self._size - 1, 1) == self._rank]
         self._mass = np.array([saved["mass", it] for it in self._ids], float)
         if self._ids:
-            floats = self.steering.points("floats", domain=(0, 0, PATCHES, 1), fields={"mass": "kg"})
+            floats = self.steering.points(
+                "floats", domain=(0, 0, PATCHES, 1), fields={"mass": livesteer.Field("kg", writable=True)}
+            )
             floats.set_rows(self._ids, [(it + 0.5, 0.5) for it in self._ids])
             floats["mass"] = lambda: self._mass
 
@@ -273,7 +278,9 @@ class Solver:
         self._tally.command(self._count, name="count", check=self._check_count)
         if self._holds_pond():
             self._depth = np.full((1, 1, 1), float(depth))
-            pond = self.steering.mesh("pond", domain=(0, 0, 1, 1), cells=(1, 1), fields={"depth": "m"})
+            pond = self.steering.mesh(
+                "pond", domain=(0, 0, 1, 1), cells=(1, 1), fields={"depth": livesteer.Field("m", writable=True)}
+            )
             pond.set_layout([0], [(0, 0)], [(1, 1)])
             pond["depth"] = lambda array=self._depth: array
 

@@ -149,7 +149,9 @@ class Toy:
 
     def declare(self) -> None:
         box, cells = (0, 0, PATCHES, 1), (PATCHES * SIDE, SIDE)
-        self.mesh = self.steering.mesh("row", domain=box, cells=cells, fields={"level": "m"})
+        self.mesh = self.steering.mesh(
+            "row", domain=box, cells=cells, fields={"level": livesteer.Field("m", writable=True)}
+        )
         self._level: Any = None
         self.mesh["level"] = lambda: self._level
         self.mesh.view("census", f"{__name__}:Census")

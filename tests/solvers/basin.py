@@ -20,7 +20,12 @@ signal.signal(signal.SIGTERM, lambda *_: signals.append(1))
 home = Path(options["home"])
 step, height, saved = pickle.loads((home / options["resume"]).read_bytes()) if "resume" in options else (0, 0.0, None)
 steering = livesteer.attach(comm, resume=saved, replay=options.get("replay"))
-water = steering.mesh("water", domain=(0, 0, comm.size, 1), cells=(64 * comm.size, 64), fields={"level": "m"})
+water = steering.mesh(
+    "water",
+    domain=(0, 0, comm.size, 1),
+    cells=(64 * comm.size, 64),
+    fields={"level": livesteer.Field("m", writable=True)},
+)
 water.set_layout([0], [(64 * comm.rank, 0)], [(64 * comm.rank + 64, 64)])
 sea = steering.parameters("sea", effects=("dt",), tide=Param(0.0, "m", low=-5, high=5), gates=Param(1))
 level, tide, last = steering.empty((64, 64)), sea["tide"], False

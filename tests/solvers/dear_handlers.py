@@ -14,7 +14,7 @@ steering, kept, compiled = livesteer.attach(comm), [], []
 breach = steering.parameters("breach", inflow=livesteer.Param(1.0))
 for name, count in {"gauges": 10, "particles": 3_000_000}.items() if case == "points" else ():
     random = np.random.default_rng(comm.rank)
-    points = steering.points(name, domain=(0, 0, 1, 1), fields={"depth": "m"})
+    points = steering.points(name, domain=(0, 0, 1, 1), fields={"depth": livesteer.Field("m", writable=True)})
     points.set_rows(np.arange(count) * comm.size + comm.rank, random.random((count, 2)))
     kept.append(random.random(count))
     points["depth"] = lambda array=kept[-1]: array

@@ -11,7 +11,9 @@ import livesteer
 
 resumed, side = sys.argv[1] == "resume", int(sys.argv[2])
 steering = livesteer.attach(resume=Path("checkpoint").read_bytes() if resumed else None)
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(side, side), fields={"level": "m"})
+water = steering.mesh(
+    "water", domain=(0, 0, 1, 1), cells=(side, side), fields={"level": livesteer.Field("m", writable=True)}
+)
 water.set_layout(0, (0, 0), (side, side))
 level = np.ones((side, side))
 water["level"] = lambda: level

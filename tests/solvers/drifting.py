@@ -29,7 +29,7 @@ def main(options):
     notes, ended_at, control = [], [], {"stop": False}
     if not options.bare:
         steering, side = livesteer.attach(comm), options.side
-        fields = {"age": "steps", "count": "1"}
+        fields = {"age": livesteer.Field("steps", writable=True), "count": livesteer.Field("1", writable=True)}
         grid = steering.mesh("grid", domain=(0, 0, comm.size, 1), cells=(side * comm.size, side), fields=fields)
         grid.set_layout(0, (side * comm.rank, 0), (side * (comm.rank + 1), side))
         grid["age"] = lambda: age

@@ -7,7 +7,9 @@ from still import run, steering
 
 from livesteer import Field, Param
 
-water = steering.mesh("water", domain=(0, 0, 8, 8), cells=(8, 8), fields={"level": Field("m", dtype="float32")})
+water = steering.mesh(
+    "water", domain=(0, 0, 8, 8), cells=(8, 8), fields={"level": Field("m", dtype="float32", writable=True)}
+)
 patches = [np.ones((8, 4), "float32"), np.ones((8, 4), "float32")]
 water["level"] = lambda: patches
 water.set_layout([0, 0], [(0, 0), (4, 0)], [(4, 8), (8, 8)])

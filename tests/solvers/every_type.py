@@ -37,7 +37,9 @@ own = steering.parameters(
     digest=Param(""),
     bins=Param(type="array"),
 )
-grid = steering.mesh("grid", domain=(0, 0, 1, 1), cells=(4 * world.size, 4), fields={"u": "m"})
+grid = steering.mesh(
+    "grid", domain=(0, 0, 1, 1), cells=(4 * world.size, 4), fields={"u": livesteer.Field("m", writable=True)}
+)
 grid.set_layout(0, (4 * world.rank, 0), (4 * world.rank + 4, 4))
 grid["u"] = lambda array=np.zeros((4, 4)): array
 

@@ -10,7 +10,9 @@ import livesteer
 
 comm, step = MPI.COMM_WORLD, 0
 steering = livesteer.attach(comm)
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(64 * comm.size, 64), fields={"step": ""})
+water = steering.mesh(
+    "water", domain=(0, 0, 1, 1), cells=(64 * comm.size, 64), fields={"step": livesteer.Field(writable=True)}
+)
 water.set_layout(0, (64 * comm.rank, 0), (64 * comm.rank + 64, 64))
 while steering.agree(1.0):
     time.sleep(0.02)

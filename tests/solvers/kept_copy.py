@@ -3,6 +3,6 @@
 import numpy as np
 from reporting import mesh, run
 
-water, device, host = mesh("h"), np.zeros((1, 8, 8)), np.zeros((1, 8, 8))
+water, device, host = mesh("h", writable=None), np.zeros((1, 8, 8)), np.zeros((1, 8, 8))
 water["h"] = lambda: host
 run(lambda: np.copyto(host, device), device.max)

@@ -11,7 +11,9 @@ import livesteer
 
 resumed = sys.argv[1] == "resume"
 steering = livesteer.attach(resume=Path("checkpoint").read_bytes() if resumed else None)
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2048, 2048), fields={"level": "m"})
+water = steering.mesh(
+    "water", domain=(0, 0, 1, 1), cells=(2048, 2048), fields={"level": livesteer.Field("m", writable=True)}
+)
 water.set_layout(0, (0, 0), (2048, 2048))
 water["level"] = lambda array=np.ones((2048, 2048)): array
 for step in range(max(steering.step, 0) + 1, 201):

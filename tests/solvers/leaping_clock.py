@@ -13,7 +13,7 @@ saved, replay = pathlib.Path("checkpoint"), sys.argv[1:]
 resume = saved.read_bytes() if saved.exists() and not replay else None
 steering = livesteer.attach(resume=resume, replay=replay[0] if replay else None)
 leap = int(pathlib.Path("leap").read_text()) if pathlib.Path("leap").exists() else 10**9
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(50, 50), fields={"bed": "m"})
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(50, 50), fields={"bed": livesteer.Field("m", writable=True)})
 water.set_layout(0, (0, 0), (50, 50))
 bed = np.zeros((50, 50))
 water["bed"] = lambda: bed

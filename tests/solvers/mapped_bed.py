@@ -12,7 +12,9 @@ import livesteer
 
 style, last, here = sys.argv[1], int(sys.argv[2]), pathlib.Path(__file__).parent
 steering = livesteer.attach()
-water = steering.mesh("water", domain=(0, 0, 8, 8), cells=(8, 8), fields={"bed": livesteer.Field(static=True)})
+water = steering.mesh(
+    "water", domain=(0, 0, 8, 8), cells=(8, 8), fields={"bed": livesteer.Field(static=True, writable=True)}
+)
 water.set_layout(0, (0, 0), (8, 8))
 bed = water["bed"] = np.load(here / "bed.npy", mmap_mode="r" if style == "mapped" else None)
 for step in itertools.count(1):

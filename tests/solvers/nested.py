@@ -57,7 +57,7 @@ def main(dim):
 
     steering = livesteer.attach(comm)
     domain = (*LOW[:dim], *(LOW + CELLS * SIDE)[:dim])
-    fields = {"wave": "m", "paint": "kg"}
+    fields = {"wave": livesteer.Field("m", writable=True), "paint": livesteer.Field("kg", writable=True)}
     mesh = steering.mesh("mesh", domain=domain, cells=CELLS[:dim], levels=3, ghosts=GHOSTS, nested=True, fields=fields)
     control = steering.parameters("control", stop=livesteer.Param(False))
     paint, step = levels_of(dim, 0.0), 0

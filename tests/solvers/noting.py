@@ -25,7 +25,9 @@ def main() -> None:
     saved = pickle.loads(given.resume.read_bytes()) if given.resume else {}
     step, notes, heat = saved.get("step", 0), saved.get("notes", []), saved.get("heat", np.zeros((256, 256)))
     steering = livesteer.attach(resume=saved.get("steering"), replay=given.replay)
-    plate = steering.mesh("plate", domain=(0, 0, 1, 1), cells=(256, 256), fields={"heat": livesteer.Field("K")})
+    plate = steering.mesh(
+        "plate", domain=(0, 0, 1, 1), cells=(256, 256), fields={"heat": livesteer.Field("K", writable=True)}
+    )
     plate.set_layout(level=0, lo=(0, 0), hi=(256, 256))
     plate["heat"] = (lambda: heat) if hasattr(plate, "bound") else heat  # The first release took no functions.
     tally = steering.parameters("tally", level=livesteer.Param(0.0))

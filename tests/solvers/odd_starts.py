@@ -60,7 +60,9 @@ def optional(last=0, lacking=""):
     steering = livesteer.attach()
     arrays = {name: np.zeros((8, 8)) for name in ("level", "salt") if name != lacking}
     if lacking != "water":
-        water = steering.mesh("water", domain=(0, 0, 8, 8), cells=(8, 8), fields=dict.fromkeys(arrays, ""))
+        water = steering.mesh(
+            "water", domain=(0, 0, 8, 8), cells=(8, 8), fields=dict.fromkeys(arrays, livesteer.Field(writable=True))
+        )
         water.set_layout(0, (0, 0), (8, 8))
         for name in arrays:
             water[name] = lambda array=arrays[name]: array

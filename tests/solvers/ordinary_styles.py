@@ -26,6 +26,7 @@ steps = itertools.count(max(steering.step, 0) + 1)
 def mesh(**fields):
     """Two patches of 8 by 4 cells on each rank, side by side."""
     width = 8 * comm.size
+    fields = {key: Field(it, writable=True) if isinstance(it, str) else it for key, it in fields.items()}
     made = steering.mesh("water", domain=(0, 0, width, 8), cells=(width, 8), fields=fields)
     made.set_layout([0, 0], [(8 * rank, 0), (8 * rank + 4, 0)], [(8 * rank + 4, 8), (8 * rank + 8, 8)])
     return made
@@ -53,7 +54,7 @@ def bounded():
 
 
 def free_slot(kind):
-    water = mesh(level="m", bed=Field("m", static=True))
+    water = mesh(level="m", bed=Field("m", static=True, writable=True))
     level = {"np.array": np.array, "steering.share": steering.share}[kind](np.zeros((2, 8, 4)))
     water["level"] = lambda: level
     water["bed"] = [np.ones((8, 4)), np.ones((8, 4)), None]
@@ -82,7 +83,7 @@ def one_writer(writer):
 
 def strict(errors):
     np.seterr(all=errors)
-    water = mesh(dye=Field(dtype="float32"))
+    water = mesh(dye=Field(dtype="float32", writable=True))
     dye = np.ones((2, 8, 4), np.float32)
     water["dye"] = lambda: dye
     for step in steps:

@@ -15,7 +15,9 @@ named = sys.argv[2] == "last"
 
 
 def solve(steering):
-    plate = steering.mesh("plate", domain=(0, 0, comm.size, 1), cells=(8 * comm.size, 8), fields={"age": ""})
+    plate = steering.mesh(
+        "plate", domain=(0, 0, comm.size, 1), cells=(8 * comm.size, 8), fields={"age": livesteer.Field(writable=True)}
+    )
     plate.set_layout(0, (8 * comm.rank, 0), (8 * comm.rank + 8, 8))
     age = steering.share(np.zeros((8, 8))) if way == "shared" else np.zeros((8, 8))
     plate["age"] = lambda: age

@@ -15,7 +15,7 @@ if "resume" in options:
     state = dict(np.load(options["resume"] + ".npz"))
     resume = state.pop("steering").tobytes()
 steering = livesteer.attach(resume=resume, replay=options.get("replay"))
-water = steering.mesh("water", domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": "m"})
+water = steering.mesh("water", domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": livesteer.Field("m", writable=True)})
 water.set_layout(0, (0, 0), (4, 4))
 level = state["level"]
 host = level.copy() if options.get("device") else level  # `level` stands for an accelerator's memory

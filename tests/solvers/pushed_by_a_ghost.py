@@ -11,7 +11,7 @@ import livesteer
 
 image_x, replay = float(sys.argv[1]), sys.argv[2:]
 steering = livesteer.attach(replay=replay[0] if replay else None)
-dust = steering.points("dust", domain=(0, 0, 1, 1), fields={"charge": "C"})
+dust = steering.points("dust", domain=(0, 0, 1, 1), fields={"charge": livesteer.Field("C", writable=True)})
 dust.set_rows(ids=[1, 2, 1], positions=[(0.05, 0.5), (0.9, 0.5), (image_x, 0.5)], ghost=np.array([False, False, True]))
 charge = np.zeros(3)
 dust["charge"] = (lambda: charge) if hasattr(dust, "bound") else charge  # The first release took no functions.

@@ -11,8 +11,9 @@ steering = livesteer.attach()
 state = types.SimpleNamespace()
 
 
-def mesh(*fields, cells=8):
-    made = steering.mesh("water", domain=(0, 0, 8, 8), cells=(cells, cells), fields=dict.fromkeys(fields, ""))
+def mesh(*fields, cells=8, writable=True):
+    declared = dict.fromkeys(fields, livesteer.Field(writable=writable))
+    made = steering.mesh("water", domain=(0, 0, 8, 8), cells=(cells, cells), fields=declared)
     made.set_layout(level=[0], lo=[(0, 0)], hi=[(cells, cells)])
     return made
 

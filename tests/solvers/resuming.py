@@ -22,7 +22,9 @@ class Solver:
             resume, self.level[:] = bytes.fromhex(saved["steering"]), saved["level"]
             self.time, self.dt = saved["clock"]
         self.steering = livesteer.attach(resume=resume, replay=options.get("replay"), skip=options.get("skip", ()))
-        water = self.steering.mesh("water", domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": "m"})
+        water = self.steering.mesh(
+            "water", domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": livesteer.Field("m", writable=True)}
+        )
         water.set_layout(0, (0, 0), (4, 4))
         takes_functions = hasattr(water, "bound")  # The first release did not.
         water["level"] = (lambda: self.level) if takes_functions else self.level

@@ -10,7 +10,12 @@ import livesteer
 
 steering = livesteer.attach(comm)
 state = np.zeros((2, 4, 4))
-grid = steering.mesh("grid", domain=(0, 0, comm.size, 1), cells=(4 * comm.size, 4), fields={"age": "", "count": ""})
+grid = steering.mesh(
+    "grid",
+    domain=(0, 0, comm.size, 1),
+    cells=(4 * comm.size, 4),
+    fields={"age": livesteer.Field(writable=True), "count": livesteer.Field(writable=True)},
+)
 grid.set_layout(0, (4 * comm.rank, 0), (4 * comm.rank + 4, 4))
 grid["age"] = lambda: state[0]
 grid["count"] = lambda: state[1]

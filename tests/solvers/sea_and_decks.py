@@ -7,7 +7,12 @@ import numpy as np
 import livesteer
 
 steering = livesteer.attach()
-sea = steering.mesh("sea", domain=(0, 0, 8, 8), cells=(8, 8), fields={"column": "", "level": "m"})
+sea = steering.mesh(
+    "sea",
+    domain=(0, 0, 8, 8),
+    cells=(8, 8),
+    fields={"column": livesteer.Field(writable=True), "level": livesteer.Field("m", writable=True)},
+)
 sea.set_layout(level=0, lo=(0, 0), hi=(8, 8))
 sea["column"] = lambda array=np.tile(np.arange(8.0), (8, 1)): array
 sea["level"] = lambda array=np.zeros((8, 8)): array

@@ -12,7 +12,7 @@ import livesteer
 comm, count, side = MPI.COMM_WORLD, int(sys.argv[1]), int(sys.argv[2])
 steering, width = livesteer.attach(comm), count * side
 size = width * comm.size, width
-sea = steering.mesh("sea", domain=(0, 0, *size), cells=size, fields=dict(level="m"))
+sea = steering.mesh("sea", domain=(0, 0, *size), cells=size, fields=dict(level=livesteer.Field("m", writable=True)))
 lo = np.array([(comm.rank * width + x * side, y * side) for y in range(count) for x in range(count)])
 patches = [np.zeros((side, side)) for _ in lo]
 

@@ -18,7 +18,7 @@ if rank == 0 and MPI.COMM_WORLD.size > 1:  # as on a remote machine under Open M
     del os.environ["LIVESTEER_DIR"]
 os.environ["LIVESTEER_NODE"] = os.environ["LIVESTEER_NODE"].upper() + ".cluster.example"
 steering = livesteer.attach(MPI.COMM_WORLD, resume=saved.read_bytes() if saved.exists() else None)
-mesh = steering.mesh("m", domain=(0, 0, 4, 4), cells=(4, 4), fields={"f": "m"})
+mesh = steering.mesh("m", domain=(0, 0, 4, 4), cells=(4, 4), fields={"f": livesteer.Field("m", writable=True)})
 mesh.set_layout(0, (0, 2 * rank), (4, 4 if rank == MPI.COMM_WORLD.size - 1 else 2))
 mesh["f"] = lambda array=np.ones((4 // MPI.COMM_WORLD.size, 4)): array
 step = max(steering.step, 0)

@@ -20,7 +20,9 @@ def main(cells: int, step_s: float, lent: bool) -> None:
     signal.signal(signal.SIGTERM, lambda *_: stopping.append(True))
     with livesteer.attach(comm) as steering:
         size = (cells * comm.size, cells)
-        water = steering.mesh("water", domain=(0, 0, *size), cells=size, fields={"level": "m"})
+        water = steering.mesh(
+            "water", domain=(0, 0, *size), cells=size, fields={"level": livesteer.Field("m", writable=True)}
+        )
         lo = np.array([(cells * comm.rank, y) for y in range(0, cells, 8)])
         water.set_layout(level=[0] * len(lo), lo=lo, hi=lo + np.array([cells, 8]))
         level, step, going = np.zeros((len(lo), 8, cells)), 0, True

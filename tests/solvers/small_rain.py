@@ -8,7 +8,7 @@ import numpy as np
 import livesteer
 
 steering = livesteer.attach()
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"rain": "mm"})
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"rain": livesteer.Field("mm", writable=True)})
 water.set_layout(0, (0, 0), (4, 4))
 water["rain"] = lambda array=np.zeros((4, 4)): array
 for step in itertools.count():

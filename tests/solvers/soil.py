@@ -8,7 +8,9 @@ import numpy as np
 import livesteer
 
 steering = livesteer.attach()
-soil = steering.mesh("soil", domain=(0, 0, 0, 4, 4, 4), cells=(4, 4, 4), unit="m", fields={"heat": "K"})
+soil = steering.mesh(
+    "soil", domain=(0, 0, 0, 4, 4, 4), cells=(4, 4, 4), unit="m", fields={"heat": livesteer.Field("K", writable=True)}
+)
 soil.set_layout(level=0, lo=(0, 0, 0), hi=(4, 4, 4))
 heat = np.zeros((4, 4, 4))
 soil["heat"] = lambda: heat

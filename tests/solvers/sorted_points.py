@@ -6,7 +6,14 @@ import sys
 import numpy as np
 from reporting import run, state, steering
 
-dust = steering.points("dust", domain=(0, 0, 8, 8), fields={"name": "", "mass": ""}, ids=ast.literal_eval(sys.argv[2]))
+from livesteer import Field
+
+dust = steering.points(
+    "dust",
+    domain=(0, 0, 8, 8),
+    fields={"name": Field(writable=True), "mass": Field(writable=True)},
+    ids=ast.literal_eval(sys.argv[2]),
+)
 state.names, state.mass = np.arange(3), np.zeros(3)
 dust["name"] = lambda: state.names * 1.0
 dust["mass"] = lambda: state.mass

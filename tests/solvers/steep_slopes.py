@@ -12,7 +12,9 @@ import livesteer
 comm, folder, replay = MPI.COMM_WORLD, Path(sys.argv[1]), sys.argv[3:]
 steering = livesteer.attach(comm, replay=replay[0] if replay else None)
 width = 8 // comm.size
-water = steering.mesh("water", domain=(0, 0, 8, 8), cells=(8, 8), ghosts=1, fields={"level": "m"})
+water = steering.mesh(
+    "water", domain=(0, 0, 8, 8), cells=(8, 8), ghosts=1, fields={"level": livesteer.Field("m", writable=True)}
+)
 water.set_layout([0], [(width * comm.rank, 0)], [(width * comm.rank + width, 8)])
 level = np.zeros((10, width + 2))
 water["level"] = lambda: level

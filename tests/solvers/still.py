@@ -17,11 +17,12 @@ steering = livesteer.attach()
 
 
 def mesh(name, domain, cells, fields, **options):
-    """One patch over the whole domain, with every field zero."""
+    """One patch over the whole domain, with every field zero. One that is given by its unit is writable."""
+    fields = {key: livesteer.Field(it, writable=True) if isinstance(it, str) else it for key, it in fields.items()}
     made = steering.mesh(name, domain=domain, cells=cells, fields=fields, **options)
     made.set_layout(level=[0], lo=[(0,) * len(cells)], hi=[cells])
     for field, declared in fields.items():
-        made[field] = lambda array=np.zeros((1, *cells[::-1]), getattr(declared, "dtype", "float64")): array
+        made[field] = lambda array=np.zeros((1, *cells[::-1]), declared.dtype): array
     return made
 
 

@@ -6,7 +6,9 @@ import sys
 import numpy as np
 from still import run, steering
 
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2000, 2000), fields={"level": "m"})
+from livesteer import Field
+
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(2000, 2000), fields={"level": Field("m", writable=True)})
 water.set_layout(0, (0, 0), (2000, 2000))
 level = np.zeros((2000, 2000))
 water["level"] = lambda: level

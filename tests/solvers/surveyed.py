@@ -14,7 +14,7 @@ saved = folder / "checkpoint"
 steering = livesteer.attach(resume=saved.read_bytes() if saved.exists() else None)
 if "clearing" in sys.argv or ("guarded" in sys.argv and steering.step < 0):
     steering.delete("water")
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": "m"})
+water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": livesteer.Field("m", writable=True)})
 water.set_layout(0, (0, 0), (4, 4))
 level = np.zeros((4, 4))
 water["level"] = lambda: level

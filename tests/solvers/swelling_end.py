@@ -10,7 +10,9 @@ import numpy as np
 import livesteer
 
 steering = livesteer.attach()
-water = steering.mesh("water", domain=(0, 0, 1, 1), cells=(1024, 1024), fields={"level": "m"})
+water = steering.mesh(
+    "water", domain=(0, 0, 1, 1), cells=(1024, 1024), fields={"level": livesteer.Field("m", writable=True)}
+)
 for step in range(1, 10**9):
     time.sleep(0.02)
     last = os.path.exists(sys.argv[1])

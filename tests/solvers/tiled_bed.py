@@ -13,7 +13,9 @@ import livesteer
 comm = MPI.COMM_WORLD
 steering = livesteer.attach(comm)
 breach = steering.parameters("breach", inflow=livesteer.Param(1.0))
-water = steering.mesh("water", domain=(0, 0, 64, 32), cells=(64, 32), fields={"bed": "m"})
+water = steering.mesh(
+    "water", domain=(0, 0, 64, 32), cells=(64, 32), fields={"bed": livesteer.Field("m", writable=True)}
+)
 low = np.array([[32 * comm.rank, 0]])
 water.set_layout(level=np.zeros(1, int), lo=low, hi=low + 32)
 bed = np.zeros((1, 32, 32))

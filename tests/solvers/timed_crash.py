@@ -13,7 +13,9 @@ import livesteer
 
 comm, saved = MPI.COMM_WORLD, pathlib.Path("checkpoint")
 steering = livesteer.attach(comm, resume=saved.read_bytes() if saved.exists() else None)
-water = steering.mesh("water", domain=(0, 0, 4, 1), cells=(256, 64), fields={"level": "m"})
+water = steering.mesh(
+    "water", domain=(0, 0, 4, 1), cells=(256, 64), fields={"level": livesteer.Field("m", writable=True)}
+)
 water.set_layout(level=0, lo=(64 * comm.rank, 0), hi=(64 * comm.rank + 64, 64))
 water["level"] = lambda array=np.zeros((64, 64)): array
 

@@ -8,7 +8,10 @@ import numpy as np
 import livesteer
 
 steering = livesteer.attach()
-parts = [steering.mesh(name, domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": "m"}) for name in ("sea", "river")]
+parts = [
+    steering.mesh(name, domain=(0, 0, 4, 4), cells=(4, 4), fields={"level": livesteer.Field("m", writable=True)})
+    for name in ("sea", "river")
+]
 levels = [np.zeros((4, 4)), np.zeros((4, 4))]
 for part, level in zip(parts, levels, strict=True):
     part.set_layout([0], [(0, 0)], [(4, 4)])

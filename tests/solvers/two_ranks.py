@@ -70,7 +70,7 @@ def array_parameter():
 
 
 def unlocking(locked):
-    water = mesh(bed=Field("m", static=True))
+    water = mesh(bed=Field("m", static=True, writable=True))
     bed = np.zeros((8, 8))
     bed.flags.writeable = locked != "True"
     water["bed"] = bed

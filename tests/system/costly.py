@@ -29,7 +29,7 @@ class Slow(livesteer.View):
 
 if __name__ == "__main__":
     steering, random = livesteer.attach(), np.random.default_rng(1)
-    cells = steering.points("cells", domain=(0, 0, 1, 1), fields={"h": "m"})
+    cells = steering.points("cells", domain=(0, 0, 1, 1), fields={"h": livesteer.Field("m", writable=True)})
     cells.view("slow", "costly:Slow")
     heights = np.zeros(POINTS)
     cells["h"] = lambda: heights

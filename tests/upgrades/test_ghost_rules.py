@@ -30,7 +30,7 @@ def test_an_entry_of_format_2_misses_the_ghosts_that_it_missed(count, ids, after
 
 def test_a_periodic_image_is_written_when_the_ids_are_so_many_that_they_are_uploaded(steered):  # noqa: F811
     steering, step_during = steered
-    dots = steering.points("dots", domain=(0, 0, 1, 1), fields={"u": "m"})
+    dots = steering.points("dots", domain=(0, 0, 1, 1), fields={"u": livesteer.Field("m", writable=True)})
     ids = np.append(np.arange(20000), 7)
     dots.set_rows(ids, [(0.1, 0.5)] * 20000 + [(1.1, 0.5)], np.arange(20001) == 20000)
     u = np.zeros(20001)

@@ -19,10 +19,10 @@ from livesteer.wire import codec
 HUGE = 1e30
 FIELDS = {
     "level": Field("m", low=-100, high=100, effects=("dt",)),
-    "u": Field("m/s"),
-    "v": Field("m/s", dtype="float32"),
-    "kind": Field(dtype="int16"),
-    "wild": Field(),
+    "u": Field("m/s", writable=True),
+    "v": Field("m/s", dtype="float32", writable=True),
+    "kind": Field(dtype="int16", writable=True),
+    "wild": Field(writable=True),
     "speed": Field("m/s", derive="numpy:hypot", inputs=("u", "v")),
 }
 STORED = [name for name, field in FIELDS.items() if field.derive is None]
@@ -184,7 +184,7 @@ class Cloud:
 
     def __init__(self, count):
         self.rng = rng = np.random.default_rng(count)
-        fields = {"level": Field("m"), "history": Field(dtype="int64")}
+        fields = {"level": Field("m", writable=True), "history": Field(dtype="int64", writable=True)}
         fields["squared"] = Field(derive="numpy:square", inputs=("level",))
         self.spec = ObjectSpec("gauges", "points", 0, (0, 0, 10, 5), fields=fields)
         self.ids = np.sort(rng.choice(100 * count, count, replace=False)) - 5000

@@ -38,7 +38,7 @@ class Content(livesteer.View):
 def run(rank, pipe):
     os.environ["LIVESTEER_NODE"] = f"node{rank}"
     steering = livesteer.attach(Pair(rank, pipe))
-    fields = {"heat": livesteer.Field("K", dtype="float32")}
+    fields = {"heat": livesteer.Field("K", dtype="float32", writable=True)}
     box = steering.mesh(
         "box", domain=(0, 0, 0, 4, 4, 4), cells=(4, 4, 4), levels=2, ghosts=1, nested=True, fields=fields
     )

@@ -111,11 +111,11 @@ def row_of(field, values):
     [
         (Field(low=0, high=10), [1, 8, 50, np.nan, -20], 5, [6, 10, 50, np.nan, -15]),
         (Field(low=0, high=10), [1, 8, 50, -20], -5, [0, 3, 45, -20]),
-        (Field(dtype="int8"), [-128, 100], 200, [72, 127]),
-        (Field(dtype="uint8"), [3, 200], -5, [0, 195]),
-        (Field(dtype="int64"), [2**62 + 1, 2**63 - 2], 2, [2**62 + 3, 2**63 - 1]),
-        (Field(dtype="float32"), [3e38], 3e38, [np.finfo("f4").max]),
-        (Field(), [1.7e308], 1.7e308, [np.finfo("f8").max]),
+        (Field(dtype="int8", writable=True), [-128, 100], 200, [72, 127]),
+        (Field(dtype="uint8", writable=True), [3, 200], -5, [0, 195]),
+        (Field(dtype="int64", writable=True), [2**62 + 1, 2**63 - 2], 2, [2**62 + 3, 2**63 - 1]),
+        (Field(dtype="float32", writable=True), [3e38], 3e38, [np.finfo("f4").max]),
+        (Field(writable=True), [1.7e308], 1.7e308, [np.finfo("f8").max]),
     ],
 )
 def test_adding_stops_at_the_limits(field, old, value, new):
@@ -239,12 +239,14 @@ def test_an_array_that_does_not_fit_its_layout_is_never_written_beyond(shape, ro
     memory = np.zeros(200)
     inside = memory[100 : 100 + np.prod(shape)]
     with contextlib.suppress(IndexError):
-        handlers.set_cells(one_patch(Field(), inside.reshape(shape), row=row), "f", 1.0, Region((0, 0, 1, 1))).commit()
+        handlers.set_cells(
+            one_patch(Field(writable=True), inside.reshape(shape), row=row), "f", 1.0, Region((0, 0, 1, 1))
+        ).commit()
     assert memory.sum() == inside.sum()
 
 
 def test_a_write_does_not_fail_where_the_simulation_has_numpy_raise():
-    target = one_patch(Field(), np.full((1, 4, 4), 1e308))
+    target = one_patch(Field(writable=True), np.full((1, 4, 4), 1e308))
     with np.errstate(all="raise"):
         handlers.add_to_cells(target, "f", 1e308, Region((0, 0, 1, 1))).commit()
     assert (target.part().fields["f"] == np.finfo(float).max).all()

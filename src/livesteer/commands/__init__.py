@@ -34,6 +34,7 @@ _FIELD = Param(type="field", required=True)
 _VALUE = Param(type="float", required=True, doc="In the field's unit.")
 _VALUES = Param(type="array", required=True, doc="In the field's unit.")
 _REGION = Param(type="region", doc="The whole domain by default.")
+_TO_ALLOW_WRITES = ". If the bound array is the solver's own and not a copy, declare the field with writable=True"
 _IDS = Param(type="array", nullable=True, doc="Only the points with these ids.")
 _RESAMPLE = Param(
     type="str",
@@ -82,7 +83,9 @@ def stock_commands(spec: ObjectSpec) -> dict[str, tuple[CommandSpec, Handler]]:
         optional = {name: replace(params.typed(param), required=False) for name, param in spec.params.items()}
         stock: Stock = {"set": (optional, handlers.set_parameters)}
     else:
-        stock = code_at(spec.traits.commands) if any(map(_is_writable, spec.fields.values())) else {}
+        # A field with no `writable` may yet get a setter, and an earlier release's log may have writes to it.
+        may_be_written = any([it.writable is not False and not it.derive for it in spec.fields.values()])
+        stock = code_at(spec.traits.commands) if may_be_written else {}
     return {
         name: (CommandSpec(declared, spec.effects, stock=True, doc=stager.__doc__ or ""), partial(_write, stager))
         for name, (declared, stager) in stock.items()
@@ -121,9 +124,10 @@ def prepare(
     if not command.stock:
         return checked, command.effects
     field = spec.fields[checked["field"]]
-    if not _is_writable(field):
-        writable = [key for key, other in spec.fields.items() if _is_writable(other)]
-        raise BadRequest(f"{checked['field']} cannot be written; {params.offer('writable fields', writable)}")
+    if not field.takes_writes:
+        writable = [key for key, other in spec.fields.items() if other.takes_writes]
+        cure = _TO_ALLOW_WRITES if field.writable is None and not field.derive else ""
+        raise BadRequest(f"{checked['field']} cannot be written; {params.offer('writable fields', writable)}{cure}")
     if checked.get("ids") is not None:
         checked["ids"] = params.check_ids(checked["ids"])
     for blob in uploads:
@@ -175,10 +179,6 @@ def check_blob(
         raise BadRequest("ids must not repeat, and so many must be in rising order")
     if command.stock and name == "scatter" and param == "values":
         _check_values(name, args["field"], spec.fields[args["field"]], array)
-
-
-def _is_writable(field: Field) -> bool:
-    return field.writable and field.derive is None
 
 
 def _check_overlap(spec: ObjectSpec, name: str, bounds: tuple[float, ...]) -> None:

@@ -129,6 +129,8 @@ class Arrays:
         self._on_device[field] = Callbacks(owner.dtypes[field], partial(self._shape, field), read, write, survey)
         self._given.pop(field, None)
         self._leave_to_binder(field)
+        if write:
+            owner.allow_writes(field)
 
     def forget(self, freed: np.ndarray) -> None:
         """Drop every view of an allocation that has been released."""

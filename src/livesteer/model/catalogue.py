@@ -45,7 +45,7 @@ def query_key(spec: ObjectSpec) -> str:
     One that is declared in another way gets another, so no plan is ever used on an object that it wasn't made for.
     Declarations that the ranks take for equal must get one key, or some ranks would seem not to have the object.
     """
-    fields = {name: field for name, field in spec.fields.items() if name not in spec.defined}
+    fields = {name: replace(field, writable=True) for name, field in spec.fields.items() if name not in spec.defined}
     basis = (
         replace(spec, incarnation=0, fields=fields, defined={}, params={}, views={}, commands={}),
         sorted([(name, param.unit) for name, param in spec.params.items()]),

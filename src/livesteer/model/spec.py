@@ -38,12 +38,14 @@ class Field(Struct, frozen=True):
     A `static` field seldom changes, so kept steps share one copy of it. A derived field is never stored:
     `derive` is an expression of other fields, or the import path of an elementwise function of those in `inputs`.
     `low` and `high` bound what commands may write, and `effects` says what such a write invalidates.
+    `writable=True` says that a write to the bound array reaches the solver, and so lets clients write. If it is not
+    given, they may write only to a field that has `low`, `high`, `effects` or a setter.
     """
 
     unit: str = ""
     dtype: str = "float64"
     static: bool = False
-    writable: bool = True
+    writable: bool | None = None
     low: float | None = None
     high: float | None = None
     derive: str | None = None
@@ -52,6 +54,12 @@ class Field(Struct, frozen=True):
     doc: str = ""
     association: str = "element"  # What each value belongs to: a cell or point, or with "vertex" a vertex.
     valid: str = ""  # In a mesh of boxes, a field that is 0 where this one has no value, as on land.
+
+    @property
+    def takes_writes(self) -> bool:
+        """Nothing can tell the solver's own array from a copy that it keeps, so it must itself have asked for them."""
+        has_asked = self.low is not None or self.high is not None or bool(self.effects)
+        return self.derive is None and (has_asked if self.writable is None else bool(self.writable))
 
     @property
     def expression(self) -> str | None:

@@ -27,7 +27,9 @@ class Solver:
         land.set_layout([0, 1, 2], [(0, 0)] * 3, [(8, 8), (16, 8), (8, 8)])
         land["bed"] = lambda: [q["coarse"], q["fine"], q["finest"]]
         land.command(self.stumble)
-        sound = steering.mesh("sound", domain=(0, 0, 8, 4), cells=(8, 4), fields={"u": Field(association="face_x")})
+        sound = steering.mesh(
+            "sound", domain=(0, 0, 8, 4), cells=(8, 4), fields={"u": Field(association="face_x", writable=True)}
+        )
         sound.set_layout([0, 0], [(0, 0), (4, 0)], [(4, 4), (8, 4)])
         sound["u"] = lambda: [q["u"][:, :5], q["u"][:, 4:]]
         floats = steering.points("floats", domain=(0, 0, 80, 80), fields={"age": "s"})

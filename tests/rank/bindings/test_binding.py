@@ -200,7 +200,9 @@ def test_functions_that_a_loop_makes_alike_are_refused(tmp_path):
 def test_functions_from_one_line_are_accepted_if_they_can_differ_or_are_one(tmp_path):
     wells = wells_in(tmp_path, a="m", b="m")
     q = {"a": np.zeros(1), "b": np.ones(1)}
-    springs = livesteer.attach().points("springs", domain=DOMAIN, fields={"a": "m", "b": "m"})
+    springs = livesteer.attach().points(
+        "springs", domain=DOMAIN, fields={"a": Field("m", writable=True), "b": Field("m", writable=True)}
+    )
     for name in q:
         wells[name] = lambda name=name: q[name]
         springs[name] = lambda array=q["b"]: array
@@ -311,7 +313,7 @@ def test_an_array_in_another_unit_is_refused(tmp_path, attribute, static, carrie
         wells["depth"] = depth if static else lambda: depth
         wells.handlers["add"].apply(wells, field="depth", value=1.0, region=None, ids=np.array([1]))
 
-    wells = wells_in(tmp_path, depth=Field(declared, static=static))
+    wells = wells_in(tmp_path, depth=Field(declared, static=static, writable=True))
     depth = np.full(1, 150.0).view(Quantity)
     setattr(depth, attribute, carried)
     if fits:

@@ -46,7 +46,9 @@ def running(folder, declare):
 
 def test_an_array_in_place_is_queried_written_gathered_and_inspected_after_a_hang(tmp_path):
     def declare(steering):
-        grid = steering.mesh("grid", **GRID, fields={"age": "steps", "u": "m"})
+        grid = steering.mesh(
+            "grid", **GRID, fields={"age": Field("steps", writable=True), "u": Field("m", writable=True)}
+        )
         grid.set_layout(0, (0, 0), (64, 64))
         age = steering.share(np.zeros((64, 64)))
         u = steering.share(np.zeros((64, 64), order="F"))
@@ -82,8 +84,10 @@ def test_swapped_and_overwritten_arrays_give_right_answers_and_the_run_goes_on(t
     state = SimpleNamespace(**{name: np.zeros((64, 64)) for name in ("followed", "dropped", "h", "g")}, careless=False)
 
     def declare(steering):
-        fields = dict.fromkeys(("followed", "dropped", "swapped"), "m")
-        grid = steering.mesh("grid", **GRID, fields=fields | dict.fromkeys(("bed", "wall"), Field(static=True)))
+        fields = dict.fromkeys(("followed", "dropped", "swapped"), Field("m", writable=True))
+        grid = steering.mesh(
+            "grid", **GRID, fields=fields | dict.fromkeys(("bed", "wall"), Field(static=True, writable=True))
+        )
         grid.set_layout(0, (0, 0), (64, 64))
         grid["followed"] = lambda: state.followed
         grid["dropped"] = lambda: state.dropped

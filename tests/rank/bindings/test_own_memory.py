@@ -84,7 +84,7 @@ def test_an_edit_of_some_rows_keeps_what_the_solver_has_written_to_others(tmp_pa
 
 def test_a_command_keeps_the_ghost_rows_that_the_solver_has_filled(tmp_path):
     scene = Scene(tmp_path)
-    wells = scene.points("wells", bed=Field(static=True))
+    wells = scene.points("wells", bed=Field(static=True, writable=True))
     wells.set_rows([0, 1, 0], np.zeros((3, 2)), ghost=[False, False, True])
     wells["bed"] = np.add(np.zeros(3), 0, out=scene.publisher.empty(3, float))
     for step in range(1, 12):

@@ -60,11 +60,11 @@ def check_that_the_mass_stays(run):
         assert reply.value.tolist() == [5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 338: a copy that is kept looks like the real array")
-def test_a_write_to_a_copy_that_the_solver_keeps_is_not_called_applied(start_cluster, tmp_path):
+def test_a_write_to_a_copy_that_the_solver_keeps_is_refused_with_the_cure(start_cluster, tmp_path):
     with start_file(start_cluster, "kept_copy.py").connect(timeout=60) as run:
-        outcome = run["water"].set("h", 5.0).wait()
-        assert outcome.status != "applied" or look(run, "h", outcome.step)[2] == 5
+        with pytest.raises(livesteer.BadRequest, match=r"h cannot be written.*writable=True"):
+            run["water"].set("h", 5.0)
+        assert not run.history()
 
 
 def test_a_handler_may_change_a_device_whose_function_gives_copies(start_cluster, tmp_path):

@@ -32,7 +32,9 @@ class Run(Alone):
         self.steering = livesteer.Steering(
             self, AttemptStart(Script("run"), None, 1, self.cluster), LogSource(None, None), "n"
         )
-        self.water = self.steering.mesh("water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": "m"})
+        self.water = self.steering.mesh(
+            "water", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": livesteer.Field("m", writable=True)}
+        )
         self.water.set_layout(0, (0, 0), (4, 4))
         self.knobs = self.steering.parameters("knobs", gain=livesteer.Param(0.0))
         self.box, self.frames = Mailbox(self.cluster.node_dir("n")), NodeFrames(self.cluster.node_dir("n"))

@@ -28,7 +28,11 @@ def scene(folder, *writes, elsewhere=()):
         script, None, 1, Cluster("run", "", [], [], [], shm_dir=str(folder)), revise=list(range(100))
     )
     steering = livesteer.Steering(Alone(), opening, LogSource(None, None), "n")
-    shape = {"domain": (0, 0, 1, 1), "cells": (4, 4), "fields": {"a": "m", "b": "m"}}
+    shape = {
+        "domain": (0, 0, 1, 1),
+        "cells": (4, 4),
+        "fields": {"a": livesteer.Field("m", writable=True), "b": livesteer.Field("m", writable=True)},
+    }
     meshes = {name: steering.mesh(name, **shape) for name in ("water", "mud")}
     for mesh in meshes.values():
         mesh.set_layout(0, (0, 0), (4, 4))

@@ -243,7 +243,7 @@ def test_a_first_start_from_a_copy_of_the_folder_is_numbered_by_the_log(cluster,
 
 def test_a_replay_leaves_to_closing_what_closing_applied_to_a_solver_that_had_moved_on(cluster):
     def declare(steering):
-        grid = steering.mesh("grid", **MESH)
+        grid = steering.mesh("grid", **MESH | {"fields": {"u": Field(writable=True)}})
         grid.set_layout(0, (0, 0), MESH["cells"])
         cells = np.zeros(MESH["cells"][::-1])
         grid["u"] = lambda: cells

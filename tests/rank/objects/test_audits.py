@@ -67,7 +67,11 @@ def test_bounds_that_are_not_true_at_first_are_never_used(tmp_path, monkeypatch,
 @pytest.mark.parametrize("late", [False, True])
 def test_a_derived_fields_bounds_are_audited_too(tmp_path, monkeypatch, cells, late):
     monkeypatch.setattr(objects, "monotonic", itertools.count(1).__next__)
-    fields = {"u": "m/s", "v": "m/s", "speed": Field(derive="numpy:hypot", inputs=("u", "v"))}
+    fields = {
+        "u": Field("m/s", writable=True),
+        "v": Field("m/s", writable=True),
+        "speed": Field(derive="numpy:hypot", inputs=("u", "v")),
+    }
     mesh = livesteer.attach().mesh("sea", domain=(0, 0, 2, 1), cells=(2 * cells, cells), fields=fields)
     mesh.set_layout([0, 0], [(0, 0), (cells, 0)], [(cells, cells), (2 * cells, cells)])
     u, v = np.full((2, cells, cells), 3.0), np.full((2, cells, cells), 4.0)
@@ -110,7 +114,9 @@ def test_a_later_audit_reads_only_a_part_and_then_rests(tmp_path, monkeypatch, r
 @pytest.mark.parametrize("sharers", [1, 4.5])
 @pytest.mark.parametrize(("count", "cells"), [(600, 36), (6, 420)])
 def test_audits_of_small_and_large_patches_keep_to_a_megabyte_a_second_a_core(read, count, cells, sharers):
-    mesh = livesteer.attach().mesh("sea", domain=(0, 0, count, 1), cells=(count * cells, cells), fields={"level": "m"})
+    mesh = livesteer.attach().mesh(
+        "sea", domain=(0, 0, count, 1), cells=(count * cells, cells), fields={"level": Field("m", writable=True)}
+    )
     lo = np.arange(count)[:, None] * [cells, 0]
     mesh.set_layout(np.zeros(count), lo, lo + cells)
     mesh["level"] = lambda level=np.zeros((count, cells, cells)): level
@@ -180,7 +186,7 @@ def test_requests_by_id_for_points_that_move_need_the_solvers_word(tmp_path, mon
 
     run = Run(tmp_path, monkeypatch, last=[add(region=[0, -1, 4, 1]), add(ids=[2])])
     run.water["level"] = lambda: np.zeros((4, 4))
-    dust = run.steering.points("dust", domain=(0, -1, 4, 1), fields={"mass": "kg"}, ids=ids)
+    dust = run.steering.points("dust", domain=(0, -1, 4, 1), fields={"mass": Field("kg", writable=True)}, ids=ids)
     for table in tables:
         dust.set_rows(*table)
     mass = np.zeros(len(dust.rows.ids))
@@ -198,7 +204,9 @@ def test_requests_by_id_for_points_that_move_need_the_solvers_word(tmp_path, mon
 
 
 def test_machines_that_were_started_at_different_times_audit_together(monkeypatch):
-    mesh = livesteer.attach().mesh("sea", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": "m"})
+    mesh = livesteer.attach().mesh(
+        "sea", domain=(0, 0, 1, 1), cells=(4, 4), fields={"level": Field("m", writable=True)}
+    )
     mesh.set_layout([0], [[0, 0]], [[4, 4]])
     mesh["level"] = lambda level=np.zeros((1, 4, 4)): level
     monkeypatch.setattr("time.time", lambda: 1e9 + 0.125)

@@ -11,7 +11,7 @@ from livesteer import BadRequest, Param, UsageError
 from livesteer.commands import prepare
 from livesteer.model.params import check
 
-SQUARE = {"domain": (0, 0, 1, 1), "fields": {"u": "m"}}
+SQUARE = {"domain": (0, 0, 1, 1), "fields": {"u": livesteer.Field("m", writable=True)}}
 
 
 def test_points_with_no_lasting_ids_are_chosen_only_by_region():

@@ -31,7 +31,9 @@ class Run:
             Alone(), AttemptStart(Script("run"), None, 1, cluster), LogSource(None, None), "n"
         )
         self.steering._ledger.take(chained(first))
-        self.water = self.steering.mesh("water", domain=(0, 0, 1, 1), cells=(cells, cells), fields={"level": "m"})
+        self.water = self.steering.mesh(
+            "water", domain=(0, 0, 1, 1), cells=(cells, cells), fields={"level": livesteer.Field("m", writable=True)}
+        )
         self.water.set_layout(0, (0, 0), (cells, cells))
         self.frames = NodeFrames(cluster.node_dir("n"))
         self.frames.scan()

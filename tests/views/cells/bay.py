@@ -23,13 +23,13 @@ def main(comm):
         share = mesh.share(owners, comm.rank, random)
         turns.append((share.described, fields_of(mesh, share)))
     now = {}
-    bed = steering.unstructured("bed", domain=domain, fields=FIELDS | {"strays": ""})
+    bed = steering.unstructured("bed", domain=domain, fields=FIELDS | {"strays": livesteer.Field(writable=True)})
     share = MESHES[0].share((MESHES[0].centres[:, 0] > 6) * (comm.size - 1), comm.rank, random)
     bed.set_topology(**share.described)
     fixed = fields_of(MESHES[0], share) | {"strays": np.zeros(len(share.rows))}
     for name in fixed:
         bed[name] = lambda name=name: fixed[name]
-    slips = steering.unstructured("slips", domain=domain, fields={"depth": "m"})
+    slips = steering.unstructured("slips", domain=domain, fields={"depth": livesteer.Field("m", writable=True)})
     slips.set_topology(**share.described)
     slips["depth"] = lambda: fixed["depth"][:]
 

@@ -74,10 +74,10 @@ def make_mesh(side, random, domain=(0, 0, 8, 8), jitter=0.0, grading=1.0, split=
 
 MESHES = [make_mesh(side, np.random.default_rng(side), hole=True) for side in (8, 16)]  # of bay.py
 FIELDS = {
-    "number": Field(dtype="int64"),
-    "depth": Field("m"),
-    "heat": Field("K", association="vertex"),
-    "label": Field(dtype="int32", association="vertex"),
+    "number": Field(dtype="int64", writable=True),
+    "depth": Field("m", writable=True),
+    "heat": Field("K", association="vertex", writable=True),
+    "label": Field(dtype="int32", association="vertex", writable=True),
 }
 
 

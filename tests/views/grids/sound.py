@@ -14,10 +14,10 @@ X, Y = np.array([0.0, 1, 3, 6, 10]), np.array([0.0, 4, 6])
 DEPTH, Q = np.array([[0.0, 0, 1, 2], [3, 4, 5, 6]]), np.arange(10.0).reshape(2, 5) + [[100], [0]] * (X == 1)
 OPEN = np.array([[1, 1, 1, 1, 0], [1, 1, 1, 1, 1]], bool)
 FIELDS = {
-    "h": "m",
-    "q": Field("m2/s", association="face_x", valid="open"),
-    "drag": Field(association="face_x", valid="open"),
-    "open": Field(dtype="bool", association="face_x", static=True),
+    "h": Field("m", writable=True),
+    "q": Field("m2/s", association="face_x", valid="open", writable=True),
+    "drag": Field(association="face_x", valid="open", writable=True),
+    "open": Field(dtype="bool", association="face_x", static=True, writable=True),
 }
 
 
@@ -34,7 +34,7 @@ def main(comm):
         sound[name] = lambda name=name: now[name]
     sound["q"], sound["open"] = lambda: [now["q"]], own(OPEN)
 
-    fields = {"flow": Field("m3/s", association="face_x"), "bed": "m"}
+    fields = {"flow": Field("m3/s", association="face_x", writable=True), "bed": Field("m", writable=True)}
     river = steering.mesh("river", domain=(0, 80), cells=(8,), fields=fields, ghosts=1, unit="m")
     river.set_layout(0, 2 * first, 2 * first + 4)
     flow, bed = np.zeros(7), np.zeros(6)

@@ -126,7 +126,7 @@ def test_a_patch_of_many_tiles_on_a_globe_has_true_volumes(stretched, associatio
     volumes = np.einsum("i,j,k->kji", *map(np.diff, (np.radians(bounds[0]), np.sin(np.radians(bounds[1])), bounds[2])))
     values = np.random.default_rng(0).random(volumes.shape)
     with closing(livesteer.attach()) as steering:
-        fields = {"it": livesteer.Field(association=association)}
+        fields = {"it": livesteer.Field(association=association, writable=True)}
         mesh = steering.mesh("air", coordset=edges, fields=fields, crs="+proj=longlat +R=1000")
         mesh.set_layout(0, (0, 0, 0), mesh.spec.cells)
         mesh["it"] = lambda: values

@@ -17,13 +17,13 @@ from livesteer.rank.publishing.publisher import Publisher
 from tests.views.meshes import ask, carried
 
 FIELDS = {
-    "h": Field("m"),
-    "u": Field(association="face_x"),
-    "psi": Field(association="vertex", dtype="float32"),
-    "wet": Field(dtype="bool"),
-    "open": Field(dtype="int8", association="face_x"),
-    "salt": Field(valid="wet"),
-    "q": Field(association="face_x", valid="open"),
+    "h": Field("m", writable=True),
+    "u": Field(association="face_x", writable=True),
+    "psi": Field(association="vertex", dtype="float32", writable=True),
+    "wet": Field(dtype="bool", writable=True),
+    "open": Field(dtype="int8", association="face_x", writable=True),
+    "salt": Field(valid="wet", writable=True),
+    "q": Field(association="face_x", valid="open", writable=True),
     "size": Field(derive="numpy:abs", inputs=("q",)),
     "flow": Field(derive="h * u"),
 }

@@ -32,6 +32,8 @@ class Comparable(Protocol):
     spec: ObjectSpec
     compared: bool
 
+    def allow_writes(self, field: str) -> None: ...
+
 
 @contextmanager
 def declaring(what: str) -> Iterator[None]:
@@ -115,7 +117,7 @@ def _checked_field(spec: ObjectSpec, key: str) -> Field:
         if not (field.inputs and all(it in fields and not fields[it].derive for it in field.inputs)):
             raise UsageError(f"{what} is derived, and needs stored fields as its inputs")
         check_importable(field.derive, what)
-    return msgspec.structs.replace(field, dtype=dtype.name)
+    return msgspec.structs.replace(field, dtype=dtype.name, writable=field.takes_writes or field.writable)
 
 
 def model_time(time: Any) -> float:
@@ -175,13 +177,25 @@ def compare(comm: Communicator, objects: Iterable[Comparable]) -> list[dict[str,
             declared.append(theirs := msgspec.msgpack.decode(encoded))
             if it := own.get(theirs["name"]):
                 it.compared = True
-                if problem or (ours := msgspec.msgpack.encode(it.spec)) == encoded:
+                if problem or msgspec.msgpack.encode(it.spec) == encoded or not _share_setters(it, theirs):
                     continue
-                if found := _difference(theirs, msgspec.msgpack.decode(ours), shown[0], comm.rank):
+                ours = msgspec.msgpack.decode(msgspec.msgpack.encode(it.spec))
+                if found := _difference(theirs, ours, shown[0], comm.rank):
                     problem = f"ranks declare {it.spec.name!r} differently: {found}".encode()
     if told := from_first(comm, problem):
         raise UsageError(f"{told[1].decode()}. Declare it alike, between the same two boundaries, wherever it exists")
     return declared
+
+
+def _share_setters(own: Comparable, theirs: dict[str, Any]) -> bool:
+    """One rank's setter makes a field writable on all. False if this rank has yet to show one, in a later round."""
+    shown = {name: field["writable"] for name, field in theirs["fields"].items() if not field["derive"]}
+    for name, field in own.spec.fields.items():
+        if shown.get(name):
+            own.allow_writes(name)
+        elif field.writable and not field.derive and shown.get(name, False) is None:
+            own.compared = False
+    return own.compared
 
 
 def _may_be_widened(*params: dict[str, Any]) -> bool:

@@ -8,6 +8,7 @@ from time import monotonic
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer.budget import clock
 from livesteer.model.entries import WHOLE_FORMAT
@@ -119,6 +120,7 @@ class Fielded(Steerable):
             self._bind_function(field, Function(given))
         elif type(given) is tuple and len(given) == 2 and all(map(callable, given)):
             self._bind_function(field, Replaced(given[0], given[1], partial(self._as_remote, field)))
+            self.allow_writes(field)
         elif self._is_functions_array(field, given):  # Python ends `mesh[field] += 1` with such an assignment.
             self.unchanged.discard(field)
         elif field in self.static:
@@ -130,6 +132,11 @@ class Fielded(Steerable):
         """For another language or kind of memory, whose binding must itself keep up with the solver."""
         self.unbind(field)
         self.bound[field] = binding
+
+    def allow_writes(self, field: str) -> None:
+        if field in self.stored and self.stored[field].writable is None:
+            self.stored[field] = replace(self.stored[field], writable=True)
+            self._redeclare(fields=self.spec.fields | {field: self.stored[field]})
 
     def bind_array(self, field: str, values: Any) -> None:
         """The caller vouches that the field stays in this array until it is bound again."""

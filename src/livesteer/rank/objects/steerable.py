@@ -98,6 +98,9 @@ class Steerable:
         with declaring(f"the view {name!r} of {self.spec.name}"):
             self._redeclare(views={**self.spec.views, name: describe(path)})
 
+    def allow_writes(self, field: str) -> None:
+        """Some rank has a function that hands this field's writes to the solver."""
+
     def part(self) -> Part:
         """This rank's share as it is now, by reference."""
         raise NotImplementedError

@@ -19,10 +19,10 @@ if ranks > 1:
 steering = livesteer.attach(MPI.COMM_WORLD if ranks > 1 else None)
 rank, rows = MPI.COMM_WORLD.rank if ranks > 1 else 0, 1000 // ranks
 
-fields = {"heat": Field("K"), "bed": Field("m", static=True, writable=False)}
+fields = {"heat": Field("K", writable=True), "bed": Field("m", static=True, writable=False)}
 plate = steering.mesh("plate", domain=(0, 0, 1000, 1000), cells=(1000, 1000), fields=fields)
 plate.set_layout(0, (0, rank * rows), (1000, (rank + 1) * rows))
-wells = steering.points("wells", domain=(0, 0, 9, 9), fields={"flow": "m3/s"})
+wells = steering.points("wells", domain=(0, 0, 9, 9), fields={"flow": Field("m3/s", writable=True)})
 wells.set_rows([2 * rank, 2 * rank + 1], [(rank, 0), (rank, 1)])
 first = np.arange(1e6).reshape(1000, 1000)[rank * rows :][:rows]
 state = {"heat": library.array(first), "flow": library.array(np.zeros(2))}

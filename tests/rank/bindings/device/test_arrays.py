@@ -63,9 +63,9 @@ def tabulated(u):
 
 FIELDS = {
     "u": Field(low=-9, high=9),
-    "v": Field(dtype="float32"),
-    "zone": Field(dtype="int32"),
-    "id": Field(dtype="int64"),
+    "v": Field(dtype="float32", writable=True),
+    "zone": Field(dtype="int32", writable=True),
+    "id": Field(dtype="int64", writable=True),
     "speed": Field(derive="numpy:hypot", inputs=("u", "v")),
     "froude": Field(derive="tests.rank.bindings.device.test_arrays:froude", inputs=("u", "v")),
     "everything": Field(derive="tests.rank.bindings.device.test_arrays:everything", inputs=("u", "v")),
@@ -309,7 +309,7 @@ def test_a_probe_of_triangles_fetches_only_its_cell(library, fetched, associatio
 
 def test_a_write_to_an_array_whose_cells_share_memory_is_refused():
     row = np.lib.stride_tricks.as_strided(np.zeros(4), (4, 4), (0, 8))
-    mesh = livesteer.attach().mesh("sea", domain=(0, 0, 4, 4), cells=(4, 4), fields={"u": ""})
+    mesh = livesteer.attach().mesh("sea", domain=(0, 0, 4, 4), cells=(4, 4), fields={"u": Field(writable=True)})
     mesh.set_layout(0, (0, 0), (4, 4))
     mesh["u"] = lambda: OnlyDLPack(row)
     with pytest.raises(UsageError, match="is broadcast"):
