@@ -169,3 +169,13 @@ def test_another_recorded_field_is_shown_at_the_same_step(console, run, page):
     console.shows("#shown", "recorded")
     page.select_option("#field", "level")
     console.shows("#shown", re.compile(f"Step {first},.*recorded"))
+
+
+def test_an_alarm_or_a_track_that_the_budget_has_stopped_says_so(console, run, page):
+    run["water"].track("worst", "depth", shape=(600, 900))
+    run.alarm("deep", "water", "sum", {"field": "speed ** 1.5"}, above=1e30).wait()
+    console.shows("#kept", "armed")
+    run.set_budget(0.001)
+    for name in ("worst", "deep"):
+        expect(page.locator("#kept li", has_text=name)).to_contain_text("stopped at step", timeout=60_000)
+    assert "armed" not in page.inner_text("#kept")

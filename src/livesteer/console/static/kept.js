@@ -82,8 +82,10 @@ export class Kept {
         ? make("span", { className: "quiet" }, "forgotten")
         : make("button", { className: "link steering", onclick: forget, ariaLabel: `Forget ${name}` }, "Forget…"),
     );
-    const tone = alarm?.fired ? "bad" : alarm?.steps_missed ? "warn" : "good";
-    const state = alarm ? [make("div", { className: tone }, stateOf(alarm, this.link.status?.state === "paused"))] : [];
+    const isStopped = (alarm ?? order).stopped_step != null;
+    const tone = alarm?.fired || isStopped ? "bad" : alarm?.steps_missed ? "warn" : "good";
+    const isPaused = this.link.status?.state === "paused";
+    const state = alarm || isStopped ? [make("div", { className: tone }, stateOf(alarm ?? order, isPaused))] : [];
     return make(
       "li",
       { className: order.isForgotten ? "forgotten" : "", title: `#${index}, by ${user}, since step ${step}: ${words}` },
@@ -148,7 +150,8 @@ export class Kept {
   }
 }
 
-function stateOf({ fired, step, value, unit, steps_missed, problem, index }, isPaused = false) {
+function stateOf({ fired, step, value, unit, steps_missed, problem, index, stopped_step }, isPaused = false) {
+  if (!fired && stopped_step != null) return `stopped at step ${stopped_step}, since it was too dear for the budget`;
   const missed = steps_missed ? `; ${count(steps_missed, "step")} could not be tested${problem && `: ${problem}`}` : "";
   if (!fired) return `armed${isPaused ? ", and next tested when the run goes on" : ""}${missed}`;
   return `fired at step ${step}, with ${quantity(value, unit, 6)}${index ? `, and sent #${index}` : ""}${missed}`;

@@ -61,7 +61,7 @@ const catalogue = poll(link, 3000, async () => {
   const timeUnit = objects.find((spec) => spec.time_unit)?.time_unit ?? ""; // A run has one clock.
   for (const spec of objects) Object.assign(spec, { time_unit: timeUnit, traits: link.session.traits[spec.kind] });
   const fresh = await listOrders();
-  const indices = ({ orders }) => orders.map(({ index, isForgotten }) => [index, isForgotten]).join();
+  const indices = ({ orders }) => orders.map((it) => [it.index, it.isForgotten, it.stopped_step]).join();
   if (encode(objects) !== encode(declared) || indices(fresh) !== indices(listed)) {
     const view = awaitedView;
     awaitedView = null;
@@ -76,10 +76,10 @@ const catalogue = poll(link, 3000, async () => {
   listed = fresh;
 });
 
-/** Only a command or a resume can change them. */
+/** Only a command or a resume can change them, or a stop, which the status has as a problem. */
 async function listOrders() {
-  const { attempt, applied, state } = link.status;
-  const version = [attempt, applied, state].join();
+  const { attempt, applied, state, problems } = link.status;
+  const version = encode([attempt, applied, state, problems]);
   if (version === listed.version) return listed;
   // Those that were forgotten are read from the log, and the page must work without that.
   const whole = await link.ask("ListOrders", { timeout_s: 2, forgotten: true }).catch(() => null);

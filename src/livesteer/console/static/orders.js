@@ -6,8 +6,8 @@ const WITHOUT_SERIES = ["window", "layout", "rows", "totals"];
 const NAMES = /`([^`]+)`|[\p{L}\p{N}_]+/gu;
 
 /** Its `id` is its name while it is in force. A forgotten one's also has its index, since the name is free again. */
-export function orderOf({ index, step, command: { name: kind, args, user } }) {
-  return { index, step, kind, args, user, name: args.name, id: args.name };
+export function orderOf({ index, step, stopped_step, command: { name: kind, args, user } }) {
+  return { index, step, stopped_step, kind, args, user, name: args.name, id: args.name };
 }
 
 export const asForgotten = (order) => ({ ...order, id: `${order.name} #${order.index}`, isForgotten: true });
