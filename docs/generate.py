@@ -41,7 +41,7 @@ PUBLIC = {
     },
     "In a solver": {
         "livesteer:attach": "",
-        "livesteer:Steering": "mesh unstructured points parameters delete react vouch_for_writes agree looking apply "
+        "livesteer:Steering": "mesh unstructured points parameters delete react agree looking apply "
         "publish checkpoint close log_format empty share writing release",
         "livesteer:Mesh": "set_layout set_bounds edit command view",
         "livesteer:Unstructured": "set_topology",

@@ -36,7 +36,6 @@ plate = steering.mesh("plate", domain=(0, 0, nx * dx, ny * dx), cells=(nx, ny), 
 plate.set_layout(level=0, lo=(0, first), hi=(nx, end))  # steering
 plate["temperature"] = lambda: u  # steering
 burner = steering.parameters("burner", power=livesteer.Param(power, "K/s", low=0, high=100))  # steering
-steering.vouch_for_writes("burner.move")  # steering
 
 
 @burner.command  # steering

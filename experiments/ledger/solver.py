@@ -1,4 +1,4 @@
-"""A solver whose every value follows from the step and the log. It vouches for its writes, and edits static arrays."""
+"""A solver whose every value follows from the step and the log. It edits static arrays."""
 
 from __future__ import annotations
 
@@ -33,7 +33,6 @@ def main(folder: Path, memory: str, agree: bool, step_s: float) -> None:
     if saved.exists():
         step, whole, state = pickle.loads(saved.read_bytes())
     steering = livesteer.attach(comm, resume=state)
-    steering.vouch_for_writes()
     grid = steering.mesh("grid", domain=(0, 0, 64, 64), cells=(64, 64), fields=FIELDS)
     steering.parameters("dial", value=livesteer.Param(0.0))
     arrays: dict[str, np.ndarray] = {}

@@ -31,12 +31,11 @@ def main(lends: bool, lies: bool, agrees: bool) -> None:
 
     @grid.command(effects=("poured",))
     def pour(target, field: str, value: float, region: livesteer.Region) -> None:
-        """As `add`, by the path of Saltmarsh's refine: a vouched handler with a reaction."""
+        """As `add`, by the path of Saltmarsh's refine: a handler with a reaction."""
         y, x = np.divmod(ROWS[mine], SIDE)
         target.edit(field)[region.contains(x + 0.5, y + 0.5)] += value
 
     steering.react("poured", lambda: None)
-    steering.vouch_for_writes("grid.pour")
 
     def put(name: str, values: np.ndarray) -> None:
         old, arrays[name] = arrays.get(name), steering.empty(values.shape) if lends else np.empty(values.shape)

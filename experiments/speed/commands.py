@@ -2,7 +2,7 @@
 
 Each figure is the CPU time of a boundary with the commands less that of a boundary with none,
 in a steered attempt that writes receipts. Each step follows 100 MB of other work, and has a new layout. The mesh has an
-`on_edit`, as Saltmarsh's has. Reductions are counted, and cost nothing. With `--wary`, the solver vouches for nothing.
+`on_edit`, as Saltmarsh's has. Reductions are counted, and cost nothing.
 `--account` says where the time goes.
 """
 
@@ -46,10 +46,10 @@ class Counted(Alone):
         self.reductions += 1
 
 
-def measure(command: Command, count: int, vouches: bool, folder: str, watch: Any = None) -> tuple[float, float]:
+def measure(command: Command, count: int, folder: str, watch: Any = None) -> tuple[float, float]:
     """The microseconds and the reductions, for each. Every third step has `count`, and the next one their fates."""
     digest, comm = genesis("run"), Counted()
-    whole = {"region": [0.0, 0.0, 88.0, 88.0]} if "region" in command.args else {}  # A field is trusted once written.
+    whole = {"region": [0.0, 0.0, 88.0, 88.0]} if "region" in command.args else {}  # A binding is proved once written.
     bodies = map(codec.encode, [replace(command, args=command.args | whole), *[command] * (ROUNDS * count - 1)])
     entries = [Entry(index, body, digest := chain(digest, body)) for index, body in enumerate(bodies, 1)]
     opening = AttemptStart(Script("run"), None, 1, Cluster("run", "", [], [], [], shm_dir=folder))
@@ -60,8 +60,6 @@ def measure(command: Command, count: int, vouches: bool, folder: str, watch: Any
     lo = np.indices((SIDE, SIDE)).reshape(2, -1).T * CELLS
     water["level"] = lambda array=np.ones((len(lo), CELLS, CELLS)): array
     water.on_edit = lambda field, rows: None
-    if vouches:
-        getattr(steering, "vouch_for_writes", int)()
     rhythm = steering._boundary.accounts.rhythm
     rhythm._plan_commands = rhythm._plan_ballots = lambda *_: None  # No batch waits, whatever it costs.
     box, staged, spent = Mailbox(steering._boundary._writer.folder.path), 0, []
@@ -105,7 +103,7 @@ def account(command: Command) -> None:
 
     now, stack = time.perf_counter, [""]
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        measure(command, 1, True, folder, watch)
+        measure(command, 1, folder, watch)
     for (step, at, event, it), after in pairwise(events):
         name = it.__qualname__ + " in " + stack[-1] if event == "c_call" else it.co_qualname
         stack = [*stack, name] if event.endswith("call") else stack[:-1] or [""]
@@ -129,7 +127,7 @@ def main(*wanted: str) -> None:
         figures = []
         for count in (1, 5, 50):
             with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-                spent_us, reductions = measure(commands[label], count, "--wary" not in wanted, folder)
+                spent_us, reductions = measure(commands[label], count, folder)
             figures.append(f"{count} a step: {spent_us:4.0f} us, {reductions:.2f} reductions")
         print(f"{label:14}", "; ".join(figures))
 

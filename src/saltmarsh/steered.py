@@ -110,7 +110,7 @@ class Steered:
         self._bounded = options.bounds and not options.one_field
         self._turns: livesteer.Parameters | None = None
         self.agree = self._steering.agree
-        self.checkpoint = self._steering.checkpoint
+        self.checkpoint = partial(self._steering.checkpoint, together=True)
         self._shown_patches = self._shown_gauges = 0  # the revisions that Livesteer has been given
         self._refinements: list[tuple[Region, int, int | None]] = []
         self._has_refined = False  # at this boundary, so dt must be found again
@@ -146,7 +146,6 @@ class Steered:
         self._declare_gauge_commands(model)
         steering.react("regrid", self._refine, per_step=REFINES_PER_STEP)
         steering.react("ground", self._follow_bed, per_step=sys.maxsize)
-        steering.vouch_for_writes("water.refine")
         self._show()
 
     def _water_field(self, name: str) -> np.ndarray:

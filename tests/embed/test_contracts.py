@@ -120,13 +120,13 @@ def test_no_value_ends_a_fortran_solver(start_cluster, tmp_path):
         assert job.careless(depth=3).wait().pieces == 3
 
 
-def test_a_fortran_solver_that_has_vouched_ends_when_its_binder_fails_a_write(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, command=[build_fortran(tmp_path, "vouching")], budget=1.0)
+def test_a_fortran_solver_goes_on_when_its_binder_fails_a_write(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, command=[build_fortran(tmp_path, "failing_binder")], budget=1.0)
     with cluster.connect(timeout=60) as client:
         assert [client["mud"].add("depth", 1).wait().status for _ in range(2)] == ["applied"] * 2
         assert client["mud"].min("depth").value == 2
         client["device"].set(broken=True).wait()
-        client["mud"].add("depth", 1)
-        wait_until(cluster.exit_code)
-        assert all(it in cluster.output("simulation") for it in ("the device is busy", "vouch_for_writes"))
-        assert client.history()[-1].outcome is None
+        refused = client["mud"].add("depth", 1).wait()
+        assert refused.status == "rejected" and "the device is busy" in refused.error
+        client["device"].set(broken=False).wait()
+        assert client["mud"].add("depth", 1).wait().status == "applied"

@@ -13,7 +13,7 @@ from tests.simulator.toy import Toy
 class Mortal(Toy):
     """Each rank has one patch of mud. In the first attempt, the victim never publishes a step that has a command."""
 
-    victim, vouches = 0, False
+    victim = 0
 
     def declare(self):
         super().declare()
@@ -21,8 +21,6 @@ class Mortal(Toy):
         mud.set_layout(0, (2 * self.rank, 0), (2 * self.rank + 2, 2))
         self.depth = np.zeros((2, 2))
         mud["depth"] = lambda: self.depth
-        if self.vouches:
-            self.steering.vouch_for_writes()
 
     def _show(self):
         if self.steering.index == 2 and self.rank == self.victim and self.job.attempt == 1:
@@ -37,11 +35,9 @@ def add(user, rank=None):
 
 
 @pytest.mark.parametrize("is_lost", [False, True], ids=["alone", "with the node that showed it"])
-@pytest.mark.parametrize("vouches", [False, True], ids=["decided", "undecided"])
 @pytest.mark.parametrize(("victim", "witness", "gateways", "stations"), [(0, 3, 1, 1), (3, 0, 3, 2), (1, 2, 1, 0)])
-def test_the_command_keeps_its_step(boot, monkeypatch, victim, witness, gateways, stations, vouches, is_lost):
+def test_the_command_keeps_its_step(boot, monkeypatch, victim, witness, gateways, stations, is_lost):
     monkeypatch.setattr(Mortal, "victim", victim)
-    monkeypatch.setattr(Mortal, "vouches", vouches)
     world = boot(toy=Mortal, gateways=gateways, stations=stations, like_mpi=True)
     user, ranks = world.user("ann").ready(), world.job.ranks
     first = add(user)

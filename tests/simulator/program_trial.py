@@ -339,10 +339,9 @@ def _level(job: Job, step: int) -> float:
     return sum(state["level", patch] for patch in range(PATCHES))
 
 
-def run_program_trial(seed: int, may_vouch: bool = True) -> Result:
+def run_program_trial(seed: int) -> Result:
     random = Random(f"program {seed}")
-    vouches = may_vouch and seed % 4 > 0  # not drawn, so that a seed keeps its story
-    launch = Launch(replace(Program.draw(random), vouches=vouches))
+    launch = Launch(Program.draw(random))
     shape = replace(
         random_shape(random),
         toy=type("Generated", (Generated,), {"launch": launch}),

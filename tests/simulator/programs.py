@@ -38,7 +38,6 @@ class Program:
     gap_steps: int  # for which they are gone
     clears_at_start: bool  # Its first start deletes them before it declares them.
     hears_closing: bool  # It acts on what `close()` returns, which a `with` block can't.
-    vouches: bool = False  # for its writes, if neither its `on_edit` nor its reaction fails
 
     @classmethod
     def draw(cls, random: Random) -> Program:
@@ -93,8 +92,6 @@ class Solver:
         self._declare_floats(saved)
         self._declare_knobs()
         steering.react("regrid", self._regrid, per_step=program.regrids_per_step)
-        if program.vouches and not (program.hears_edits or program.regrids_fail):
-            steering.vouch_for_writes()
         if program.clears_at_start and steering.step < 0:
             self._delete_passing()
         if not self._gone_steps:

@@ -125,7 +125,7 @@ class Reference:
     def _ignore(self, *_: Any) -> None:
         pass
 
-    agree = publish = release = vouch_for_writes = _ignore
+    agree = publish = release = _ignore
 
     def apply(self, step: int, time: float, last: bool) -> frozenset[str]:
         self.step = step

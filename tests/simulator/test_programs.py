@@ -32,8 +32,8 @@ RARE |= {
 }
 
 
-def trial(seed: int, may_vouch: bool = True) -> Result:
-    result = run_program_trial(seed, may_vouch)
+def trial(seed: int) -> Result:
+    result = run_program_trial(seed)
     gc.collect(1)
     return result
 
@@ -75,12 +75,6 @@ def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_bran
 def test_they_agree_in_all_the_seeds_that_the_rare_branches_might_have_needed(part):
     for result in map(trial, range(SEEDS_MIN + 1 + part, SEEDS_MAX, PARTS)):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
-
-
-@pytest.mark.parametrize("seed", [3, 5, 7, 10, 13, 14, 15])  # those up to SEEDS_MIN that vouch for their writes
-def test_they_agree_too_if_the_program_does_not_vouch(seed):
-    result = trial(seed, may_vouch=False)
-    assert not result.kind, result.detail
 
 
 BUGS = {

@@ -123,12 +123,13 @@ class NestedSea(Sea):
     nested = True
 
 
-class VouchingSea(Sea):
+class MeetingSea(Sea):
     """Its ranks meet at checkpoints, which so hold the tracks themselves."""
 
     def declare(self):
         super().declare()
-        self.steering.vouch_for_writes()
+        alone = self.steering.checkpoint
+        self.steering.checkpoint = lambda: alone(together=True)
 
 
 async def define(run, names=tuple(ORDERS)):
@@ -161,7 +162,7 @@ def _small_limits(monkeypatch):
     "shape",
     [
         Shape(toy=Sea),
-        Shape(toy=VouchingSea),
+        Shape(toy=MeetingSea),
         Shape(toy=NestedSea, lane="boundary", ranks=9),
         Shape(toy=Sea, reduces=False, like_mpi=True, stations=0),
     ],
@@ -352,7 +353,7 @@ def test_a_track_makes_no_checkpoint_collective(shape):
         check(read(user, "wet"))
 
 
-@pytest.mark.parametrize("toy", [Sea, VouchingSea])
+@pytest.mark.parametrize("toy", [Sea, MeetingSea])
 @pytest.mark.parametrize("harm", [Path.unlink, lambda it: it.write_bytes(it.read_bytes()[:-9] + bytes(9))])
 def test_a_share_that_is_lost_or_damaged_is_named_with_the_steps_that_it_costs(toy, harm):
     with World(Shape(toy=toy)) as world:

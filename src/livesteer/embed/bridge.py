@@ -271,9 +271,6 @@ class Bridge:
         checked = self._callback(check, data, declared) if check else None
         self._find(owner, Steerable).command(run, check=checked, **given)
 
-    def vouch_for_writes(self) -> None:
-        self._run.vouch_for_writes()
-
     def react(self, effect: str, per_step: int, reaction: int, data: int) -> None:
         self._run.react(_named(effect), self._callback(present(reaction, "reaction"), data, {}), per_step)
 

@@ -407,8 +407,6 @@ int livesteer_command(const char *object, const char *name, const char *params, 
     return call("command", "(ssssKKK)", object, name, params, options, AT(handler), AT(check), AT(data));
 }
 
-int livesteer_vouch_for_writes(void) { return call("vouch_for_writes", "()"); }
-
 int livesteer_react(const char *effect, int per_step, livesteer_callback reaction, void *data) {
     return call("react", "(siKK)", effect, per_step, AT(reaction), AT(data));
 }

@@ -19,8 +19,7 @@ KEPT = (BACKLOG_MAX, 2048)  # by series
 # cost, part, ranks in all, undone, and what it reached.
 _ROW = struct.Struct("<qqqqdiiiBBHIdHI?xI")
 _REST = struct.Struct("<" + _ROW.format[2:])  # after the number
-_RAISED = struct.Struct("<ii")
-_NUMBER_BYTES, _RAISED_AT, _FLAGS_AT, _CAUSE_AT = 8, 44, 52, 53
+_NUMBER_BYTES = 8
 _DECIDED, _CLOSING, _REVISES, _FATE = 0x80, 0x40, 0x10, 0x0F
 _TEXTS_BYTES, _ERROR_BYTES_MAX, _COUNTS_BYTES = 256 << 10, 320, 16
 _STARTS = (_COUNTS_BYTES, _COUNTS_BYTES + KEPT[0] * _ROW.size)
@@ -67,16 +66,6 @@ class ReceiptRings:
         self._text_at = at + len(text)
         self._memory[at : self._text_at] = text
         return len(text), at
-
-    def amend(self, it: Receipt) -> None:
-        """Give a receipt, if it has been written, the fate that the ranks have decided since."""
-        if 0 <= self.newest[it.series] - it.number < KEPT[it.series]:
-            at = _place(it.series, it.number)
-            if it.raised:
-                _RAISED.pack_into(self._memory, at + _RAISED_AT, *_raised(it))
-                self._memory[at + _CAUSE_AT] = _CAUSES.index(it.cause)
-                fence()
-            self._memory[at + _FLAGS_AT] = _flags(it)
 
     def read(self, series: int, number: int) -> Receipt | None:
         """None if it is not there."""

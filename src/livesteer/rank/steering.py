@@ -7,7 +7,7 @@ import math
 import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 from weakref import ref
 
 import numpy as np
@@ -252,16 +252,11 @@ class Steering:
 
         self._commands.react(effect, reacting, per_step)
 
-    def vouch_for_writes(self, *commands: str) -> None:
-        """Spare stock writes and reactions their reductions, by promising two things. Call it on all ranks.
-
-        A field that has once taken a write can always take one, and neither `on_edit` nor a reaction raises. Otherwise
-        `apply` raises on that rank, and the job must be resumed. And all ranks call `checkpoint` together.
-        `commands`, such as "water.refine", are the solver's own whose handlers never raise either.
-        """
-        if not all([isinstance(it, str) and it.count(".") == 1 for it in commands]):
-            raise UsageError(f"vouch_for_writes takes names such as 'water.refine', and was given {commands}")
-        self._commands.vouch(commands)
+    def vouch_for_writes(self, *commands: str) -> NoReturn:
+        raise UsageError(
+            "vouch_for_writes has been removed, since a client's write could then end the job. Delete the call. "
+            "To keep tracks in the checkpoint itself as before, call checkpoint(together=True) on all ranks"
+        )
 
     def empty(self, shape: int | Sequence[int], dtype: Any = np.float64, *, in_place: bool = False) -> np.ndarray:
         """Borrow an array that can be published with no copy.
@@ -334,10 +329,11 @@ class Steering:
         self._time = time if type(time) is float else model_time(time)
         self._boundary.publish(step, self._time)
 
-    def checkpoint(self) -> bytes:
+    def checkpoint(self, *, together: bool = False) -> bytes:
         """What to store with the simulation's own checkpoint, taken after `apply`.
 
-        It waits for other ranks only after `vouch_for_writes`. To keep tracks, call it on all, and save rank 0's.
+        It waits for no other rank. To keep tracks, call it on all, and save rank 0's. Each then leaves its part of
+        them in the run's folder. With `together` the call is collective, and rank 0's result holds the tracks whole.
         """
         if self._comm.rank == 0 and (lacking := self._objects.parameters_elsewhere()):
             raise UsageError(
@@ -351,6 +347,7 @@ class Steering:
         self._boundary.catch_up()
         units = {key: it for key, it in self._commands.resumed.units.items() if key in self._saved_values}
         units |= {it.key: own for it in self._objects.own.values() if (own := units_of_values(it.spec))}
+        self._commands.is_called_together = together
         if self._commands.saves_together:
             self._boundary.meet_to_save(self.step)
         return self._commands.checkpoint(values, units, self._boundary.save_duties)

@@ -5,9 +5,7 @@ import sys
 
 import pytest
 
-from livesteer.launch import LaunchError
 from tests.examples.support import simulation
-from tests.support import wait_until
 
 
 def run(tmp_path, *program):
@@ -25,23 +23,17 @@ def test_the_job_ends_with_the_cure(tmp_path, others_last_step, patience_s, told
 
 
 @pytest.mark.parametrize("solver", ["agrees", "drifts"])
-def test_a_lone_checkpoint_after_vouching_ends_the_job_with_the_cure(tmp_path, solver):
-    ended = run(tmp_path, "vouched_checkpoint", solver, 20)
-    assert ended.returncode and "call checkpoint() on all ranks" in ended.stderr and "saved" not in ended.stdout
+def test_a_lone_checkpoint_that_is_said_to_be_taken_together_ends_the_job_with_the_cure(tmp_path, solver):
+    ended = run(tmp_path, "saving_alone", solver, 20, "together")
+    assert ended.returncode and "or leave out together" in ended.stderr and "saved" not in ended.stdout
 
 
 def test_one_rank_may_take_the_checkpoint_of_the_last_step(tmp_path):
-    ended = run(tmp_path, "vouched_checkpoint", "agrees", 40)
+    ended = run(tmp_path, "saving_alone", "agrees", 40, "together")
     assert ended.returncode == 0 and "saved" in ended.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=LaunchError, reason="bug 532: the others never come to a call of the library's")
-def test_a_lone_checkpoint_ends_a_job_whose_other_ranks_wait_in_an_exchange(start_cluster):
-    cluster = start_cluster(nodes=1, ranks=2, saltmarsh=None)
-    cluster.start_command(simulation("vouched_checkpoint", "exchanges", 20), ranks=2)
-    wait_until(lambda: "call checkpoint() on all ranks" in cluster.output("simulation"))
-    try:
-        cluster.wait_simulation(3)
-    except LaunchError:
-        if cluster.simulation_running():
-            raise
+@pytest.mark.parametrize("solver", ["agrees", "drifts", "exchanges"])
+def test_a_lone_checkpoint_waits_for_no_other_rank(tmp_path, solver):
+    ended = run(tmp_path, "saving_alone", solver, 20)
+    assert ended.returncode == 0 and "saved" in ended.stdout

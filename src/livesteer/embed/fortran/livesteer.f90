@@ -17,7 +17,7 @@ module livesteer
             livesteer_parameters, livesteer_view, livesteer_delete, livesteer_binder, livesteer_bind, livesteer_edit, &
             livesteer_allocate, livesteer_writing, livesteer_release, livesteer_fail, livesteer_command, &
             livesteer_react, livesteer_given, livesteer_get, livesteer_contains, livesteer_set, livesteer_callback, &
-            livesteer_vouch_for_writes, livesteer_unstructured, livesteer_set_topology
+            livesteer_unstructured, livesteer_set_topology
 
   integer, parameter :: dp = c_double, int64 = c_int64_t
   integer, parameter, public :: LIVESTEER_FAILED = -1, LIVESTEER_MISUSE = -2
@@ -432,11 +432,6 @@ contains
     times = 1
     if (present(per_step)) times = int(per_step, c_int)
     call check(c_react(c(effect), times, c_funloc(run_handler), c_loc(own)), stat)
-  end subroutine
-
-  recursive subroutine livesteer_vouch_for_writes(stat)
-    integer, intent(out), optional :: stat
-    call check(c_vouch_for_writes(), stat)
   end subroutine
 
   recursive integer(int64) function run_handler(data) bind(c, name="livesteer_fortran_handler")

@@ -181,9 +181,6 @@ interface
     type(c_funptr), value :: reaction
     type(c_ptr), value :: data
   end function
-  integer(c_int) function c_vouch_for_writes() bind(c, name="livesteer_vouch_for_writes")
-    import
-  end function
   logical(c_bool) function c_given(owner, name) bind(c, name="livesteer_given")
     import
     character(kind=c_char), intent(in) :: owner(*), name(*)

@@ -176,9 +176,6 @@ int livesteer_command(const char *object, const char *name, const char *params, 
 /* Runs `reaction` straight after a command with this effect, up to `per_step` times a step. Collective.
  * If it fails on any rank, the step's commands finish, and then livesteer_apply fails on all. */
 int livesteer_react(const char *effect, int per_step, livesteer_callback reaction, void *data);
-/* Spares stock writes and reactions their reductions. It promises that a field which has once taken a write can always
- * take one, that no reaction fails, and that all ranks call livesteer_checkpoint together. Call it on all ranks. */
-int livesteer_vouch_for_writes(void);
 
 /* ---- Values ----
  * `owner` is a parameters object or, inside a handler or check, LIVESTEER_ARGUMENTS. A variable must have room for all
@@ -247,7 +244,6 @@ void livesteer_leave_callback(void);
 #define livesteer_writing(...) LIVESTEER_MUST(livesteer_writing(__VA_ARGS__))
 #define livesteer_release(...) LIVESTEER_MUST(livesteer_release(__VA_ARGS__))
 #define livesteer_command(...) LIVESTEER_MUST(livesteer_command(__VA_ARGS__))
-#define livesteer_vouch_for_writes() LIVESTEER_MUST(livesteer_vouch_for_writes())
 #define livesteer_react(...) LIVESTEER_MUST(livesteer_react(__VA_ARGS__))
 #define livesteer_get(...) LIVESTEER_MUST(livesteer_get(__VA_ARGS__))
 #define livesteer_get_float(...) LIVESTEER_MUST(livesteer_get_float(__VA_ARGS__))

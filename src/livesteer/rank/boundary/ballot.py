@@ -8,7 +8,6 @@ If a rank still lacks entries that another held a ballot ago, its agent is proba
 over the simulation's communicator.
 
 The ballot also compares how far the ranks have applied, so that nothing else has to be right for them to stay alike.
-And it decides the fates that the last batch has left open (fates.py).
 
 Only combined values steer any branch that leads to a collective, so all ranks take the same one.
 """
@@ -25,7 +24,6 @@ from livesteer.model.entries import Entry
 from livesteer.model.errors import UsageError
 from livesteer.rank.boundary import carry
 from livesteer.rank.collectives.comm import Communicator
-from livesteer.rank.log.fates import OPEN_MAX
 from livesteer.rank.log.ledger import Ledger
 from livesteer.wire import codec
 
@@ -33,8 +31,7 @@ RELAY_BYTES_MAX = 128 * 1024
 _RANKS_MAX = 1 << 20
 _PATIENCE_MAX = 256
 _RUNGS = (0, 1, 2, 3, 4, 5, 6, 8, 12, 32, 256)
-_FATES_AT = 8 + 2 * len(_RUNGS)
-_ABSTAIN = [math.inf] * (_FATES_AT + OPEN_MAX)
+_ABSTAIN = [math.inf] * (8 + 2 * len(_RUNGS))
 _decode_entries = codec.decoder(list[Entry]).decode
 
 
@@ -44,7 +41,6 @@ class Ballot:
     def __init__(self, ledger: Ledger, comm: Communicator) -> None:
         self._ledger = ledger
         self._comm = comm
-        self._fates = ledger.fates
         self.frontier = self.highest = self._lowest = ledger.have
         self.forked = False
         # These further words of the reduction are infinite, except between `cast` and `count`.
@@ -67,8 +63,6 @@ class Ballot:
             votes[at] = there = ledger.short_hash_at(index)
             votes[at + 1] = -there
             at += 2
-        if fates := self._fates.cast():
-            votes[_FATES_AT : _FATES_AT + len(fates)] = fates
         return votes
 
     def count(self, votes: Sequence[float]) -> bool:
@@ -78,7 +72,6 @@ class Ballot:
                 f"some ranks have applied {votes[2]:.0f} commands and others {-votes[3]:.0f}; "
                 "call agree, apply and react alike on all of them"
             )
-        self._fates.count(votes[_FATES_AT:])
         lowest = int(votes[0])
         highest, self._holder = divmod(int(-votes[1]), _RANKS_MAX)
         entries = carry.take(self.carried, self._ledger, self.frontier, lowest < highest)

@@ -1,5 +1,5 @@
-"""All ranks must end alike: with `last` at one step, or with `close()` alone. If they have vouched for their writes,
-they must take checkpoints alike too.
+"""All ranks must end alike: with `last` at one step, or with `close()` alone. The same holds for a checkpoint
+that is taken `together`.
 
 A rank that ends or saves says so in the very reduction that it would otherwise have entered next. So it meets the rest
 whichever they do, and all are refused together. Ranks that go on may wait for it in the solver's own messages instead,
@@ -19,7 +19,7 @@ from livesteer.model.errors import UsageError
 GOING_ON, SAVING, CLOSING, LAST = range(4)  # A rank's vote. LAST is added to its step.
 _PATIENCE_S = 10.0
 _CURES = {
-    SAVING: "after vouch_for_writes, call checkpoint() on all ranks at the same step, even if only one saves it",
+    SAVING: "call checkpoint(together=True) on all ranks at the same step, or leave out together",
     LAST: "pass last=True on all ranks at the same step, deciding it from a value that they share",
 }
 logger = logging.getLogger(__name__)

@@ -14,10 +14,6 @@ _PATIENCE_S = 60.0
 logger = logging.getLogger(__name__)
 
 
-class BrokenWord(Exception):
-    """Something that the solver has vouched for has failed on this rank, and no other rank is waiting to hear of it."""
-
-
 class Failures:
     def __init__(self, comm: Communicator) -> None:
         self.held: BaseException | None = None

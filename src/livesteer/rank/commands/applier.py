@@ -6,9 +6,8 @@ lack a command's object, so no collective depends on what kind of object it is.
 
 A stock write is staged before that vote, so the same reduction decides its fate. A rank that holds nothing of its box
 just votes. The vote also *clears* a field in NumPy arrays that has no `on_edit`: until the solver has control again,
-more writes to it need none. If the solver has vouched for its writes, a field is *trusted* for good once it has taken
-one. A write with no vote leaves its fate open (fates.py). A parameter's set ends alike on all ranks, so each knows its
-fate.
+more writes to it need none. A write with no vote leaves its fate open until its batch ends (fates.py). A parameter's
+set ends alike on all ranks, so each knows its fate.
 
 A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
@@ -40,7 +39,7 @@ from livesteer.model.units import changed_unit, units_of
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.bindings.storage import is_writable
 from livesteer.rank.collectives.comm import Communicator
-from livesteer.rank.collectives.failures import BrokenWord, Failures, describe
+from livesteer.rank.collectives.failures import Failures, describe
 from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
 from livesteer.rank.log.fates import read_vote, vote_for
@@ -89,7 +88,6 @@ class Applier:
         self.values_elsewhere: dict[str, dict[str, Any]] = {}
         self.verdicts = Verdicts(comm, failures)
         self.rules = FORMAT  # The format of the command that is running.
-        self.vouched: set[str] = set()  # The own commands whose handlers never raise, as "object.command".
         self._comm = comm
         self._bindings = bindings
         self._on_effects = on_effects
@@ -101,11 +99,8 @@ class Applier:
         self._writable: set[Hashable] = set()  # The fields that all ranks have found fit for a stock write.
         # The fields whose stock writes run the solver's code on some rank, with what they run.
         self._watched: dict[Hashable, float] = {}
-        # Each of these has an object's key and a field, and gives the object's name and incarnation.
+        # By an object's key and a field, it gives the object's name and incarnation.
         self._cleared: dict[Hashable, tuple[str, int]] = {}
-        self._trusted: dict[Hashable, tuple[str, int]] = {}
-        self._trusting = False  # True if this batch may rely on the solver's word.
-        self._in_group = False
         self._reached: dict[int, int] = {}  # For each of this command's surveyed parts, by its identity.
         self._has_put_back = False  # True if the failed command had written something, and that has been put back.
         self._reacted = False  # True if a reaction has run in this group.
@@ -118,7 +113,6 @@ class Applier:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
         self.rules = self._bindings.rules = rules
         self._has_put_back = False
-        self._in_group = bool(command.parts)
         self._bindings.edited.clear()
         self._by_stock.clear()
         if rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
@@ -129,10 +123,9 @@ class Applier:
             result = replace(result, reached=zlib.crc32(codec.encode(reached)) or 1)
         return self._with_changes(command, result)
 
-    def begin_batch(self, several: bool, trusting: bool) -> None:
-        """Both are the same on all ranks."""
+    def begin_batch(self, several: bool) -> None:
+        """`several` is the same on all ranks."""
         self._several = several
-        self._trusting = trusting
         self.doubt_bindings()
 
     def doubt_bindings(self) -> None:
@@ -151,23 +144,15 @@ class Applier:
         ]
         return self._vote(parts, findings)[0]
 
-    def is_vouched_for(self, command: Command) -> bool:
-        return self._trusting and not command.stock and f"{name_in(command.key)}.{command.name}" in self.vouched
-
     def _run_unvoted(self, command: Command, arrays: Arrays) -> Result | None:
         """A command that needs no word from the other ranks. None, on all of them, if this one does."""
-        if command.surveyed or self._form_of(command) not in self._found:
+        if not command.stock or command.surveyed or self._form_of(command) not in self._found:
             return None
         field = command.args.get("field")
-        place = command.key, field if type(field) is str else None
-        trusted = self._trusted.get(place) if self._trusting else None
-        known = trusted or self._cleared.get(place)
-        if not command.stock:
-            if command.checked or not (self.is_vouched_for(command) and self._is_everywhere(command)):
-                return None
-            result = self._handle_alone(command, arrays)
-        elif known and self._incarnations.get(known[0], 0) == known[1]:
-            result = self._write_alone(command, arrays, bool(trusted))
+        known = self._cleared.get((command.key, field if type(field) is str else None))
+        if known and self._incarnations.get(known[0], 0) == known[1]:
+            passes_by = _passes_by(self.targets.get(command.key), command)
+            result = _MISSED if passes_by else self._handle(command, arrays, None, None, is_promised=False)
         elif self._sets_plain_values(command):
             self._handle(command, arrays, None, {}, is_promised=True)
             result = _SET
@@ -178,31 +163,6 @@ class Applier:
         if (error := self._on_effects(command.effects)) is None:
             return result
         return self._with_changes(command, self.conclude_reactions(error, result))
-
-    def _handle_alone(self, command: Command, arrays: Arrays) -> Result:
-        self.doubt_bindings()
-        if (target := self.targets.get(command.key)) is None:
-            return _ABSENT
-        try:
-            return self._call_handler(target, command, self._arguments(target, command, arrays))
-        except BaseException as failure:
-            raise BrokenWord(describe(failure)) from failure
-
-    def _write_alone(self, command: Command, arrays: Arrays, trusted: bool) -> Result:
-        target = self.targets.get(command.key)
-        if _passes_by(target, command):
-            return _MISSED
-        found = self._consult(target, command)
-        if not (trusted and isinstance(target, Fielded)):
-            return self._handle(command, arrays, None, found, is_promised=False)
-        try:
-            staged = self._stage(target, command, arguments := self._arguments(target, command, arrays) | found)
-            if staged.writes:
-                _check_write(target, arguments, announced=True)
-                target.write(staged.commit)
-        except BaseException as failure:
-            raise BrokenWord(describe(failure)) from failure
-        return self._result_of(staged)
 
     def _sets_plain_values(self, command: Command) -> bool:
         if not isinstance(target := self.targets.get(command.key), Parameters) or command.blob:
@@ -251,10 +211,7 @@ class Applier:
         is_write = field is not None and not isinstance(target, Parameters) and key not in self._holders
         if is_write and self._several and self._watched.get(_field_of(command)) != _ALWAYS:
             self._cleared[key, field] = known
-        result = self._perform(command, arrays, staged, agreed, found)
-        if is_write and result.decided and result.fate in ("applied", "partial"):
-            self._trusted[key, field] = known
-        return result
+        return self._perform(command, arrays, staged, agreed, found)
 
     def _admit(self, command: Command, arrays: Arrays, checking: bool) -> Result | None:
         """Vet one command, unless the ranks know already that it can run."""
@@ -535,10 +492,6 @@ class Applier:
         """Collective, once a command's reactions have run. A failure of the command itself stays its outcome."""
         self._reacted = True
         self.doubt_bindings()
-        if self._trusting and not self._in_group:
-            if error:
-                raise BrokenWord(error) from self._failures.held
-            return result
         has_failed = result.fate == "failed" and result.decided
         own = self._failure(Cause.REACTION, error) if error else _FIT if has_failed else result
         verdict = self.verdicts.conclude(own)

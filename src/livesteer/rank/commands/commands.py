@@ -52,7 +52,7 @@ from livesteer.model.series import NEEDS_TIME
 from livesteer.model.spec import name_in
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.collectives.comm import Communicator, Counting
-from livesteer.rank.collectives.failures import BrokenWord, Failures
+from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands.applier import VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.commands.firings import Firings
 from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
@@ -106,7 +106,7 @@ class Commands:
         known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # Format 1's are only roughly known.
         self._fates = Fates(comm, writer.control.receipts if writer else None, known)
         self._fates.on_overwritten = partial(source.send_revision, opening.attempt)
-        self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold, self._fates)
+        self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold)
         mailbox = writer.mailbox if writer else None
         self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self._payloads, mailbox)
         self._repeats = Repeats(script, resumed.index, opening.revise)
@@ -138,10 +138,10 @@ class Commands:
 
         # Where the solver's calls have got to.
         self.is_last = False  # True if `apply_rest` follows this `apply`, and raises or returns for both.
+        self.is_called_together = False  # True if all ranks are said to be taking the present checkpoint.
         self.applying = False
         self._acting = 0  # The action of the schedule with this index is running.
         self._published = False  # True once `publish` has been called at this boundary.
-        self._vouched = False  # True once the solver has called `vouch_for_writes`.
         self._draining = False  # True once the log has been sealed. No batch then stops short of its end.
         self._closing = False
 
@@ -197,12 +197,7 @@ class Commands:
 
     def react(self, effect: str, reaction: Callable[[], None], per_step: int) -> None:
         self._reactions.by_effect[effect] = reaction, per_step
-        self._note_habits()
-
-    def vouch(self, commands: Sequence[str]) -> None:
-        self._applier.vouched.update(commands)
-        self._vouched = True
-        self._note_habits()
+        self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.by_effect.items())), 0)
 
     def reach(self, step: int, time: float | None) -> None:
         """Call it at every boundary, first."""
@@ -282,9 +277,9 @@ class Commands:
 
     @property
     def saves_together(self) -> bool:
-        """The ranks meet even if no fate is open, so that a solver which saves on only some finds out at once."""
+        """The ranks meet even if there is no track, so that a solver which saves on only some finds out at once."""
         is_over = self._closing or self.is_last or self._outcomes.astray or self.failures.spoiled
-        return self._vouched and self._comm.size > 1 and not (is_over or self.applying)
+        return self.is_called_together and self._comm.size > 1 and not (is_over or self.applying)
 
     def checkpoint(
         self,
@@ -297,7 +292,6 @@ class Commands:
         if why := self._outcomes.astray or self.failures.spoiled:
             raise UsageError(why)
         ledger = self.ledger
-        self._fates.settle()
         if self._sealer.is_taken_over():
             raise UsageError(
                 "another job has taken the run over, and their commands may differ, so this one's checkpoint "
@@ -331,7 +325,6 @@ class Commands:
         """In the last `apply`: seal the log, apply all that it has acked, and return the effects. Collective."""
         if self.is_last and not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
             self._drain()
-        self._fates.settle()  # No ballot follows.
         self._raise_held()
         return self.take_effects()
 
@@ -351,7 +344,6 @@ class Commands:
         steps = self._repeats.steps
         self._revise_actions(self.timeline.step + 1)
         self.timeline.finish()
-        self._fates.settle()
         self._fates.write(self.timeline.time)
         if (steps or (self._sealer.sealed and ledger.pending)) and self._comm.rank == 0:
             logger.warning(
@@ -363,10 +355,6 @@ class Commands:
     def finish(self) -> None:
         """After `close`, once the agents have been told: wait until the log has the outcomes."""
         self._sealer.finish(self._fates.outcomes())
-
-    def _note_habits(self) -> None:
-        turns = sorted((name, it[1]) for name, it in self._reactions.by_effect.items())
-        self.habits = crc_hqx(codec.encode((turns, sorted(self._applier.vouched))), self._vouched)
 
     def _drain(self) -> None:
         self._draining = True
@@ -444,17 +432,11 @@ class Commands:
         self.changes += 1
         self._reactions.begin_batch()
         self.timeline.forget_least()
-        trusting = self._vouched and not (self._repeats.steps or self._repeats.acted_step >= self.timeline.step)
-        self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps), trusting)
+        self._applier.begin_batch(last > ledger.applied + 1 or bool(self._repeats.steps))
         self.applying = True
         try:
             _native.without_traps(self._run_all, (last, allowed_s))
-            self._fates.end_batch(may_wait=trusting and not (self._outcomes.repeated or self._draining))
-        except BrokenWord as broken:
-            self._outcomes.go_astray(
-                f"command {self.index} has failed on rank {self._comm.rank} ({broken}), though the solver has called "
-                "vouch_for_writes. Other ranks have gone on, so end the job, mend the cause and resume it"
-            )
+            self._fates.settle()
         finally:
             self.applying = False
             self._acting = 0
@@ -478,7 +460,7 @@ class Commands:
             if command and not (command.key or self._draining) and self._outruns_pace(command):
                 last = 0
             if watch and command and self.ledger.applied < last:
-                last *= not watch.is_up_after(command, rarely=self._applier.is_vouched_for(command))
+                last *= not watch.is_up_after(command)
 
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""
@@ -641,7 +623,7 @@ class Commands:
         is_assigned = self._time_plans()
         if self._plans_time is None:
             return
-        self._applier.begin_batch(several=False, trusting=False)
+        self._applier.begin_batch(several=False)
         self.applying = True
         try:
             for index in list(self._plans.running):

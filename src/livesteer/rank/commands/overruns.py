@@ -23,12 +23,12 @@ class Stopwatch:
         self._handlers = 0
         self._until_s = clock.held_s() + allowed_s
 
-    def is_up_after(self, command: Command, rarely: bool) -> bool:
+    def is_up_after(self, command: Command) -> bool:
         """Collective."""
         if not runs_handler(command):
             return False
         self._handlers += 1
-        if (rarely or self._handlers > _FIRST) and self._handlers % _EVERY:
+        if self._handlers > _FIRST and self._handlers % _EVERY:
             return False
         self._comm.minimum(left_s := np.array([self._until_s - clock.held_s()]))
         return bool(left_s[0] < 0)

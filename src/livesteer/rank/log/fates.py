@@ -1,18 +1,14 @@
 """The ranks decide each command's fate together, so that any one of them, or a checkpoint, can tell it.
 
-Most are decided as they run (applier.py). The rest are stock writes that needed no vote, and stay *open*: the receipt
-speaks only for its own rank, and says so. A gateway that hears every node needs no more than that.
-
-A checkpoint needs them all decided. One rank may take that alone, so as a rule they are compared as their batch ends.
-A solver that has vouched for its writes takes checkpoints on all ranks, and its open fates ride the next ballot.
+Most are decided as they run (applier.py). The rest are stock writes that needed no vote. They stay *open* until their
+batch ends, and share one reduction there. So no fate is open while the solver has control.
 """
 
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from heapq import heappop, heappush
-from math import inf
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,7 +18,6 @@ from livesteer.model.entries import FATES, Cause, Fate, Outcome
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 
-OPEN_MAX = 32  # So many fates fit in a ballot. More than that share a reduction of their own.
 _RANKS_MAX = 1 << 20
 
 
@@ -44,7 +39,6 @@ class Fates:
         self._comm = comm
         self._rings = rings
         self._open: list[Receipt] = []
-        self._cast: list[Receipt] = []  # These are in the ballot that is under way.
         self._kept: tuple[deque[Receipt | Outcome], ...] = tuple(deque(maxlen=size) for size in KEPT)
         # All of this attempt's revisions are kept, since nothing limits how many the log may lack.
         self._revisions: list[Receipt] = []
@@ -63,29 +57,18 @@ class Fates:
         """This one of the actions' series changes a saved outcome. No gateway would miss it if it were lost."""
         heappush(self._watched, (receipt.number, receipt))
 
-    def end_batch(self, may_wait: bool) -> None:
-        """Collective."""
-        if len(self._open) > OPEN_MAX * may_wait:
-            self.settle()
-
     def settle(self) -> None:
         """Decide all that are open. Collective, unless there are none."""
-        receipts = self._cast + self._open
-        self._cast = []
-        self._open = []
-        if receipts:
-            self._comm.minimum(votes := np.array(self._votes(receipts) or [inf], np.float64))
-            self._decide(receipts, votes.tolist())
-
-    def cast(self) -> list[float]:
-        """For the ballot that follows a batch. There are at most OPEN_MAX."""
-        self._cast, self._open = self._open, []
-        return self._votes(self._cast) if self._cast else []
-
-    def count(self, votes: Sequence[float]) -> None:
-        if self._cast:
-            self._decide(self._cast, votes)
-            self._cast = []
+        receipts, self._open = self._open, []
+        if not receipts:
+            return
+        self._comm.minimum(votes := np.array([vote_for(it.fate, self._comm.rank) for it in receipts], np.float64))
+        for receipt, vote in zip(receipts, votes.tolist(), strict=True):
+            receipt.fate, rank = read_vote(vote)
+            receipt.decided = True
+            if receipt.fate == "failed":
+                receipt.raised = (*receipt.raised, rank)
+                receipt.cause = Cause.HANDLER
 
     def write(self, time: float | None) -> None:
         """Let the agent read the receipts that are new."""
@@ -101,19 +84,6 @@ class Fates:
     def outcomes(self) -> list[Outcome]:
         """The newest, as all ranks know them once they are settled: revisions, then of actions, then of entries."""
         return [shared(it) for it in (*self._revisions, *self._kept[ACTIONS], *self._kept[ENTRIES])]
-
-    def _votes(self, receipts: list[Receipt]) -> list[float]:
-        return [vote_for(it.fate, self._comm.rank) for it in receipts]
-
-    def _decide(self, receipts: list[Receipt], votes: Sequence[float]) -> None:
-        for receipt, vote in zip(receipts, votes, strict=False):
-            receipt.fate, rank = read_vote(vote)
-            receipt.decided = True
-            if receipt.fate == "failed":
-                receipt.raised = (*receipt.raised, rank)
-                receipt.cause = Cause.HANDLER
-            if self._rings:
-                self._rings.amend(receipt)
 
 
 def shared(it: Receipt | Outcome) -> Outcome:

@@ -7,8 +7,6 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 
 from livesteer.model.entries import BACKLOG_MAX, CANCEL, Blob, Command, Entry, chain, short_hash
-from livesteer.rank.collectives.comm import Alone
-from livesteer.rank.log.fates import Fates
 from livesteer.wire import codec
 
 HELD_BYTES_MAX = 32 << 20
@@ -27,14 +25,11 @@ class Ledger:
     Bodies are decoded as they are applied. Decoded a step sooner, they would have left the cache by then.
     """
 
-    def __init__(
-        self, index: int, digest: bytes, hold_blobs: Callable[[int, list[Blob]], bool], fates: Fates | None = None
-    ) -> None:
+    def __init__(self, index: int, digest: bytes, hold_blobs: Callable[[int, list[Blob]], bool]) -> None:
         self.applied = self.have = index
         self.applied_hash = self._have_hash = digest
         self.pending: deque[Entry] = deque()
         self.batches = 0  # This rank has applied so many batches in this attempt.
-        self.fates = fates or Fates(Alone(), None, [])  # It has the fates of the entries that have applied.
         self._hold_blobs = hold_blobs
         self._bytes = 0
         self._script_end = self._script_bytes = 0

@@ -1,4 +1,4 @@
-"""All ranks vouch for their writes, and only rank 0 takes a checkpoint, at the step given. The last step is 40."""
+"""Only rank 0 takes a checkpoint, at the step given, and `together` if that word follows. The last step is 40."""
 
 import sys
 import time
@@ -11,7 +11,6 @@ from livesteer.rank.boundary import parting
 parting._PATIENCE_S = 0.3
 world = MPI.COMM_WORLD
 with livesteer.attach(world) as steering:
-    steering.vouch_for_writes()
     for step in range(1, 41):
         time.sleep(0.01)
         if sys.argv[1] == "exchanges":
@@ -21,5 +20,5 @@ with livesteer.attach(world) as steering:
         steering.apply(step, last=step == 40)
         steering.publish(step, step)
         if world.rank == 0 and step == int(sys.argv[2]):
-            steering.checkpoint()
+            steering.checkpoint(together="together" in sys.argv)
             print("saved")

@@ -1,18 +1,18 @@
-"""Where the solver has vouched for its writes, they take no reduction, and their fates ride the next ballot."""
+"""A batch's writes share their reductions, and none leaves a fate open or ends the job."""
 
 from __future__ import annotations
 
 import asyncio
 from contextlib import contextmanager
 
+import numpy as np
 import pytest
 
 from livesteer import Param, Region
 from livesteer.model.entries import Progress
 from livesteer.rank.commands.commands import Commands
-from livesteer.rank.log.fates import OPEN_MAX
 from livesteer.wire import codec
-from tests.races.support import restart_ranks, steer
+from tests.races.support import steer
 from tests.races.test_stock_writes import Flats, add
 from tests.simulator.seams import watch
 
@@ -21,7 +21,7 @@ WHOLE = (0, 0, 8, 2)
 WRITES = {"applied": (1, (6, 0, 7, 2)), "partial": (50, (7, 0, 8, 2)), "missed": (1, (7, 0, 7.1, 0.1))}
 
 
-class Vouching(Flats):
+class Digging(Flats):
     may_stop = True
 
     def declare(self):
@@ -29,7 +29,6 @@ class Vouching(Flats):
         self.knobs = self.steering.parameters("knobs", effects=("turned",), gain=Param(1.0))
         self.steering.react("turned", lambda: 1 / self.knobs["gain"], per_step=100)
         self.steering._commands.targets["mud#0"].command(self._dig, name="dig")
-        self.steering.vouch_for_writes("mud.dig")
 
     def _dig(self, target, region: Region, spade: int = 1) -> int:
         return (self.rank == region.bounds[0]) and 1 // spade
@@ -42,9 +41,9 @@ class Unhooked(Flats):
 
 
 @pytest.fixture
-def trusted(boot):
+def written(boot):
     def start(**shape):
-        world = boot(**{"toy": Vouching} | shape)
+        world = boot(**{"toy": Digging} | shape)
         user = world.user("ann").ready()
         add(user, 1, WHOLE)
         return world, user
@@ -86,36 +85,34 @@ def statuses_of(user, tickets):
 
 
 @pytest.mark.parametrize("reduces", [True, False])
-def test_writes_parameters_and_reactions_take_no_collective(trusted, reduces):
-    world, user = trusted(reduces=reduces, like_mpi=True)
+def test_a_write_or_a_reaction_takes_one_collective(written, reduces):
+    world, user = written(reduces=reduces, like_mpi=True)
     steer(user, "knobs", "set", gain=2.0)
     with collectives(world) as counts:
         assert [add(user, *it).status for it in WRITES.values()] == list(WRITES)
         assert steer(user, "knobs", "set", gain=3.0).status == "applied"
-    assert counts == [0] * 4
+    assert counts == [1] * 4
     assert world.job.ranks[-1].host["depth"].tolist() == [[2, 50]] * 2
 
 
 @pytest.mark.parametrize("silent", [False, True])
-def test_a_handler_that_is_named_takes_no_collective_and_has_the_fate_of_all_ranks(trusted, silent):
-    world, user = trusted()
+def test_a_handler_takes_one_collective_and_has_the_fate_of_all_ranks(written, silent):
+    world, user = written()
     if silent:
         world.kill("agent2")
     with collectives(world) as counts:
         statuses = [steer(user, "mud", "dig", region=(left, 0, 8, 2)).status for left in (2, 7.5)]
-    assert statuses == ["applied", "missed"] and counts == [0, 0]
+    assert statuses == ["applied", "missed"] and counts == [1, 1]
 
 
-def test_a_named_handler_that_raises_ends_the_job_with_no_outcome_saved(trusted):
-    world, user = trusted()
-    ticket = user.call(lambda run: run["mud"].command("dig", region=(2, 0, 8, 2), spade=0))
-    world.run(2)
-    assert "ZeroDivisionError" in world.job.refusal and "vouch_for_writes" in world.job.refusal
-    assert world.roles["gateway0"].log.saved < ticket.index
+def test_the_job_outlives_a_handler_that_raises(written):
+    _, user = written()
+    statuses = [steer(user, "mud", "dig", region=(2, 0, 8, 2), spade=it).status for it in (1, 0, 1)]
+    assert statuses == ["applied", "failed", "applied"]
 
 
-def test_with_no_promise_a_batch_takes_two_reductions_however_long_it_is(trusted):
-    world, user = trusted(toy=Unhooked)
+def test_a_batch_takes_two_reductions_however_long_it_is(written):
+    world, user = written(toy=Unhooked)
     tickets, thaw = hold_and_send(world, user, [*WRITES] * 4)
     with collectives(world) as counts:
         thaw()
@@ -123,8 +120,8 @@ def test_with_no_promise_a_batch_takes_two_reductions_however_long_it_is(trusted
     assert len(counts) <= 3 and max(counts) == 2
 
 
-def test_with_no_promise_each_write_of_a_batch_is_rejected_whole_if_on_edit_raises(trusted, monkeypatch):
-    world, user = trusted(toy=Flats)
+def test_each_write_of_a_batch_is_rejected_whole_if_on_edit_raises(written, monkeypatch):
+    world, user = written(toy=Flats)
     monkeypatch.setattr(Flats, "refusing", 1)
     tickets, thaw = hold_and_send(world, user, ["applied"] * 8)
     tickets.append(user.call(lambda run: run["mud"].add("depth", 1, region=WHOLE)))
@@ -134,9 +131,9 @@ def test_with_no_promise_each_write_of_a_batch_is_rejected_whole_if_on_edit_rais
 
 
 @pytest.mark.parametrize("reduces", [True, False])
-@pytest.mark.parametrize("rounds", [1, OPEN_MAX])
-def test_fates_are_right_while_the_node_that_writes_is_silent(trusted, reduces, rounds):
-    world, user = trusted(reduces=reduces)
+@pytest.mark.parametrize("rounds", [1, 32])
+def test_fates_are_right_while_the_node_that_writes_is_silent(written, reduces, rounds):
+    world, user = written(toy=Unhooked, reduces=reduces)
     tickets, thaw = hold_and_send(world, user, [*WRITES] * rounds)
     world.kill("agent2")
     thaw()
@@ -144,8 +141,8 @@ def test_fates_are_right_while_the_node_that_writes_is_silent(trusted, reduces, 
     assert user.call(lambda run: tickets[0].wait()).pieces is None
 
 
-def test_a_checkpoint_before_the_next_ballot_has_the_fates(trusted):
-    world, user = trusted(checkpoint_every=1)
+def test_a_checkpoint_before_the_next_ballot_has_the_fates(written):
+    world, user = written(toy=Unhooked, checkpoint_every=1)
     _, thaw = hold_and_send(world, user, WRITES)
     world.kill("gateway0")
     thaw()
@@ -158,61 +155,39 @@ def test_a_checkpoint_before_the_next_ballot_has_the_fates(trusted):
 
 def test_a_field_that_has_never_taken_a_write_still_rejects_it(boot, monkeypatch):
     monkeypatch.setattr(Flats, "refusing", 1)
-    world = boot(toy=Vouching)
+    world = boot(toy=Digging)
     user = world.user("ann").ready()
     assert add(user, *WRITES["missed"]).status == "missed"
     assert [add(user, 1, WHOLE).status for _ in range(2)] == ["rejected"] * 2
 
 
-def test_a_broken_promise_stops_the_job_with_nothing_saved_and_a_resume_writes_it_all(trusted, monkeypatch):
-    world, user = trusted(checkpoint_every=1)
-    monkeypatch.setattr(Flats, "refusing", 1)
-    ticket = user.call(lambda run: run["mud"].add("depth", 5, region=WHOLE))
-    world.run(3)
-    assert "command 2 has failed on rank 1 (RuntimeError: the device is busy)" in world.job.refusal
-    assert [it.outcome for it in user.call(lambda run: run.history())][1:] == [None]
-    assert codec.decoder(Progress).decode(world.job.checkpoints[-1].steering).index == 1
-    monkeypatch.setattr(Flats, "refusing", -1)
-    restart_ranks(world)
-    assert statuses_of(user, [ticket]) == ["applied"]
-    assert all((it.host["depth"] == 6).all() for it in world.job.ranks)
-
-
-def test_a_reaction_that_raises_breaks_the_promise_too(trusted):
-    world, user = trusted()
-    user.call(lambda run: run["knobs"].set(gain=0.0))
-    world.run(2)
-    assert "the reaction to 'turned' raised ZeroDivisionError" in world.job.refusal
-    assert [it.outcome for it in user.call(lambda run: run.history())][1:] == [None]
-
-
-def test_ranks_that_differ_about_the_promise_are_told(boot):
-    world = boot(toy=type("Stopping", (Flats,), {"may_stop": True}))
-    world.job.ranks[1].steering.vouch_for_writes()
-    world.until(lambda: world.job.ended, "the ranks have gone on")
-    assert "vouch_for_writes" in world.job.refusal
+def test_a_write_to_an_array_that_no_longer_fits_is_rejected_on_all_ranks(written):
+    world, user = written()
+    world.job.ranks[1].host["depth"] = np.zeros((3, 3))
+    assert add(user, 1, WHOLE).status == "rejected"
+    assert not world.job.refusal and (world.job.ranks[0].host["depth"] == 1).all()
 
 
 @pytest.mark.parametrize("shape", [{}, {"step_s": 0.001}, {"reduces": False}], ids=str)
-def test_a_checkpoint_on_one_rank_is_refused_on_all(boot, shape):
-    class SavingAlone(Vouching):
+def test_a_checkpoint_that_only_one_rank_takes_together_is_refused_on_all(boot, shape):
+    class SavingAlone(Digging):
         def _advance(self):
             super()._advance()
             if self.rank == 0 and self.step >= self.job.last_step - 50:
-                self.steering.checkpoint()
+                self.steering.checkpoint(together=True)
 
     world = boot(toy=SavingAlone, **shape)
     world.job.last_step = world.job.step + 300
     world.until(lambda: all(it.phase == "ended" for it in world.job.ranks), "some rank has not been refused", 30)
-    assert "call checkpoint() on all ranks" in world.job.refusal
+    assert "call checkpoint(together=True) on all ranks" in world.job.refusal
 
 
-def test_last_on_one_rank_is_refused_at_a_step_that_leaves_a_fate_open(trusted):
-    class EndingAlone(Vouching):
+def test_last_on_one_rank_is_refused_at_a_step_that_has_a_write(written):
+    class EndingAlone(Digging):
         def _is_last(self):
             return self.rank == 0 and self.step >= self.job.last_step - 50
 
-    world, user = trusted(toy=EndingAlone)
+    world, user = written(toy=EndingAlone)
     step = world.job.step + 100
     world.job.last_step = step + 50
     user.call(lambda run: run.schedule("mud", "add", {"field": "depth", "value": 1}, at_step=step))

@@ -1,5 +1,5 @@
-! Vouches for its writes, and then breaks its word: the binder fails once the parameter `broken` is set.
-module vouching
+! The binder fails once the parameter `broken` is set.
+module failing_binder
   use, intrinsic :: iso_c_binding
   use livesteer
   implicit none
@@ -20,7 +20,7 @@ contains
 end module
 
 program main
-  use vouching
+  use failing_binder
   implicit none
   integer :: step, slept
   call livesteer_attach()
@@ -28,7 +28,6 @@ program main
   call livesteer_set_layout("mud", [0], reshape([0, 0], [2, 1]), reshape([2, 2], [2, 1]))
   call livesteer_binder("mud", bind_fields)
   call livesteer_parameters("device", "broken = false")
-  call livesteer_vouch_for_writes()
   do step = 1, 100000
     slept = usleep(5000)
     call livesteer_get("device", "broken", broken)
