@@ -84,15 +84,38 @@ def test_an_edit_is_put_back_through_the_setter_however_it_names_its_rows(rows):
     assert (result.fate, result.changed, found) == ("failed", (), [5, 5, 5])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 700: a write of the old value leaves no trace")
-def test_an_edit_to_the_old_value_of_a_cell_that_the_handler_has_changed_is_not_dropped():
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 700: a bare write leaves no trace")
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda ages: ages.__setitem__(0, 5),
+        lambda ages: ages[::-1].__setitem__([2], 5),
+        lambda ages: ages.__setitem__(np.arange(3) < ages - 4, 5),
+        lambda ages: ages[:1].fill(5),
+        pytest.param(lambda ages: memoryview(ages).__setitem__(0, 5.0), marks=UNSEEN),
+    ],
+)
+def test_an_edit_to_the_old_value_of_a_cell_that_the_handler_has_changed_is_not_dropped(write):
     def push(target, q):
         ages = target.edit("age")
         double(target, q)
-        ages[0] = 5
+        write(ages)
 
     result, found = run(push)
-    assert result.fate == "failed" or found == [5, 10, 10]
+    assert "call edit last" in result.error or found == [5, 10, 10]
+
+
+def test_a_handler_may_make_its_own_array_from_an_edit_that_it_leaves_alone():
+    def renew(target, q):
+        ages = target.edit("age")
+        assert type(ages * 2) is np.ndarray and type(ages.sum()) is np.float64
+        q["age"] = ages.copy()
+        q["age"][0] = 1
+
+    result, found = run(renew)
+    assert (result.fate, found) == ("applied", [1, 5, 5])
 
 
 def test_a_rank_with_no_patches_may_edit_its_empty_list():

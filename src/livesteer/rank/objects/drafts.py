@@ -3,6 +3,7 @@
 `edit` gives the handler a copy. The cells that it changes there go into the array that the solver has by the time that
 the handler ends, or asks for the field again. If the handler has meanwhile made that array itself, from one that lacked
 the edits, they go in only where there is no doubt about what it meant. Otherwise the command fails.
+A cell that is assigned the value it had shows no change, so the copy also notes its assignments.
 """
 
 from __future__ import annotations
@@ -20,6 +21,33 @@ _SAME_CELLS = f"has a setter, so edit gave a copy, and the handler then changed 
 _OTHER_ROWS = f"has a setter, so edit gave a copy, and the handler then changed both the array and its rows. {_CURE}"
 
 
+class _Noting(np.ndarray):
+    """A draft's cells, or a view of them. `marks` are as wide as the cells, so the same strides suit both."""
+
+    marks: np.ndarray | None = None
+    start = 0  # The first cell has this address.
+
+    def __array_finalize__(self, source: Any) -> None:
+        if (
+            marks := getattr(source, "marks", None)
+        ) is not None and 0 <= self.ctypes.data - source.start < marks.nbytes:
+            self.marks, self.start = marks, source.start
+
+    def __array_wrap__(self, result: np.ndarray, context: Any = None, return_scalar: bool = False) -> Any:
+        """What is computed from the cells is a plain array."""
+        if result is self:
+            return self
+        return result[()] if return_scalar or not result.ndim else result.view(np.ndarray)
+
+    def __setitem__(self, key: Any, values: Any) -> None:
+        super().__setitem__(key, values)
+        if (marks := self.marks) is not None and marks.itemsize == self.itemsize:
+            np.ndarray(self.shape, marks.dtype, marks, self.ctypes.data - self.start, self.strides)[key] = 1
+
+    def fill(self, value: Any) -> None:
+        self[...] = value
+
+
 class Draft:
     """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for."""
 
@@ -28,12 +56,18 @@ class Draft:
         self._origin, self._keys = arrays, row_keys()
         self._before = _end_to_end(arrays)
         self._cells = self._before.copy()
-        self.values = arrays.shaped(self._cells)
+        self._assigned = np.zeros(len(self._cells), f"u{self._cells.itemsize}")
+        noting = self._cells.view(_Noting)
+        noting.marks, noting.start = self._assigned, self._cells.ctypes.data
+        self.values = arrays.shaped(noting)
 
     def send(self) -> None:
         """Give the setter what has been edited since the last time. Raises Unusable if that can't be placed."""
-        if not len(places := _changes(self._before, self._cells)):
+        places = _changes(self._before, self._cells)
+        self._assigned[places] = 1
+        if not len(assigned := np.flatnonzero(self._assigned)):
             return
+        self._assigned[assigned] = 0
         present = self._read()
         if present.shape != self._origin.shape:
             raise Unusable(_OTHER_ROWS)
@@ -41,9 +75,10 @@ class Draft:
         is_untouched = not len(own) and present.wraps_same_arrays(self._origin)
         if not (is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))):
             raise Unusable(_OTHER_ROWS)
-        if np.isin(places, own).any():
+        if np.isin(assigned, own).any():
             raise Unusable(_SAME_CELLS)
-        present.put(places, self._cells[places])
+        if len(places):
+            present.put(places, self._cells[places])
         self.follow(self._read())
 
     def follow(self, present: DeviceArrays) -> bool:
