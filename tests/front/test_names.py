@@ -42,6 +42,12 @@ async def test_a_nameless_command_is_refused_with_a_name_to_use(served, web, met
     assert len(served.gateway.requests) == 1
 
 
+async def test_a_repeat_that_names_its_run_does_not_apply_in_the_next(served, web):
+    status, refusal = await ask(web, "POST", ADD, json=ONE, headers={"Idempotency-Key": "a", "Livesteer-Run": "run-0"})
+    assert status == 400 and "serves run run-1" in refusal["message"] and not served.gateway.requests
+    assert (await ask(web, "POST", ADD, json=ONE, headers={"Idempotency-Key": "a", "Livesteer-Run": "run-1"}))[0] == 200
+
+
 @pytest.mark.parametrize(
     ("query", "keys"),
     [("", [""]), ("", ["a b"]), ("", ['"a']), ("", ["a" * 121]), ("", ["a", "b"]), ("?client=me&seq=1", ["a"])],

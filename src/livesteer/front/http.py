@@ -54,6 +54,8 @@ HEADERS = {
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 logger = logging.getLogger(__name__)
 
+RUN_HEADER = "Livesteer-Run"
+
 
 class Options(Struct, forbid_unknown_fields=True):
     """What a route takes in its query string."""
@@ -107,6 +109,7 @@ async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
         elif (refusal := _check_access(connection, request)) is not None:
             return refusal
         else:
+            _check_run(request, connections.gateway.cluster.run_id)
             _check_unrepeated(request, but="field")  # A gather may have several.
         if body_bytes > connections.limits.request_bytes_max:
             raise web.HTTPRequestEntityTooLarge(connections.limits.request_bytes_max, body_bytes)
@@ -158,6 +161,13 @@ def _check_access(connection: Connection, request: web.Request) -> web.Response 
     except Unauthorized as error:
         return failure_response(api.Failure.of(0, error), 401, {"WWW-Authenticate": "Bearer"})
     return None
+
+
+def _check_run(request: web.Request, run_id: str) -> None:
+    """A folder's next run has the same port and tokens, and knows none of the last one's names."""
+    for meant in request.headers.getall(RUN_HEADER, ()):
+        if meant != run_id:
+            raise BadRequest(f"this gateway serves run {run_id}, and the header {RUN_HEADER} names {meant[:64]!r}")
 
 
 def _check_unrepeated(request: web.Request, but: str = "") -> None:
