@@ -1,12 +1,12 @@
 # Bug 532: after `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message
 
-State: partly fixed
+State: fixed
 
 Expected by the model that built the call, and shown by another under MPI. The job hung, or MPI reported a truncated message.
 
 **Cause.** `checkpoint()` entered a reduction of its own shape, which the other ranks never did.
 
-**Fix.** It first meets the others [as `last` does](bug-529-last-on-some-ranks-hangs.md), in the reduction that they will enter next.
+**A first fix.** It first meets the others [as `last` does](bug-529-last-on-some-ranks-hangs.md), in the reduction that they will enter next.
 
 | The other ranks | What happens |
 |---|---|
@@ -15,7 +15,7 @@ Expected by the model that built the call, and shown by another under MPI. The j
 | Have passed the last step | The checkpoint is taken. The last `apply` now decides all open fates, so it needs no reduction |
 | Wait for it in the solver's own exchange, or are all on other nodes and don't meet it | It logs the cause and the cure after 10 s, and waits |
 
-**Why the last stays.** Nothing tells those ranks from ones that are still writing their own files, and a timeout would end a correct job in the middle of its save.
+**Why the last stayed.** Nothing tells those ranks from ones that are still writing their own files, and a timeout would end a correct job in the middle of its save.
 Meeting only while a fate is open would make the hang rare, and so let it pass the author's own trials.
 
 [Tracks' way out](../tracks.md#checkpoints), a file from each rank, doesn't carry over. A track may say that steps are missing, but a command's outcome may not be lost, and a resume never runs a
@@ -23,4 +23,6 @@ checkpoint's commands again. Deciding each fate before `apply` returns is the ve
 
 **A wrong turn.** The first fix settled fates in the last step's batch. That comes before the ranks compare `last`, so it brought bug 529 back in five of nine runs under a stream of writes.
 
-**Tests.** `tests/rank/boundary/test_parting.py` and `tests/races/test_vouched_writes.py`.
+**The fix.** [`vouch_for_writes` is gone](../vouching-removed.md), so `checkpoint()` never waits for another rank. The table now holds only for `checkpoint(together=True)`, which says at the call itself that it is collective.
+
+**Tests.** `tests/rank/boundary/test_parting.py` and `tests/races/test_batches_of_writes.py`.
