@@ -39,7 +39,9 @@ class Gauged(Toy):
     def create(self):
         if self.rank not in self.owners:
             return
-        gauges = self.steering.points("gauges", domain=(0, 0, 9, 9), fields={"level": self.unit()})
+        gauges = self.steering.points(
+            "gauges", domain=(0, 0, 9, 9), fields={"level": livesteer.Field(self.unit(), writable=True)}
+        )
         gauges.set_rows([self.rank], [(self.rank, 1)])
         gauges["level"] = lambda array=np.array([10.0 * self.rank]): array
 
