@@ -7,14 +7,18 @@ import socket
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from livesteer.gateway import blob_store
 from livesteer.gateway.blob_store import BlobStore
 from livesteer.log import CommandLog
 from livesteer.log.memory import MemoryStore
 from livesteer.model.cluster import Cluster, GatewayPlace
-from livesteer.model.entries import Blob
+from livesteer.model.entries import Blob, Command
+from livesteer.wire import codec
+from tests.log.helpers import command
 from tests.log.members import until
+from tests.log.test_exports import BLOB, DATA
 
 
 @pytest.fixture
@@ -68,3 +72,14 @@ async def test_a_gateway_whose_disk_hangs_holds_up_no_array_however_many_come(lo
     finally:
         thaw.set()
         store.close()
+
+
+async def test_a_logged_array_that_no_gateway_has_is_a_problem_until_it_is_back(log, tmp_path, monkeypatch):
+    monkeypatch.setattr(blob_store, "_FOLLOW_S", 0.005)
+    await log.submit(replace(command("ada", 1), body=codec.encode(Command("plate", "scatter", {}, blob=BLOB))))
+    store = BlobStore(Cluster("run", "secret", [], [], []), 0, log, tmp_path)
+    await until(lambda: asyncio.sleep(0, "lacks 1 of" in store.problem))
+    (tmp_path / "blobs").mkdir()
+    (tmp_path / "blobs" / BLOB.digest).write_bytes(DATA)
+    await until(lambda: asyncio.sleep(0, not store.problem))
+    store.close()

@@ -122,3 +122,13 @@ def test_tokens_outlast_new_permissions_and_times(site):
     site.init("--resume")
     serve(site, "gateway", "gateway")
     assert not refusal(site, "ada", site.folder)
+
+
+def test_adopting_lasts_in_a_folder_that_is_too_old_to_know_its_home(site):
+    site.init()
+    give_tokens_and_copy(site)
+    (file := site.folder / "cluster.json").write_text(json.dumps(json.loads(file.read_text()) | {"home": 0}))
+    site.must("livesteer", "token", "adopt")
+    site.init("--resume")
+    serve(site, "gateway", "gateway")
+    assert not refusal(site, "ada", site.folder)

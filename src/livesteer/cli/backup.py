@@ -76,10 +76,10 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
     from livesteer.log import restoring
     from livesteer.log.carrying import carry_waiting
     from livesteer.log.settings import settings_in
-    from livesteer.past.backups import unpack_shares
+    from livesteer.past.backups import last_attempt_in, unpack_shares
     from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
 
-    attempt = attempt_in(started_file(folder, old.run_id)) if old else 0
+    attempt = max(attempt_in(started_file(folder, old.run_id)) if old else 0, last_attempt_in(source))
     carry = partial(carry_waiting, folder, old) if old else None
     seed = asyncio.run(restoring.make_seed(source, folder, old, attempt, carry=carry))
     if carried := seed.carried:

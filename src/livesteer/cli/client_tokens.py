@@ -67,7 +67,7 @@ def adopt(folder: Path) -> None:
 
     This becomes the original folder, in which you revoke. So don't run it in a gateway's copy.
     """
-    if _is_copy(folder, load_cluster(folder)):
+    if load_cluster(folder).home != folder.stat().st_ino:
         with Claims() as claims:
             claims.folder(folder)
             write_cluster(folder, load_cluster(folder))

@@ -39,6 +39,7 @@ from livesteer.model.errors import SteeringError, UsageError
 
 LOOPBACK = "127.0.0.1"
 ASK_S = 5.0
+COPY_DATA = "Large arrays and records are not in etcd. If a gateway had --data, first copy that folder to its new host."
 
 
 @click.command()
@@ -131,6 +132,8 @@ def init(
         if hosts:
             where = ",".join(hosts) if len(hosts) <= 4 else f"the {len(hosts)} hosts in {folder / HOSTS / kind}"
             lines.append(f"  livesteer {kind:7}  on {where}")
+    if old and not source and old.log.endpoints and old.layout.hosts.get("gateway") != cluster.layout.hosts["gateway"]:
+        lines.append(COPY_DATA)
     if move:
         move.fence()
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))

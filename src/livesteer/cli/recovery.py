@@ -53,6 +53,8 @@ def replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -
         lines.append(f"  livesteer {kind:7} --supervise {which}  on {new}")
     if ("gateway", 0) in slots and not cluster.log.endpoints:
         lines.append(f"The gateway needs its log. If that is in a --data folder on {old}, copy the folder first.")
+    elif ("gateway", 0) in slots and len(cluster.gateways) == 1:
+        lines.append(role_commands.COPY_DATA)
     click.echo("\n".join(lines))
 
 

@@ -64,7 +64,9 @@ class BlobStore:
         self._senders = {peer: ThreadPoolExecutor(8, "copies") for peer in self._peers}  # a hung one stops no other
         self._lock, self._reserved = threading.Lock(), 0
         self._lacked = 0  # the size of the last array, if the disk had no room for it
+        self._absent = 0  # logged arrays that it lacks, and that no other gateway has either
         self._logged: dict[str, Blob] = {}
+        self._named_by: dict[str, set[int]] = {}  # the entries, by digest
         self._brought: set[str] = set()  # by this process. Older files may belong to a newer copy of the log
         self._pulls: dict[str, asyncio.Task[None]] = {}
         self._verdicts: dict[tuple[str, str], asyncio.Task[BlobSummary]] = {}
@@ -74,6 +76,11 @@ class BlobStore:
 
     @property
     def problem(self) -> str:
+        if self._absent and not self._lacked:
+            return (
+                f"this gateway lacks {self._absent} of the log's large arrays, which a resume may need; give it the "
+                "data folder of the gateway that had them"
+            )
         return f"this gateway's disk has no room for a large array of {self._lacked} bytes" if self._lacked else ""
 
     def close(self) -> None:
@@ -337,7 +344,10 @@ class BlobStore:
             with contextlib.suppress(SteeringError, OSError):
                 while read < len(log.with_arrays):
                     entries = await log.entries(log.with_arrays[read] - 1, 1)
-                    self._logged |= {blob.digest: blob for _, uploads in blobs.blobs_in(entries) for blob in uploads}
+                    for index, uploads in blobs.blobs_in(entries):
+                        for blob in uploads:
+                            self._logged[blob.digest] = blob
+                            self._named_by.setdefault(blob.digest, set()).add(index)
                     read += 1
                     await asyncio.sleep(0.001)
                 if len(self._logged) > known or not ticks % _HEAL_TICKS:
@@ -347,9 +357,13 @@ class BlobStore:
         files = self._files()
         if self._lacked and shutil.disk_usage(self._folder).free >= self._lacked + FREE_BYTES_MIN:
             self._lacked = 0
-        for digest in self._logged.keys() - {name for name, _, _ in files} if self._peers else ():
-            with contextlib.suppress(SteeringError):
+        absent = 0
+        for digest in self._logged.keys() - {name for name, _, _ in files}:
+            try:
                 await self.hold(self._logged[digest])
+            except SteeringError as error:
+                absent += isinstance(error, Overloaded) and not self._named_by[digest].issubset(self._log.skipped)
+        self._absent = absent
         self._brought.difference_update(self._logged)
         if orphans := [name for name, _, at in files if name in self._brought and at < time.time() - ORPHAN_S]:
             await self._log.refresh()

@@ -31,11 +31,12 @@ from livesteer.launch.local import HOST, SAVED, load_saved
 from livesteer.launch.plan import count_up_from, plan_cluster
 from livesteer.launch.topology import write_hosts
 from livesteer.log import export_run, restoring
+from livesteer.log.disk import sync_tree
 from livesteer.log.opening import with_credentials_in
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import Branch, Cluster, LogPlace, load_cluster, split_address
 from livesteer.model.errors import UsageError
-from livesteer.past.backups import add_past, unpack_shares
+from livesteer.past.backups import add_past, last_attempt_in, unpack_shares
 from livesteer.rank.log.takeover import note_attempt
 
 
@@ -83,7 +84,7 @@ def _fill(
         asyncio.run(export_run(parent, backup, data, add_past=add_past))
         _first_that_fits([chosen], backup, skip)
     cluster = _laid_out_like(with_credentials_in(parent, old), port)
-    seed = asyncio.run(restoring.make_seed(backup, folder, None, 0, cluster.run_id, skip))
+    seed = asyncio.run(restoring.make_seed(backup, folder, None, last_attempt_in(backup), cluster.run_id, skip))
     unpack_shares(backup, folder, cluster.run_id)
     backup.unlink()
     revisable = seed.restore.head if skip else old.branch.revisable if old.branch else 0
@@ -100,7 +101,7 @@ def _fill(
         urls = [f"{scheme}://{place.public}" for place in cluster.gateways]
         write_connection(folder, urls, token, Path(before.ca) if before and before.ca else None, cluster.run_id)
         write_hosts(folder, cluster)
-    private_folder(folder / checkpoints.FOLDER)
+    sync_tree(private_folder(folder / checkpoints.FOLDER))
     write_cluster(folder, cluster)
     return Branched(cluster, copy, chosen.progress.step if chosen and chosen.progress else None)
 

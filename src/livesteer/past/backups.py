@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
+from livesteer.log.disk import sync_folder, sync_tree
 from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import Cluster
@@ -101,6 +102,19 @@ def unpack_shares(backup: Path, folder: Path, run_id: str) -> None:
             home.mkdir(0o700, parents=True, exist_ok=True)
             (home / name).parent.mkdir(exist_ok=True)
             (home / name).write_bytes(data)
+    if home.exists():
+        sync_tree(home)
+        for parent in home.relative_to(folder).parents:
+            sync_folder(folder / parent)
+
+
+def last_attempt_in(backup: Path) -> int:
+    """Of its records and tracks. They are copied after the log, so may be of an attempt that the log lacks."""
+    with suppress(sqlite3.Error), reading_store(backup) as store:  # A damaged one is left for the restore to find.
+        held = store.holdings() if store else Holdings()
+        newest, _ = next(_shares_in(backup), ("0", b""))
+        return max([int(newest.partition("-")[0]), *held.turns, *(attempt for attempt, _ in held.notes.values())])
+    return 0
 
 
 class _Taker:
