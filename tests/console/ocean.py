@@ -57,6 +57,7 @@ def main():
     mesh(steering, "small", (4, 2), small, domain=(0, 0, 32, 16))
     mesh(steering, "cloud", (4, 2), {"heat": x}, domain=(0, 0, 4e19, 2e19))
     mesh(steering, "coast", (4, 2), {"heat": x.copy()}, domain=(-3, 51, -2.6, 51.2), crs="+proj=longlat +ellps=airy")
+    mesh(steering, "globe", (4, 2), {"heat": x.copy()}, domain=(0, -90, 360, 90), crs="EPSG:4326")
     heat, regions = {"heat": np.zeros((8, 16, 32))}, {"bay": (4, 2, 12, 10)}
     mesh(steering, "ocean", (32, 16, 8), heat, levels=3, regions=regions, **DEPTHS)
     base = mesh(steering, "base", (32, 16, 8), {"heat": np.zeros((8, 16, 32))}, **DEPTHS)

@@ -268,3 +268,18 @@ def test_an_upright_track_brings_its_plane_and_can_be_stretched(cluster, run, pa
     console.shows("#readout", re.compile(r"x 20.\d+ m, z 5.\d+ m"))
     run.forget("wall").wait()
     run.set_budget(cluster.cluster.budget)
+
+
+def test_patches_are_shown_beside_a_globes_seam(show, page):
+    console = show("globe", (360, 180))
+    page.select_option("#outlines", label="by rank")
+    frame = page.locator("#map").bounding_box()
+    x, y = frame["x"] + frame["width"] / 2, frame["y"] + frame["height"] / 2
+    page.mouse.move(x, y)
+    page.mouse.wheel(0, -300)
+    page.mouse.down()
+    page.mouse.move(x + frame["width"] / 2, y, steps=4)
+    page.mouse.up()
+    for _ in range(4):
+        expect(page.locator("#shown")).not_to_have_text(page.inner_text("#shown"), timeout=20_000)
+    assert not console.page.inner_text("#map-problem")

@@ -18,7 +18,7 @@ async def test_a_user_has_one_picture_at_a_time_and_it_is_counted(served, web, t
         return [SimpleNamespace(value=np.zeros(1 << 20), contours=lambda *_, **__: may_end.wait(60))]
 
     async def spec(*_):
-        return SimpleNamespace(name="water")
+        return SimpleNamespace(name="water", fields=("eager", "modest"))
 
     async def ask(field, timeout=60, **headers):
         async with web.get(
@@ -28,7 +28,6 @@ async def test_a_user_has_one_picture_at_a_time_and_it_is_counted(served, web, t
 
     monkeypatch.setattr(gis.GisRoutes, "_windows", windows)
     monkeypatch.setattr(gis.GisRoutes, "_spec", spec)
-    monkeypatch.setattr(served.gateway.run_state, "orders", SimpleNamespace(of=lambda _: []), raising=False)
     try:
         asking = [asyncio.create_task(ask("eager")) for _ in range(5)]
         await until(lambda: fetched)

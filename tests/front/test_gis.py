@@ -106,6 +106,17 @@ def test_contours_lie_on_the_map_through_each_interface(marsh, run, tmp_path):
         assert feature["properties"]["level"] == 0.5 and feature["properties"]["step"] > 0
 
 
+def test_a_forgotten_tracks_name_is_not_taken_for_an_expression(marsh, run):
+    run["water"].track("2050", "inflow == 0.125", region=(2000, 1000, 7000, 5000), shape=(20, 25)).wait()
+    [expected] = run["water"].tracked("2050").contours([0.5])["features"]
+    run.forget("2050").wait()
+    for found in (
+        in_a_shell(marsh, "contours", "water", "2050", "0.5"),
+        over_http(marsh, "/objects/water/contours?timeout=60", {"field": "2050", "levels": [0.5]}),
+    ):
+        assert shapely.geometry.shape(found["features"][0]["geometry"]) == shapely.geometry.shape(expected["geometry"])
+
+
 def test_gdal_finds_a_marked_box_in_its_place_among_the_tiles(marsh, run):
     url = in_a_shell(marsh, "tiles", "water", "inflow == 0.125", "0,1")["url"]
     with rasterio.open(GDAL_LAYER.format(HALF_WORLD, url=url.replace("{", "${"))) as layer:

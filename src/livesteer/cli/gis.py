@@ -31,11 +31,13 @@ def contours(run: Run, as_json: bool, name: str, words: tuple[str, ...], lines: 
     """
     import msgspec
 
-    from livesteer.model.entries import TRACK
+    from livesteer.client.tracks import names_track
 
     args = parse_arguments(words, {"field": _FIELD, "levels": _NUMBERS} | run[name].view_params("window"))
     levels = args.pop("levels", None)
-    if args.get("field") in [it.name for it in run.orders() if (it.kind, it.object) == (TRACK, name)]:
+    if args.get("field") not in run[name].spec.fields and any(
+        names_track(run.orders(forgotten=it), name, args.get("field")) for it in (False, True)
+    ):
         if len(args) > 1:
             raise click.UsageError("a track has its own region and shape, so give only its name and the levels")
         reply = run.tracked(name, args["field"])

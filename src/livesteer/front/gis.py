@@ -24,7 +24,6 @@ from livesteer.export.tiles import ZOOM_MAX, Tile
 from livesteer.front import http, layers
 from livesteer.gateway import Gateway
 from livesteer.model.catalogue import query_key
-from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest, Overloaded
 from livesteer.model.params import check_names
 from livesteer.model.spec import ObjectSpec, Param
@@ -94,7 +93,11 @@ class GisRoutes:
     async def _picture(
         self, request: web.Request, spec: ObjectSpec, args: dict[str, Any], options: http.ReadOptions
     ) -> Reply:
-        if args.get("field") in [it.name for it in self._gateway.run_state.orders.of(TRACK) if it.object == spec.name]:
+        orders = []
+        if str(args.get("field")) not in spec.fields:
+            listed = await _ask(request, api.ListOrders(0, options.timeout, forgotten=True), options)
+            orders = listed.orders + listed.forgotten
+        if tracks.names_track(orders, spec.name, args.get("field")):
             asked = {"name": args.pop("field"), **args, "object": spec.name}
             reply = await tracks.read(
                 lambda it, _: _ask(request, it, options), {spec.name: spec}, asked, options.timeout, options.last_kept

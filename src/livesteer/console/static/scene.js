@@ -98,6 +98,8 @@ function patchesLayer({ spec, plane, box }) {
   const region = plane
     .box(spec, box, [plane.offset, plane.offset])
     .map((edge, i) => edge + (i < dim ? -1 : 1) * reach[i % dim]);
+  // On a globe, what lies beyond these edges is the other side.
+  [region[0], region[dim]] = [Math.max(region[0], spec.domain[0]), Math.min(region[dim], spec.domain[dim])];
   const question = { object: spec.name, view: "layout", args: { region, limit: PATCHES_MAX } };
   return { question, read: (reply) => readPatches(reply, spec, plane) };
 }
