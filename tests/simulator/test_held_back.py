@@ -5,10 +5,9 @@ from unittest.mock import patch
 import pytest
 
 from livesteer import Overloaded
-from tests.simulator.cores import Costs
+from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.test_budget import started
 from tests.simulator.traffic import Stream, Team, any_command, measure, probe
-from tests.support import unmet
 
 HELD_BACK = pytest.mark.xfail(strict=True, raises=Overloaded, reason="bug 948: it is priced like the slow call")
 
@@ -37,6 +36,36 @@ def answers(rate):
     return queries.served * len(queries.waits)
 
 
-@unmet("bug 941: a flood is held to a smaller share than a load that fits")
 def test_more_load_gets_no_fewer_answers():
     assert answers(800) > 0.95 * answers(200)
+
+
+# Much of what queries cost is the same for few as for many, as on real cores with four ranks each.
+SLOW_HOST = Costs(step_s=0.0375, query_s=1e-5, upkeep_s=4e-4, answering_s=2e-4, wake_s=6e-4)
+
+
+def on_a_slow_host(rate):
+    """The queries, and what they add, once the onset has been paid for."""
+    with CoreWorld(SLOW_HOST, gateways=3, nodes=2) as world:
+        world.boot()
+        team = Team(world, "t", 40)
+        queries = Stream(team, probe, rate, burst=4)
+        Stream(team, any_command, 4, burst=2)
+        world.run(15)
+        queries.forget()
+        return queries, measure(world, 20).added
+
+
+def test_boundaries_are_shared_further_before_queries_are_refused_and_a_flood_gets_as_many_answers():
+    (fitting, added), (flood, added_by_flood) = on_a_slow_host(330), on_a_slow_host(900)
+    assert fitting.served == 1 and max(added, added_by_flood) < 0.05
+    assert flood.served * len(flood.waits) > len(fitting.waits)
+
+
+def test_steps_of_a_few_milliseconds_share_a_boundary_by_the_dozen():
+    with CoreWorld(Costs(step_s=0.003, answering_s=6e-4), nodes=2, ranks_per_core=1) as world:
+        world.boot()
+        queries = Stream(Team(world, "t", 4), probe, 200)
+        world.run(10)
+        queries.forget()
+        assert measure(world, 8).added < 0.05 and queries.served == 1

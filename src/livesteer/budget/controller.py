@@ -22,7 +22,7 @@ from itertools import repeat
 
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.orders import OrdersPace
-from livesteer.budget.reading import Reading, Spent
+from livesteer.budget.reading import Reading, Signals, Spent
 
 # The margin is for what no clock shows, such as the solver's caches going cold, and its reduction being wider.
 TARGET = 0.9  # of the budget
@@ -45,7 +45,6 @@ _GRACE = 1.0  # times those savings may be owed before the rate is cut, so that 
 _PAST_GRACE = 1.25  # However small their aim is, queries may owe so many times that, or no cut would ever come.
 _LEAP = 0.25  # of the budget: a kind of work that takes so much more than usual in one period may have had a hiccup
 _LEAPS_S = 16.0  # A leap is remembered for about this long.
-_FLOOD_MARGIN = 1.15  # A flood settles lower by this factor, since its refusals also stir the machines.
 _OWING_S = 6.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
@@ -102,6 +101,7 @@ class Controller:
         self._admitted_s = self._answering_s = 0.0
         self._fitting = 0.0  # the seconds that gateways may admit for each that queries may take
         self._saved_s = 0.0  # of their aim that queries have lately left unused; negative while they owe
+        self._had_savings = False  # all that there can be, since the last flood
         self._recent_spent = self._shown_spent = Spent()  # The second has the hiccups too.
         self._leaps = [_Leaps() for _ in Spent._fields]
         self._recent_s = 0.0
@@ -112,8 +112,8 @@ class Controller:
         stretch = max(_RECENT_STEPS * step_s / RECENT_S, 1.0)
         kept = RECENT_S / (RECENT_S + elapsed_s / stretch)
         self._shown_spent = _faded(self._shown_spent, kept, reading.spent)
-        self._recent_s = kept * self._recent_s + elapsed_s
         lasting = self._without_hiccups(reading, budget, stretch)
+        self._recent_s = kept * self._recent_s + elapsed_s
         self._recent_spent = _faded(self._recent_spent, kept, lasting)
         self.recent = recent = shares_of(self._recent_spent, self._recent_s)
 
@@ -139,8 +139,7 @@ class Controller:
         # A regrid makes its period longer, and must not make the queries in it seem a greater share.
         own_s = max(elapsed_s - reading.spent.quick, elapsed_s / _RANGE) or 1.0
         usual_aim = quick_aim
-        counted_s = lasting.quick * (_FLOOD_MARGIN if signals.flooded else 1.0)
-        quick_aim += self._balance(counted_s, quick_aim, own_s, budget, stretch)
+        quick_aim += self._balance(lasting.quick, quick_aim, own_s, budget, stretch, signals.flooded)
         quick_load = reading.spent.quick / own_s / quick_aim
         threads_aim = background_rate - min(recent.copies, background_rate / 2)
         bulk_aim = max(threads_aim - recent.views, _BULK_FLOOR * threads_aim)
@@ -151,7 +150,7 @@ class Controller:
         self._answering_s = kept * self._answering_s + lasting.quick * bool(reading.spent.answers)
         scale = budget / before.budget
         if self._admitted_s and self._recent_s and 2 * self._answering_s > self._recent_spent.quick:
-            rate = self._ranks_rate(scale * before.rate, RESTING_RATE * budget, usual_aim, quick_aim, signals.short)
+            rate = self._ranks_rate(scale * before.rate, RESTING_RATE * budget, usual_aim, quick_aim, signals)
         else:
             rate = self._agents_rate(scale * before.rate, RESTING_RATE * budget, quick_aim, quick_load, reading)
         self.allowance = Allowance(
@@ -167,8 +166,14 @@ class Controller:
         )
 
     def _without_hiccups(self, reading: Reading, budget: float, stretch: float) -> Spent:
+        """A leap that more queries explain is no hiccup, so a flood is met in its first period."""
         kept = _LEAPS_S / (_LEAPS_S + reading.elapsed_s / stretch)
-        usual_s = [(it + _LEAP * budget) * reading.elapsed_s for it in self.recent]
+        usual = self.recent
+        as_before_s = self._admitted_s * reading.elapsed_s / (self._recent_s or 1.0)
+        if reading.admitted_s > _BURST_MAX * as_before_s > 0:
+            growth = min(reading.admitted_s / as_before_s, _RANGE)
+            usual = usual._replace(answers=growth * usual.answers, agents=growth * usual.agents)
+        usual_s = [(it + _LEAP * budget) * reading.elapsed_s for it in usual]
         return Spent._make(map(_Leaps.without_hiccup, self._leaps, reading.spent, usual_s, repeat(kept)))
 
     def _agents_rate(self, before: float, resting: float, aim: float, load: float, reading: Reading) -> float:
@@ -182,25 +187,34 @@ class Controller:
         self._fitting = 0.0
         return rate
 
-    def _ranks_rate(self, before: float, resting: float, usual_aim: float, aim: float, short: bool) -> float:
+    def _ranks_rate(self, before: float, resting: float, usual_aim: float, aim: float, signals: Signals) -> float:
         """It goes by what gateways have admitted, since their savings hide a cut for a second or two.
 
-        Boundaries have a fixed cost, so fewer queries each seem dearer. That must not bring on a further cut.
+        Boundaries have a fixed cost, so fewer queries each seem dearer. That brings on a further cut only if
+        a flood's debt would otherwise stay.
         """
         fitting = max(self._admitted_s / self._answering_s, self._admitted_s / self._recent_s / _FALL_MAX / usual_aim)
-        self._fitting = fitting if self.recent.quick > usual_aim else max(fitting, self._fitting)
-        if self.savings < (0.0 if short else -_GRACE):
+        is_over = self.recent.quick > ((usual_aim + aim) / 2 if signals.flooded else usual_aim)
+        self._fitting = fitting if is_over else max(fitting, self._fitting)
+        if self.savings < (0.0 if signals.short else -_GRACE):
             rate = min(aim * self._fitting, 2 * before)
         else:
-            most = resting * _RANGE if short else max(resting, aim * fitting)
+            most = resting * _RANGE if signals.short else max(resting, aim * fitting)
             rate = min(before * (1 + max(self.savings, 0.0)), most)
         return max(rate, resting / _RANGE)
 
-    def _balance(self, spent_s: float, aim: float, own_s: float, budget: float, stretch: float) -> float:
-        """By how much queries may now pass their aim. They pay back what they have taken beyond it."""
+    def _balance(self, spent_s: float, aim: float, own_s: float, budget: float, stretch: float, flooded: bool) -> float:
+        """By how much queries may now pass their aim. They pay back what they have taken beyond it.
+
+        Savings are there to spare a swell from refusals. So a flood pays those back too, once, and then has the same
+        aim as any other load.
+        """
         most_s = (1 - TARGET) * budget * _SAVING_S
+        if flooded and self._had_savings:
+            self._saved_s -= most_s
         owing_s = max(_OWING_S * aim, _PAST_GRACE * _GRACE * most_s)
         saved_s = max(self._saved_s + (aim * own_s - spent_s) / stretch, -owing_s)
+        self._had_savings = not flooded and (self._had_savings or saved_s >= most_s)
         self._saved_s = saved_s = min(saved_s, most_s)
         self.savings = saved_s / most_s
         return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s / stretch), -aim / 2)

@@ -7,16 +7,17 @@ doubles waits. One user's flood must not do that to modest users.
 
 from __future__ import annotations
 
-import math
 from collections import deque
 
 from livesteer.budget.controller import TARGET, Controller
 from livesteer.budget.reading import Reading
 
 _APART_S_MAX = 2.0
-_SAVINGS_LOW = {1: 0.25, 2: -0.25}  # Below these, twice as many steps share a boundary.
+_STEPS_MAX, _BRIEF_S = 4, 0.2  # More steps than this share a boundary only if they take less time than this together.
+# Twice as many steps share a boundary below these savings: the first if none do yet, and otherwise the second.
+_SAVINGS_LOW = 0.25, -0.25
+_SAVINGS_SPENT = -0.5, -0.75  # Refusals are near, so it is tried however little it promises.
 _SAVINGS_FALL_MAX = 0.5
-_SAVINGS_SPENT = -0.5  # Refusals are near, so pairs of steps are tried however little they promise.
 # Sharing must promise this part of the budget if it adds such a wait, and less in proportion for a shorter one.
 _GAIN, _WAIT_S = 0.3, 0.15
 _BOUNDARY_PERIODS = 8  # The cheapest boundary of so many periods shows the most that can be fixed cost.
@@ -40,12 +41,13 @@ class Sharing:
         gain = min(self._boundaries_s, default=0.0) / apart_s
         more_fit = savings >= 1 or (savings > 0 and sum(controller.recent) + gain < TARGET * budget)
         is_worthwhile = gain / 2 > _GAIN * budget * min(apart_s / _WAIT_S, 1.0)
-        fewer_help = 2 * apart_s < _APART_S_MAX and (is_worthwhile or (steps == 1 and savings < _SAVINGS_SPENT))
+        may_double = 2 * apart_s < (_APART_S_MAX if steps < _STEPS_MAX else _BRIEF_S)
+        is_needed = savings < (_SAVINGS_LOW if is_worthwhile else _SAVINGS_SPENT)[steps > 1]
         # A first sudden fall may be a flood's, and gateways have yet to say whose.
         is_falling = savings < before and (savings > before - _SAVINGS_FALL_MAX or before < 0 or reading.signals.short)
         if reading.signals.hogged:
             self.steps = 1
         elif more_fit or apart_s >= _APART_S_MAX:
             self.steps = max(steps // 2, 1)
-        elif fewer_help and is_falling and savings < _SAVINGS_LOW.get(steps, -math.inf):
+        elif may_double and is_needed and is_falling:
             self.steps = 2 * steps
