@@ -1,4 +1,4 @@
-"""Answers a second against the load that is offered, in the simulator's model of cores: four ranks a core, 150 ms steps.
+"""Answers a second against the load offered, in the simulator's model of cores: four ranks a core, 150 ms steps.
 
 python -m experiments.periods.offered            # a table
 python -m experiments.periods.offered fixed 800  # each period of one run, as in sitecustomize.py

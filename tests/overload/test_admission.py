@@ -9,13 +9,11 @@ import pytest
 
 from livesteer.budget.scheduler import Job
 from tests.overload.model import PATH, SHARE, STEP_S, TICK_S, Model, callers, of
-from tests.support import unmet
 
 COST_S = 2e-3
 PAID = ["shared", "boundary"]
 CHEAP_S, CHEAP_RATE = 2e-4, SHARE / 2.5e-4  # what the rate pays for, with carrying
-CROWDED = unmet("a connection gets only an equal part of its user's share, however little it has asked before")
-whoever_asks = pytest.mark.parametrize("user", ["bo", pytest.param("user", id="the crowd's own", marks=CROWDED)])
+whoever_asks = pytest.mark.parametrize("user", ["bo", pytest.param("user", id="the crowd's own")])
 
 
 @pytest.mark.parametrize("number", [1, 40, 400])
@@ -533,3 +531,13 @@ def test_a_query_that_is_refused_for_its_users_debt_does_not_stop_a_heavy_caller
     model.run(3, load)
     model.run(3, load)
     assert len(model.waits[heavy]) > CHEAP_RATE
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_a_client_of_cheap_queries_is_not_refused_for_its_own_users_crowd_of_dear_ones(lane):
+    """It is served more often than any of them, and yet has far less work done."""
+    model, (modest, *crowd) = Model(lane), callers(41)
+    loads = ([modest], 2, CHEAP_S), (crowd, 100, SHARE / 2)
+    model.run(10, *loads)
+    model.run(20, *loads)
+    assert len(model.waits[modest]) > 25 and not model.refusals[modest]

@@ -1,9 +1,10 @@
 """Where requests wait until there is room for them. Users take turns, and so do each user's connections,
-beginning with the one that has lately had fewest.
+beginning with the one that has lately had least work done.
 
 A burst is only delayed. But waiting doesn't help a backlog that goes on growing, so that loses its oldest requests.
 While it does, a connection may queue only as many as it has lately been served in time, and the rest are refused on
-arrival, since queueing a query costs the gateway half as much as answering it.
+arrival, since queueing a query costs the gateway half as much as answering it. A connection that has had far less than
+its user's others is not the cause of their backlog, and is spared both.
 """
 
 from __future__ import annotations
@@ -12,6 +13,9 @@ import math
 from collections import deque
 from collections.abc import Callable, Hashable
 from enum import Enum, auto
+from heapq import heapify, heappop, heappush
+from itertools import count
+from statistics import median_high
 from typing import Generic, TypeVar
 
 from livesteer.budget.fading import Fading
@@ -26,6 +30,7 @@ _CROWD = 4  # connections of one user, or users
 _TREND_S = 0.1  # Growth is judged over this long, and it is the wait in an overload that lasts.
 _LIMITED_S = 0.5  # An overload is taken to last for this long after it has cost a request.
 _RECENT_S = 5.0  # A connection's turns are forgotten by a factor of e in this long.
+_MODEST = 1 / 4  # of what the middle one of its user's waiting connections has had and asks for
 _Item = TypeVar("_Item")
 Line = deque[tuple[float, _Item]]  # with when each was queued
 
@@ -50,7 +55,7 @@ class _Latest(dict[Hashable, float]):
 
 
 class _Turns(dict[Hashable, float]):
-    """How many turns each connection has lately had. A count is kept as the time at which it will have faded to 1.
+    """How much work each has lately had done. A count is kept as the time at which it will have faded to 1.
 
     So counts can be compared without being brought up to date.
     """
@@ -61,8 +66,11 @@ class _Turns(dict[Hashable, float]):
     def __missing__(self, connection: Hashable) -> float:
         return -math.inf
 
-    def note(self, connection: Hashable, now: float) -> None:
-        self[connection] = now + _RECENT_S * math.log1p(math.exp((self[connection] - now) / _RECENT_S))
+    def read(self, connection: Hashable, now: float) -> float:
+        return math.exp((self[connection] - now) / _RECENT_S)
+
+    def note(self, connection: Hashable, work: float, now: float) -> None:
+        self[connection] = now + _RECENT_S * math.log(work + self.read(connection, now))
         if now > self._swept_at + 1.0:
             self._swept_at = now
             for key in [key for key, faded_at in self.items() if faded_at < now - _RECENT_S]:
@@ -76,17 +84,21 @@ class _User(Generic[_Item]):
         self.served = Fading(2 * _TREND_S)
         self.latest = _Latest()  # connections
         self.limited_until: dict[Hashable, float] = {}  # by connection, or None for all
+        self.modest: set[Hashable] = set()  # connections
 
     def is_limited(self, connection: Hashable, now: float) -> bool:
         return any([now <= self.limited_until.get(it, -math.inf) for it in (connection, None)])
 
 
 class Lines(Generic[_Item]):
-    def __init__(self) -> None:
+    """`work_of` gives an item's weight, which is about 1 for the lightest."""
+
+    def __init__(self, work_of: Callable[[_Item], float] = lambda _: 1.0) -> None:
+        self._work_of = work_of
         self.size = 0
         self.count = 0  # of lines
-        self._users: dict[Hashable, _User[_Item]] = {}  # the next in turn first
-        self._turns = _Turns()
+        self._users: dict[Hashable, _User[_Item]] = {}
+        self._turns, self._users_turns = _Turns(), _Turns()
         self._latest = _Latest()  # users
         self._excess = 0  # of those that have come over those that have been served
         self._excesses: deque[tuple[float, int]] = deque()  # lately
@@ -98,6 +110,9 @@ class Lines(Generic[_Item]):
     def size_of(self, user: Hashable) -> int:
         return sum(map(len, self._users[user].lines.values())) if user in self._users else 0
 
+    def is_modest(self, user: Hashable, connection: Hashable) -> bool:
+        return user in self._users and connection in self._users[user].modest
+
     def turns_away(self, user: Hashable, connection: Hashable, now: float) -> bool:
         """Whether one more from this connection would only lose its place. If so, it counts as having come."""
         if not (line := self.line(user, connection)):
@@ -108,6 +123,8 @@ class Lines(Generic[_Item]):
         if not own.is_limited(connection, now):
             return False
         if len(line) * len(own.lines) < own.served.per_s(now) * (_TREND_S + self._slack_s):
+            return False
+        if connection in own.modest and len(line) < BACKLOG:
             return False
         self._note_arrival(user, own, connection, now)
         own.limited_until[connection if connection in own.limited_until else None] = now + _LIMITED_S
@@ -129,23 +146,26 @@ class Lines(Generic[_Item]):
 
     def serve(self, offer: Callable[[Hashable, _Item], Turn], now: float) -> None:
         """Offer the first of each line, with its user, in turns, until all that are left have to wait."""
-        had = self._turns.__getitem__
-        turns = deque([(user, own, deque(sorted(own.lines, key=had))) for user, own in self._users.items()])
+        users_had, ties = self._users_turns, count()
+        turns = [(users_had[it], next(ties), it, self._in_turn(own)) for it, own in self._users.items()]
+        heapify(turns)
         while turns:
-            user, own, connections = turn = turns.popleft()
+            _, _, user, connections = heappop(turns)
+            own = self._users[user]
             while connections:
                 connection = connections.popleft()
-                if (answer := offer(user, own.lines[connection][0][1])) is Turn.ALL_WAIT:
+                if (answer := offer(user, item := own.lines[connection][0][1])) is Turn.ALL_WAIT:
                     break
                 if answer is Turn.GO:
                     own.served.add(1, now)
                     self._excess -= not own.patient
-                    self._users[user] = self._users.pop(user)
-                    self._turns.note(connection, now)
+                    self._turns.note(connection, work := self._work_of(item), now)
+                    users_had.note(user, work, now)
                     self._take(user, connection)
                     if connection in own.lines:
                         connections.append(connection)
-                    turns.append(turn)
+                    if connections:
+                        heappush(turns, (users_had[user], next(ties), user, connections))
                     break
 
     def shed(self, now: float, since: float, slack_s: float) -> list[_Item]:
@@ -157,18 +177,22 @@ class Lines(Generic[_Item]):
         self._slack_s = slack_s
         pressing = {user: own for user, own in self._users.items() if not own.patient}
         backlog = sum(map(self.size_of, pressing))
-        is_growing = self._is_growing(now)
-        if backlog <= BACKLOG:
-            return []
+        is_growing = self._is_growing(now) and backlog > BACKLOG
         shed = []
         for user, own in pressing.items():
+            if backlog <= BACKLOG and not own.limited_until:
+                continue
             crowd_at = max(own.latest.crowd_at, self._latest.crowd_at)
             own.limited_until = {key: until for key, until in own.limited_until.items() if until >= now}
+            own.modest = self._find_modest(own, now)
             for connection, line in list(own.lines.items()):
                 own_at = own.latest.get(connection, line[-1][0])
                 before = max(max(own_at, crowd_at) - PATIENCE_S, now - PATIENCE_S_MAX) - slack_s
                 if line[0][0] < before and ((is_growing and since < before) or own.is_limited(connection, now)):
-                    own.limited_until[None if crowd_at > now - PATIENCE_S else connection] = now + _LIMITED_S
+                    if connection in own.modest:
+                        continue
+                    if backlog > BACKLOG:
+                        own.limited_until[None if crowd_at > now - PATIENCE_S else connection] = now + _LIMITED_S
                     while line and line[0][0] < before:
                         shed.append(self._take(user, connection))
         return shed
@@ -190,6 +214,18 @@ class Lines(Generic[_Item]):
 
     def take_line(self, user: Hashable, connection: Hashable) -> list[_Item]:
         return [self._take(user, connection) for _ in range(len(self.line(user, connection) or ()))]
+
+    def _find_modest(self, own: _User[_Item], now: float) -> set[Hashable]:
+        had, work_of = self._turns.read, self._work_of
+        works = {it: had(it, now) + len(line) * work_of(line[0][1]) for it, line in own.lines.items()}
+        most = _MODEST * median_high(works.values())
+        return {it for it, work in works.items() if work < most}
+
+    def _in_turn(self, own: _User[_Item]) -> deque[Hashable]:
+        connections = sorted(own.lines, key=self._turns.__getitem__)
+        if own.modest:
+            connections.sort(key=own.modest.__contains__, reverse=True)
+        return deque(connections)
 
     def _note_arrival(self, user: Hashable, own: _User[_Item], connection: Hashable, now: float) -> None:
         self._excess += 1

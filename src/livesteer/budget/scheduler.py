@@ -9,6 +9,9 @@ go on the asker's own account, in one of three ledgers, and time pays the accoun
 - Dear work is also paid from what is left. It holds back only the same user's next dear request.
 
 The last two each get a sixth of the income even while prompt work could use it all.
+
+A crowd of connections keeps its user's account full, which would shut out that user's other clients. So while a user is
+being refused, a newcomer or a modest connection may borrow a little from that user's coming income.
 """
 
 from __future__ import annotations
@@ -32,6 +35,8 @@ _FLOOR = 1 / 6
 _ROUND_S = 0.5  # Users' parts of the work are compared this often.
 _HOG_S_MIN = _ROUND_S / 16  # of income. At the resting rate, that is a quarter of the budget.
 _OVERDRAFT = 0.1  # of a ledger's depth. What requests prove to cost beyond it is owed as dear work.
+_BORROWED_S_MAX = 1.0  # of income, by all users together
+_REPAYING = 1 / 12  # of a user's income, so that the crowd's waits hardly grow
 
 
 class Tier(Enum):
@@ -60,6 +65,8 @@ class Job(Struct, eq=False, gc=False):
     warm_up_s: float = 0.0
     # It is the second try of a request whose first has been charged as dear, and so is not held back for that.
     is_retry: bool = False
+    # Its connection is a newcomer, or asks for little, beside its user's crowd.
+    may_borrow: bool = False
     # The ledger for it, unless it proves to be dear.
     least_tier: Tier = PROMPT
     # `Scheduler.weigh` sets the rest.
@@ -78,6 +85,7 @@ class Scheduler:
         self._ledgers = {PROMPT: Ledger(depth_s), PATIENT: Ledger(depth_s), DEAR: self._dear}
         self._on_trial: dict[Hashable, Job] = {}  # by kind
         self._dear_pace = 0.0
+        self._borrowed_s: dict[Hashable, float] = {}  # by user, from a refusal until they owe nothing
         self._let_in_s: defaultdict[Hashable, float] = defaultdict(float)  # by user, in this round
         self._round_s = 0.0
         self._hog: Hashable = None  # in the last
@@ -104,6 +112,8 @@ class Scheduler:
         self._round_s += income_s
         if self._round_s > _ROUND_S:
             self._end_round()
+        if self._borrowed_s:
+            self._repay(income_s)
         floor_s = _FLOOR * income_s
         left_s = income_s - 2 * floor_s + patient.pay(floor_s) + dear.pay(floor_s)
         dear.pay(patient.pay(prompt.pay(left_s)))
@@ -127,7 +137,16 @@ class Scheduler:
         if job.tier is DEAR:
             return self.wait_s(job) == 0
         ledger = self._ledgers[job.tier]
-        return (ledger.room(job.user) if on_new_connection else ledger.room(job.user, job.connection)) > 0
+        if on_new_connection:
+            return ledger.room(job.user) > 0
+        return ledger.room(job.user, job.connection) > 0 or self._may_borrow(job)
+
+    def has_borrowed_all(self, user: Hashable) -> bool:
+        return self._borrowed_s.get(user, 0.0) * len(self._borrowed_s) >= _BORROWED_S_MAX
+
+    def note_refusal(self, job: Job) -> None:
+        if job.tier is PROMPT:
+            self._borrowed_s.setdefault(job.user, 0.0)
 
     def owed_s(self, job: Job) -> float:
         """What its connection owes for prompt work, in seconds of such work."""
@@ -152,7 +171,10 @@ class Scheduler:
 
     def admit(self, job: Job) -> None:
         """Charge its weight. Call it only if it `has_room`, or if there is reason to let it in all the same."""
-        self._charge(job, job.cost_s)
+        if self._borrowed_s and self._may_borrow(job) and self._ledgers[PROMPT].room(job.user, job.connection) <= 0:
+            self._borrowed_s[job.user] += job.cost_s / job.rate
+        else:
+            self._charge(job, job.cost_s)
         self._let_in_s[job.user] += job.cost_s / job.rate
         if job.tier is DEAR:
             self.weights.note_retry(job.kind, job.guess_s)
@@ -179,6 +201,19 @@ class Scheduler:
         """Call it in place of `done` for a job that has caused no work after all."""
         self.done(job)
         self._charge(job, -job.cost_s)
+
+    def _may_borrow(self, job: Job) -> bool:
+        is_crowded = job.user in self._borrowed_s
+        return is_crowded and job.may_borrow and job.tier is PROMPT and not self.has_borrowed_all(job.user)
+
+    def _repay(self, income_s: float) -> None:
+        prompt = self._ledgers[PROMPT]
+        for user, borrowed_s in list(self._borrowed_s.items()):
+            if user in prompt.users:
+                prompt.add(user, None, part_s := min(_REPAYING * income_s / len(prompt.users), borrowed_s))
+                self._borrowed_s[user] -= part_s
+            else:
+                prompt.add(user, None, self._borrowed_s.pop(user))
 
     def _end_round(self) -> None:
         let_in_s, before = self._let_in_s, self._hog

@@ -33,6 +33,8 @@ _EARN_EVERY_S = 0.01
 _SHORT_S = 0.5
 _RETRY_S_MIN = 0.1
 _HOGGED_S = 3.0  # A modest user may ask only so often.
+_PRESSING_S = 5.0  # One of a crowd becomes a newcomer again by asking nothing for this long.
+_CROWD_KNOWN_S = 3.0  # Whoever asks so soon after refusals have begun is taken for one of the crowd.
 _FLOOD_S = 1.0  # The share that is refused is judged over about this long.
 _SWELL = 1.15  # A steady load's mean over a few seconds varies by about this factor.
 _RETRY_S_MAX = 30.0  # The budget may be raised meanwhile.
@@ -44,7 +46,7 @@ _TOO_MUCH = "more is being asked than can be served"
 class Admission:
     def __init__(self, run_state: RunState, gateways: int) -> None:
         self.scheduler = Scheduler(DEPTH_S, DEAR_DEPTH_S)
-        self.lines: Lines[Flight] = Lines()
+        self.lines: Lines[Flight] = Lines(_work_of)
         self.planner = Planner()
         self._run_state = run_state
         self._gateways = gateways
@@ -56,6 +58,7 @@ class Admission:
         self._windows = Window(), Window(), self.boundary_window
         self._dear_bills: dict[Hashable, Bill] = {}  # Each user has one dear query in flight at a time.
         self._earned_at = self._blocked_at = self._short_at = self._hogged_at = -math.inf
+        self._refusing_since = -math.inf
         self._let_in = Fading(_FLOOD_S)
         self._refused = Fading(_FLOOD_S)
         self._fitted = Fading(RECENT_S)  # the work that has been let in while the ranks could measure it
@@ -98,6 +101,9 @@ class Admission:
             caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque, warm_up_s=0.0 if flight.stock else _IMPORT_S
         )
         job.is_retry = flight.tries == 1 and (flight.bill.job.tier is DEAR or flight.bill.job.is_retry)
+        if now < self._refused.added_at + _PRESSING_S:
+            job.may_borrow = now > max(caller.pressed_at + _PRESSING_S, self._refusing_since + _CROWD_KNOWN_S)
+            caller.pressed_at = caller.pressed_at if job.may_borrow else now
         flight.held_up |= flight.tries > 0 and now > flight.let_in_at + _OLD_S
         if flight.held_up or flight.path or caller.is_patient or flight.request.step_min >= 0:
             job.least_tier = PATIENT
@@ -142,6 +148,8 @@ class Admission:
             return Turn.WAIT
         if job.tier is DEAR and job.user in self._dear_bills:
             return Turn.ALL_WAIT
+        if self.lines.size and self.lines.is_modest(user, flight.caller):
+            job.may_borrow = True
         if not (job.rate == math.inf or scheduler.has_room(job)):
             return Turn.WAIT if scheduler.has_room(job, on_new_connection=True) else Turn.ALL_WAIT
         if window.shares.room(user) <= 0:
@@ -149,6 +157,8 @@ class Admission:
         if not self.reserve(flight):
             return Turn.WAIT
         scheduler.admit(job)
+        if scheduler.has_borrowed_all(job.user):  # Otherwise one of the crowd could take all that is repaid.
+            flight.caller.pressed_at = now
         self._let_in.add(1, now)
         if job.tier is PROMPT and job.rate < math.inf and not self._run_state.stuck:
             self._fitted.add(job.cost_s, now)
@@ -190,6 +200,9 @@ class Admission:
     def queue(self, flight: Flight, user: Hashable, now: float) -> list[Flight]:
         """Returns those that are to be refused: this one, or one that has lost its place to it."""
         job = flight.bill.job
+        if job.tier is PROMPT:
+            flight.caller.pressed_at = now
+            job.may_borrow = False
         in_vain = False
         if job.tier is DEAR and (wait_s := self.scheduler.wait_s(job)):
             ahead_s = self.lines.size_of(user) * job.cost_s / job.dear_rate
@@ -255,10 +268,16 @@ class Admission:
             return refusal_for_debt(job, wait_s)
         if not self.is_short:
             return Overloaded(f"{_TOO_MUCH}: replies are being asked for faster than they are read", wait_s)
-        self._refused.add(1, self._clock())
+        self._note_refusal(job, self._clock())
         if self._explained[0] is not allowance:
             self._explained = allowance, f"{_TOO_MUCH}: {explain_budget(self._run_state)}"
         return Overloaded(self._explained[1], wait_s)
+
+    def _note_refusal(self, job: Job, now: float) -> None:
+        if now > self._refused.added_at + _PRESSING_S:
+            self._refusing_since = now
+        self._refused.add(1, now)
+        self.scheduler.note_refusal(job)
 
     def _settle(self, bill: Bill) -> None:
         if not bill.costs_s or bill.is_settled:
@@ -266,6 +285,10 @@ class Admission:
         bill.is_settled = True
         cost_s = sum(bill.costs_s.values()) + _QUERY_S + _BYTE_S * bill.landed_bytes
         self.scheduler.done(bill.job, cost_s, bill.is_whole)
+
+
+def _work_of(flight: Flight) -> float:
+    return max(flight.bill.job.cost_s / _QUERY_S, 1.0)
 
 
 def refusal_for_debt(job: Job, wait_s: float) -> Overloaded:

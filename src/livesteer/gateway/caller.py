@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from livesteer.gateway.memory import Allowance, Memory
@@ -17,6 +18,7 @@ class Caller:
         self.can_steer = can_steer
         self.memory = memory or Allowance(Memory())
         self.gone = False
+        self.pressed_at = -math.inf  # It last asked as one of an overload's crowd then.
         self.is_patient = False  # It asks for subscriptions, which get what other queries leave.
         self.is_revoked: Callable[[], bool] = bool  # A request asks this if it has waited since its token was checked.
         self.reading = asyncio.Lock()  # It is held to read old parts of the log, so that callers take turns at that.
