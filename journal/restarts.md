@@ -40,5 +40,5 @@ It showed two things that the stand-in for `srun` could not:
 
 ## Left
 
-Under `tend`, a rank that dies before `attach` is noticed only by its launcher ([bug 560](bugs/bug-560-tend-misses-a-death-before-attach.md)). A solver that fails at once for a bad option uses up its restarts.
-Open MPI, and MPI under `srun`, were not tried.
+Under `tend`, a rank that dies before `attach` may be noticed only by its launcher ([bug 560](bugs/bug-560-tend-misses-a-death-before-attach.md)). A solver that fails at once for a bad option uses up its restarts.
+MPI under `srun` was not tried. [Open MPI was](moves-and-tending.md#both-mpis).

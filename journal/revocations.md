@@ -19,6 +19,7 @@ For the same reason, revoking in a copy is no success: the original would not kn
 **Limits.**
 
 - `token adopt` is the owner's word. It brings a token back if neither that folder nor its log has the revocation. So does copying an old `tokens/` into a new run's folder.
-- A folder that is rolled back in place, with its log, [passes for the original](bugs/bug-880-folder-put-back-in-place-revives-a-token.md).
+- Files that are [put back in place](bugs/bug-880-folder-put-back-in-place-revives-a-token.md) are known by their inodes and times of birth. A snapshot of the whole disk keeps both, and a file system with no such times may give an inode out again.
+- A gateway that is simply started on an old copy of the folder and of its log, with no `init`, reads just what it would have read before the revocation.
 - A gateway with an older folder, that can read neither the log nor another gateway, lets the token watch. It can log no command.
 - A revocation that reached no gateway [exits with 1](bugs/bug-875-untold-gateway-takes-a-revoked-token.md).

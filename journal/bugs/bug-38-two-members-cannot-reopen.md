@@ -32,7 +32,8 @@ survive. The disks of 0 and 1 are the same bytes in both, so any rule that opens
 second member dies before the first has been removed.
 
 In general, take N disks, acks that are on W of them, and r that may have gone back unnoticed. An ack may then be on only W - r, so reopening must read more than N - W + r.
-With 3, 2 and 1, that is all three. Only a further witness that every ack waits for could change the count.
+With 3, 2 and 1, that is all three. A second model has checked this proof: the two that are read may be the one that lacked the ack and the one that has gone back. So no rule over the members' disks can fix what is left.
+Only a further witness that every ack waits for could change the count.
 
 At first I held that the [marks](../log-marks.md) don't break the tie. They can prove that a log is short, but not that it is whole: no ack waits for a mark that hangs, and the absent machine may have the only new one.
 Making acks wait for them would put the run's folder, one disk, in the path of a log that is replicated in order to do without it.

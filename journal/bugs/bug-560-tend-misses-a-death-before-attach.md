@@ -8,7 +8,9 @@ Shown by a model, testing as an operator. One of two ranks exited with 7 before 
 
 **Fix.** The status says `dead` once an attached rank has died, step or no step. Until a rank attaches, `run --ranks` reads the statuses that its keepers report.
 
-**What stays.** `tend` runs the user's own launcher, so before `attach` only that launcher knows of a death. The same goes for an `mpiexec` inside `run`'s command.
-A limit on the time to attach would end solvers that are only slow to read their input.
+If `tend`'s command is itself `mpiexec`, it counts the ranks on its own host until one attaches. Fewer than the launcher has told them of, for 3 s, is a death.
 
-**Tests.** In `tests/launch/test_restarts.py`, and one that is expected to fail in `tests/launch/test_tending.py`.
+**What stays.** A rank on another host, or under an `mpiexec` in a script. No process of ours knows of the first. The second may belong to a program that the script runs before the solver, whose ranks may well end one by one.
+Seen from outside, the survivors are a solver that is slow to read its input, so any limit on the time to attach would end some that work. `tend` says what it waits for after 30 s.
+
+**Tests.** In `tests/launch/test_restarts.py`, and `test_a_death_before_attach_is_noticed_while_the_launcher_waits`, in `tests/launch/test_tending.py`, whose case with a script is expected to fail.

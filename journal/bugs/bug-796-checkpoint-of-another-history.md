@@ -1,15 +1,15 @@
 # Bug 796: a restored log accepted a checkpoint of another history
 
-State: partly fixed
+State: fixed
 
 Found by a model, testing release cdf9a99a. After two restores, an add was `applied` by the log, and absent from the state.
 
 **Cause.** A restored log takes the word of a checkpoint that is ahead of it.
 
-**Fix.** `init` notes the attempts of each of the folder's logs that lacks some of the backup's commands. Their checkpoints are refused if they are ahead.
+**Fix.** A checkpoint has a *lineage*: its branch, and the epoch in which each of its commands was logged. One that is ahead of the log must be of its branch, and agree with it about the epoch of the log's last command. An epoch's log only grows, so all earlier commands then agree too.
 
-That needs the folder to know both logs. In a new folder, or with a sibling branch's checkpoint, the word is still taken. A checkpoint that named its log's epoch would close that, and has not been tried.
+The first fix noted the attempts of the folder's other logs. That missed a new folder and [refused sound checkpoints](bug-806-sound-checkpoint-called-a-rival.md), and is deleted.
 
-**Test.** `test_a_checkpoint_is_refused_if_its_log_lacks_commands_of_the_restored_one`, in `tests/launch/test_moving.py`. The first in `tests/system/test_other_history.py` is expected to fail.
+**Test.** The first in `tests/system/test_other_history.py`, and `tests/log/test_lineage.py`.
 
-**Cost.** None.
+**Cost.** A few bytes in a checkpoint for each restore, in format 5. Earlier releases' checkpoints have no lineage, so their word is still taken.

@@ -1,13 +1,15 @@
 # Bug 803: killing `livesteer run` cuts a slow save short
 
-State: open
+State: fixed
 
 Listed by a model, reading release cdf9a99a. The ranks get SIGTERM, and SIGKILL 3 s later. Under a signal to the whole job, the user's own `mpiexec` may also repeat SIGTERM.
 
 **Cause.** With `run` gone, its supervisor clears up, and holds the folder until it has.
 
-**Fix.** None was built. Waiting for the ranks would leave hung ones holding the folder for ever, with nobody to end them. A launcher's own second signal is out of reach, and `--ranks` avoids it.
+**Fix.** They get 60 s, which is twice Slurm's default. Two minutes was tried first, and failed the test that a rank which ignores SIGTERM is ended in that time.
 
-**Test.** `test_a_slow_save_outlasts_a_kill_of_run`, in `tests/launch/test_statuses.py`, is expected to fail.
+**Why there is a limit.** A rank that saves and one that hangs look alike, and with `run` gone nobody is left to end the second. A launcher's own signals are out of reach too, and `--ranks` avoids them.
 
-**Cost.** None.
+**Test.** `test_a_slow_save_outlasts_a_kill_of_run`, in `tests/launch/test_statuses.py`.
+
+**Cost.** Hung ranks hold the folder for up to a minute after `run` is killed.

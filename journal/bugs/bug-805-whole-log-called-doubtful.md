@@ -8,7 +8,7 @@ Found by a model, testing the fixes of bugs 780 to 803, which caused it. `backup
 
 **Fix.** A gateway writes its marks as it starts.
 
-A gateway that has never started can't be told from one that runs in a copy. Nor can one that an earlier release replaced. The message says to start it once.
+A gateway that has never started can't be told from one that runs in a copy. Nor can one that an earlier release replaced. The message says to start it once. [Bug 811](bug-811-correcting-a-move-is-refused.md) has the proof that no rule can tell the first two apart.
 
 **Tried and undone.** `init` wrote the marks for the gateway if it ran on that gateway's host. But the host says nothing about the folder. A model, testing that fix, copied the folder after `init` and had three commands acked in the copy. In the first folder, `backup` gave 0 without them, and a second move lost them.
 

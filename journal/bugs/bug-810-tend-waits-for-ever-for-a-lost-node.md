@@ -1,9 +1,13 @@
 # Bug 810: `tend` waits for ever for a lost node
 
-State: open
+State: fixed
 
 Found by a model, testing the fixes of bugs 804 to 808. The fix of bug 808 caused it. It shows if the node was first cut off from steering, or if there is no spare and no `--restarts`.
 
 **Cause.** A node whose silence the steps outlast leaves `Losses._answered`, so it never counts as silent again. With no `--restarts`, `tend` never kills for a silent node.
 
-**Test.** `test_a_node_that_was_cut_off_and_is_then_lost_is_given_up`, in `tests/launch/test_losses.py`, is expected to fail. It gives `Losses` the same signs as the test of bug 808, for longer, so a sound fix needs another sign. The second case has no test.
+**Fix.** Every silent node has [one count](../moves-and-tending.md#tend): its silence since the last step. Both special cases are deleted.
+
+**Test.** The last three in `tests/launch/test_losses.py`.
+
+**Cost.** A working run is ended if a node is off the steering network while no step finishes for a minute, and for 200 steps' time. `--lost-after` raises the minute, and the Slurm script makes it twelve if it is never to restart.

@@ -1,6 +1,6 @@
 # Bug 861: a revoked token worked again when the run went on from an older copy of its folder
 
-State: partly fixed
+State: fixed
 
 **Found by.** A model, testing release cdf9a99a.
 
@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** Only folders held revocations, and a lone gateway has no other to ask.
 
-**Fix.** The log holds them too, and a copy that starts a run refuses its tokens until `token adopt`. See [the decision](../revocations.md), which has the limits. [One case](bug-880-folder-put-back-in-place-revives-a-token.md) is open.
+**Fix.** The log holds them too, and a copy that starts a run refuses its tokens until `token adopt`. See [the decision](../revocations.md), which has the limits. [Bug 880](bug-880-folder-put-back-in-place-revives-a-token.md) was its last case.
 
 **Test.** `tests/system/test_revoking_for_good.py`.
 

@@ -1,6 +1,6 @@
 # Bug 880: a folder that is put back in place, with an older backup, brings a revoked token back
 
-State: open
+State: fixed
 
 **Found by.** A model, testing a fix.
 
@@ -8,9 +8,9 @@ State: open
 
 **Cause.** Neither the files nor the log know of the revocation, and the folder's inode, which is the only sign of a copy, is unchanged.
 
-**Fix.** Not tried. Revoking renames a token's file, so one that has been put back has a new inode or `ctime`. Recording those when a token is made would show it, and put the token in doubt.
-But `chmod -R`, or touching files against a purge, changes `ctime` too. Until then, check `livesteer token list` after putting a folder back.
+**Fix.** A token's file holds its own inode and time of birth. Revoking renames that file, so one that has been put back is another. `init`, `run` and `demo` put such tokens in doubt, as they do in a copy of the folder.
+`ctime` was not used, since `chmod -R`, or touching files against a purge, would lock everybody out.
 
-**Test.** `test_a_folder_that_is_put_back_in_place_with_an_older_backup_refuses_the_token`, in `tests/system/test_revoking_for_good.py`, is expected to fail.
+**Test.** `test_a_folder_that_is_put_back_in_place_with_an_older_backup_refuses_the_token` and the next, in `tests/system/test_revoking_for_good.py`.
 
-**Cost.** None.
+**Cost.** A folder that has been put back needs `token adopt`. [The decision](../revocations.md) has the limits.

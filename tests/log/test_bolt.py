@@ -2,13 +2,14 @@
 
 import asyncio
 import shutil
+import socket
 from random import Random
 
 import pytest
 
 from livesteer.log import bolt, member_copy, open_log
 from livesteer.log.etcd import chain_in
-from livesteer.log.member_copy import Trials
+from livesteer.log.member_copy import Trials, _reserved_url
 from livesteer.log.records import Damaged, tag_of
 from tests.log.members import Members, until
 from tests.log.test_member_disks import acked, newest, steer
@@ -82,3 +83,10 @@ def test_a_damaged_file_gives_fewer_chains_and_never_others(packed, tmp_path):
         assert chains.items() <= sound.items()
         counts.add(len(chains))
     assert {0, 9} < counts
+
+
+def test_a_trials_port_is_held_and_yet_open_to_etcd():
+    with _reserved_url() as url, socket.socket() as other:
+        with pytest.raises(OSError, match="in use"):
+            other.bind(address := ("127.0.0.1", int(url.rpartition(":")[2])))
+        socket.create_server(address).close()
