@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import asyncio
+
 import pytest
 
 import livesteer
@@ -69,19 +71,39 @@ def test_no_command_is_held_up_by_actions_that_take_its_reactions_turns(boot):
     assert early < sent + 8
 
 
+def test_a_command_waits_a_step_if_an_action_has_taken_its_reactions_turn(boot):
+    world = boot(toy=Regridding)
+    user = world.user("ann").ready()
+    for ahead in range(1, 5):  # One of these meets the action.
+        step = world.job.step + 200
+        done(user, lambda run, step=step: run.schedule("sea", "refine", {}, at_step=step))
+        run_to(world, step - ahead)
+        steer(user, "sea", "refine")
+        run_to(world, step + 5)
+    assert len(set(world.job.ranks[0].regrids)) == 8
+
+
 class Forced(Timed):
     def declare(self):
         super().declare()
         self.turns = []
-        self.steering.parameters("sea", effects=("dt",), tide=livesteer.Param(0.0), inflow=livesteer.Param(0.0))
-        self.steering.react("dt", lambda: self.turns.append(self.steering.step))
+        self.seen = []
+        self.sea = self.steering.parameters(
+            "sea", effects=("dt",), tide=livesteer.Param(0.0), inflow=livesteer.Param(0.0)
+        )
+        self.sea.command(lambda target: self.seen.append("note"), name="note")
+        self.steering.react("dt", self.react)
+
+    def react(self):
+        self.turns.append(self.steering.step)
+        self.seen.append((self.steering.step, self.steering.agree(self.sea["tide"]), self.sea["inflow"]))
 
 
-BEYOND = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 711: plans keep their steps")
+BEYOND = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 711: actions keep their steps")
 
 
 @pytest.mark.parametrize(
-    "plan", ["none", *[pytest.param(it, marks=BEYOND) for it in ("series", "dense schedule", "two at a step")]]
+    "plan", ["none", "series", *[pytest.param(it, marks=BEYOND) for it in ("dense schedule", "two at a step")]]
 )
 def test_a_reaction_runs_no_more_often_than_per_step(boot, plan):
     world = boot(toy=Forced)
@@ -99,6 +121,24 @@ def test_a_reaction_runs_no_more_often_than_per_step(boot, plan):
     turns = world.job.ranks[0].turns
     if repeated := {it for it in turns if turns.count(it) > 1}:
         pytest.fail(f"it ran more than once at steps {repeated}")
+
+
+def test_series_and_a_burst_share_their_turns_alike_in_the_run_and_its_replay(boot):
+    world = boot(toy=Forced)
+    user = world.user("ann").ready()
+    for name in ("tide", "inflow"):
+        begun = done(user, lambda run, name=name: run.follow("sea", name, [0, 1e5], [0, 3])).step
+    run_to(world, begun + 5)
+
+    async def burst(run):
+        sent = [run["sea"].set(inflow=it) if it % 3 else run["sea"].command("note") for it in range(12)]
+        return await (await asyncio.gather(*sent))[-1].wait()
+
+    run_to(world, (last := user.call(burst).step + 5) + 2)
+    live, replayed = world.job.ranks[0], world.replay(last).ranks[0]
+    assert [it for it in live.turns if begun <= it <= last] == [*range(begun, last + 1)]
+    assert {it[2] for it in live.seen if it != "note"} >= {it for it in range(12) if it % 3}
+    assert replayed.turns[-1] == last and replayed.seen == live.seen[: len(replayed.seen)]
 
 
 class Coupled(Timed):

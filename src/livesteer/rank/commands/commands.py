@@ -35,6 +35,7 @@ from livesteer.model.entries import (
     RAN,
     SCHEDULE,
     STOP,
+    WHOLE_FORMAT,
     Cause,
     Command,
     Outcome,
@@ -116,6 +117,7 @@ class Commands:
         self._kinds = set(resumed.kinds)  # The state is made of entries of these kinds.
         self._names = deque(resumed.names, BACKLOG_MAX)
         self._held_until = -math.inf  # The next entry comes after this step.
+        self._offered = 0  # An earlier batch could have applied the entries up to this index.
         self._repeated_at = -math.inf  # A new command's sender may have seen what ran at this step, effects and all.
 
         # What runs commands, and what they have left in force.
@@ -225,6 +227,8 @@ class Commands:
             self._firings.find(last)
         if self._has_next(last) or self._due_actions() or (self._firings.waiting and self._firings.due(self.step)):
             self._run_batch(last, allowed_s)
+        if self._reactions.owed:
+            _native.without_traps(self._react_to_series, ())
         if self.failures.held is not None and not self.is_last:
             self._raise_held()
         if self._schedules.waiting:
@@ -453,7 +457,15 @@ class Commands:
         if self._attempt != 1:
             self._run_firings()
         watch = Stopwatch(comm, allowed_s) if last > self.ledger.applied + 1 and allowed_s < math.inf else None
+        first, offered = self.ledger.applied + 1, self._offered
+        self._offered = max(last, offered)
         while self._has_next(last):
+            if self._reactions.owed:
+                self._react_to_series(decode_command(self.ledger.pending[0].body))
+            has_waited = self.ledger.applied < first <= offered  # Actions that took every turn would hold up the log.
+            if self._reactions.has_run and not has_waited and self._must_wait_for_turn():
+                self._reactions.is_exhausted = True
+                break
             command = self._apply_entry()
             if self._reactions.is_exhausted and not self._draining:
                 last = 0
@@ -461,6 +473,24 @@ class Commands:
                 last = 0
             if watch and command and self.ledger.applied < last:
                 last *= not watch.is_up_after(command)
+
+    def _must_wait_for_turn(self) -> bool:
+        """Whether the next entry needs a reaction that has had its turns, and a later step can take it."""
+        if self._repeats.steps or self._draining or self.pauses.standing:
+            return False
+        command = decode_command(self.ledger.pending[0].body)
+        runs_now = command.key or command.name in (GROUP, FOLLOW)
+        return bool(runs_now) and any([self._reactions.lacks_turn(it.effects) for it in command.of_objects])
+
+    def _react_to_series(self, coming: Command | None = None) -> None:
+        """Run the reactions that series are owed, but for those that a set of parameters is about to run."""
+        is_set = coming is not None and coming.stock and "field" not in coming.args
+        was_applying, self.applying = self.applying, True
+        try:
+            if (error := self._reactions.pay(("applied", *coming.effects) if coming and is_set else ())) is not None:
+                self._applier.conclude_reactions(error)
+        finally:
+            self.applying = was_applying
 
     def _outruns_pace(self, command: Command) -> bool:
         """Whether further schedules must wait a step. In an attempt's first steps nothing shows when they are due."""
@@ -604,7 +634,8 @@ class Commands:
     def _begin_plan(self, index: int, command: Command) -> Result:
         uploaded = zip([it.param for it in command.uploads], self._payloads.take(index, command.uploads), strict=True)
         columns = command.args | dict(uploaded)
-        plan = Plan(command.parts[0], np.asarray(columns["times"]).tobytes(), np.asarray(columns["values"]).tobytes())
+        first = replace(command.parts[0], format=command.format)
+        plan = Plan(first, np.asarray(columns["times"]).tobytes(), np.asarray(columns["values"]).tobytes())
         if self._plans_step != self.timeline.step:
             self._time_plans()
         if self._plans_time is None:
@@ -628,9 +659,10 @@ class Commands:
         try:
             for index in list(self._plans.running):
                 self._acting = index
+                self._reactions.owes = self._plans.running[index].command.format >= WHOLE_FORMAT
                 self._move_plan(index, self._plans_time, is_assigned)
         finally:
-            self.applying = False
+            self.applying = self._reactions.owes = False
             self._acting = 0
 
     def _move_plan(self, index: int, time: float, anyway: bool) -> Result:
@@ -709,6 +741,8 @@ class Commands:
         saved = self._repeats.actions.get(index)
         rules = self._rules_of(index, schedule)
         action = schedule.parts[0]
+        if self._reactions.owed:
+            self._react_to_series(action)
         if saved:
             self._repeats.note_run(index)
             self._repeated_at = self.timeline.step

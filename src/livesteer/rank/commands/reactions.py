@@ -1,4 +1,9 @@
-"""Collects commands' effects for the solver, and calls the functions that it has registered for them."""
+"""Collects commands' effects for the solver, and calls the functions that it has registered for them.
+
+A reaction has so many *turns* in a step, and an entry whose reaction has none left waits for the next step. A series
+would take one at every step. But it only gives a parameter its present value, so its reactions are *owed*: they run
+once for all series, and share that turn with the step's first command if that sets parameters too.
+"""
 
 from __future__ import annotations
 
@@ -16,6 +21,8 @@ class Reactions:
         self.effects = effects  # The solver has yet to be given these.
         self.is_exhausted = False  # True if some reaction has had all its turns in this batch.
         self.ignores_stop = False  # True while a command is repeated after which an earlier attempt went on.
+        self.owed: list[str] = []
+        self.owes = False  # True while series move their parameters.
         self._failures = failures
         self._turns: dict[str, int] = {}
 
@@ -23,13 +30,34 @@ class Reactions:
         self._turns.clear()
         self.is_exhausted = False
 
+    def lacks_turn(self, declared: Sequence[str]) -> bool:
+        return any([self._turns[it] >= self.by_effect[it][1] for it in ("applied", *declared) if it in self._turns])
+
+    @property
+    def has_run(self) -> bool:
+        return bool(self._turns)
+
     def run(self, declared: Sequence[str]) -> str | None:
         """Note a command's effects. Returns None if no reaction has run, and otherwise why one failed here, or ""."""
-        error = None
         if self.ignores_stop:
             declared = [it for it in declared if it != STOP]
         self.effects.update(effects := ("applied", *declared))
-        for effect in dict.fromkeys(effects) if self.by_effect else ():
+        if self.owes:
+            self.owed += [it for it in effects if it in self.by_effect]
+        return self._call(effects) if self.by_effect and not self.owes else None
+
+    def pay(self, but: Sequence[str] = ()) -> str | None:
+        """Run those that are owed, as `run` does. That ends no batch."""
+        was_exhausted = self.is_exhausted
+        error = self._call([it for it in self.owed if it not in but])
+        self.is_exhausted = was_exhausted
+        return error
+
+    def _call(self, effects: Sequence[str]) -> str | None:
+        error = None
+        if self.owed:
+            self.owed = [it for it in self.owed if it not in effects]
+        for effect in dict.fromkeys(effects):
             if effect in self.by_effect:
                 reaction, per_step = self.by_effect[effect]
                 error = error or ""
