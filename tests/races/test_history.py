@@ -216,14 +216,15 @@ def test_a_resume_that_leaves_out_a_delete_stops_at_a_schedule_for_the_next_obje
     assert "has left out a delete" in resume(world, checkpoint).refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 717: deletions are not logged")
-def test_it_stops_too_if_no_command_names_the_next_object(boot, monkeypatch):
+@pytest.mark.parametrize(("options", "fate"), [({}, None), ({"skip": (1,)}, "skipped"), ({"revise": [1]}, "applied")])
+def test_it_stops_too_if_no_command_names_the_next_object(boot, monkeypatch, options, fate):
     world = boot(toy=Cycling)
     done(world.user("ann").ready(), lambda run: run.schedule("dye", "set", {"mass": 4}, at_step=38))
     run_to(world, 22)
     monkeypatch.setattr(Cycling, "cure", "keep it")
-    job = resume(world, next(it for it in world.job.checkpoints if it.step == 20))
-    assert job.refusal or outcomes(world.user("bob").ready())[-1].status == "deleted"
+    job = resume(world, next(it for it in world.job.checkpoints if it.step == 20), **options)
+    assert ("has left out a delete of 'dye'" in job.refusal) == (fate is None)
+    assert fate is None or outcomes(world.user("bob").ready())[-1].status == fate
 
 
 def test_a_write_for_a_later_object_does_not_reach_the_one_that_a_skip_has_kept(boot):

@@ -232,7 +232,10 @@ class Steering:
                 f"`if steering.step < 0`. If the object is to go, declare {name!r} before deleting it"
             )
         self._saved_values = {key: it for key, it in self._saved_values.items() if name_in(key) != name}
-        self._commands.values_elsewhere.pop(f"{name}#{self._incarnations.get(name, 0)}", None)
+        key = f"{name}#{self._incarnations.get(name, 0)}"
+        self._commands.values_elsewhere.pop(key, None)
+        if not self._commands.applying:  # A command is repeated, and its deletion with it.
+            self._commands.deletions.note_deletion(self.step, key)
         self._incarnations[name] = self._incarnations.get(name, 0) + 1
         with self._boundary.upkeep():
             if gone := self._objects.remove(name):

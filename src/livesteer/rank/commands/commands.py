@@ -14,7 +14,7 @@ import logging
 import math
 from binascii import crc_hqx
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from functools import partial
 from typing import Any
 
@@ -64,6 +64,7 @@ from livesteer.rank.commands.reactions import Reactions
 from livesteer.rank.commands.schedules import Moment, Pace, Schedules
 from livesteer.rank.commands.timeline import Timeline
 from livesteer.rank.commands.verdicts import Result, refusal
+from livesteer.rank.log.deletions import Deletions
 from livesteer.rank.log.ending import Sealer, cannot_pass
 from livesteer.rank.log.fates import Fates
 from livesteer.rank.log.ledger import Ledger, decode_command
@@ -137,6 +138,9 @@ class Commands:
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
         self._plans_time: float | None = None  # This was the least of the ranks' times at `_plans_step`.
         self._plans_step = -math.inf
+        self.deletions = Deletions(comm, source.lookout, self._attempt, resumed)
+        # These of the checkpoint's have yet to be held against what was deleted after it.
+        self._inherited = self._waiting(but={*script.skipped, *opening.revise})
 
         # Where the solver's calls have got to.
         self.is_last = False  # True if `apply_rest` follows this `apply`, and raises or returns for both.
@@ -216,6 +220,10 @@ class Commands:
         """
         if self._outcomes.astray or self.timeline.step > self._repeats.closing_step:
             self._outcomes.go_astray(self._outcomes.astray or cannot_pass(self._repeats.next_closing()))
+        if self._inherited:
+            inherited, self._inherited = self._inherited, {}
+            if why := self.deletions.objection(inherited, self.incarnations):
+                self._outcomes.go_astray(why)
         if self._fates.unwritten:
             self._fates.write(None)
         self.pauses.reach(self.timeline.step, self.is_last)
@@ -301,6 +309,7 @@ class Commands:
                 "another job has taken the run over, and their commands may differ, so this one's checkpoint "
                 "must not replace the other's; end this job"
             )
+        self.deletions.note_checkpoint(self.step, self._waiting().values())
         return codec.encode(
             Progress(
                 self.resumed.run_id,
@@ -359,6 +368,11 @@ class Commands:
     def finish(self) -> None:
         """After `close`, once the agents have been told: wait until the log has the outcomes."""
         self._sealer.finish(self._fates.outcomes())
+
+    def _waiting(self, but: Container[int] = ()) -> dict[int, Command]:
+        """The schedules and series that are yet to act, by index."""
+        series = {index: it.command for index, it in self._plans.running.items()}
+        return {index: it for index, it in (self._schedules.waiting | series).items() if index not in but}
 
     def _drain(self) -> None:
         self._draining = True
