@@ -7,11 +7,12 @@ import pytest
 
 from livesteer import Field
 from tests.races.support import restart_ranks, steer
+from tests.races.test_agreement import group
 from tests.races.test_repeats_by_id import WRITE, flowing
 from tests.races.test_schedules import run_to
 from tests.simulator.toy import Toy
 
-REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeat compares positions as float32 bits")
+REFUSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 762: only 16 positions are kept")
 
 
 class Wells(Toy):
@@ -27,10 +28,11 @@ class Wells(Toy):
         wells["flow"] = lambda: self.flow
 
 
-@pytest.mark.parametrize("decimals", [12, pytest.param(3, marks=REFUSED)])
-def test_a_write_by_id_is_repeated_after_a_text_checkpoint(boot, monkeypatch, decimals):
+@pytest.mark.parametrize(("decimals", "writes"), [(12, 1), (12, 9), (3, 1), (1, 8), pytest.param(3, 9, marks=REFUSED)])
+def test_a_write_by_id_is_repeated_after_a_text_checkpoint(boot, monkeypatch, decimals, writes):
     world = boot(toy=Wells)
-    steer(world.user("ann").ready(), *WRITE[:2], **WRITE[2])
+    user = world.user("ann").ready()
+    group(user, *[WRITE] * writes) if writes > 1 else steer(user, *WRITE[:2], **WRITE[2])
     run_to(world, last := world.job.step + 40)
     first = world.job
     monkeypatch.setattr(Wells, "decimals", decimals)

@@ -23,6 +23,7 @@ from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.model.staggering import stagger_of
 
+POSITIONS_MAX = 16  # An outcome keeps the positions of so many points that were chosen by id.
 _ZERO = 1e-12  # A coordinate that is less than this share of the domain's is rounding.
 _MIXERS, _PRIME = np.array([1, 1 << 32, 0x3779B97F4A7C15]), (1 << 53) - 111
 
@@ -45,8 +46,6 @@ def needs_survey(spec: ObjectSpec, name: str, args: dict[str, Any], uploads: Seq
 def survey(target: Any, command: Command, arrays: Sequence[np.ndarray]) -> np.ndarray:
     """This rank's votes. `target` is None if the rank lacks the object, and all ranks cast equally many."""
     if (ids := _array(command, arrays, "ids", np.int64)) is not None:
-        if target is None:
-            return np.ones(len(ids))
         return _places_of(target, ids)
     if (at := _array(command, arrays, "at", np.float64)) is not None:
         lacked = np.ones(len(at))
@@ -63,7 +62,7 @@ def objection(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray)
     """Why the command must be rejected, or "". `least` is the minimum of all ranks' votes."""
     name = name_in(command.key)
     if (ids := _array(command, arrays, "ids", np.int64)) is not None:
-        if not len(unknown := ids[least > 0]):
+        if not len(unknown := ids[least[: len(ids)] > 0]):
             return ""
         return f"{lacks_ids(name, unknown)}, so nothing was written"
     if (at := _array(command, arrays, "at", np.float64)) is not None:
@@ -82,10 +81,15 @@ def objection(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray)
     )
 
 
-def reached(command: Command, least: np.ndarray) -> int:
-    """32 bits that stand for where the points with a command's ids are. 0 if it has none, or they are known to last."""
-    has_ids = command.args.get("ids") is not None or any([it.param == "ids" for it in command.uploads])
-    return (zlib.crc32(least.astype("<f8").tobytes()) or 1) if has_ids and least.any() else 0
+def reached(command: Command, arrays: Sequence[np.ndarray], least: np.ndarray) -> tuple[int, np.ndarray]:
+    """32 bits that stand for where the points with a command's ids are, and if they are few, their positions.
+
+    The bits are 0 if it has no ids, or they are known to last.
+    """
+    ids = _array(command, arrays, "ids", np.int64)
+    if ids is None or not (places := least[: len(ids)]).any():
+        return 0, np.zeros((0, 3))
+    return zlib.crc32(places.astype("<f8").tobytes()) or 1, least[len(ids) :].reshape(-1, 3)
 
 
 def may_hide(command: Command) -> bool:
@@ -130,16 +134,23 @@ def shadows(spec: ObjectSpec, layout: Layout, region: Region, stagger: int, leve
 def _places_of(points: Any, ids: np.ndarray) -> np.ndarray:
     """1 for each id that this rank doesn't own. The others get 0 or, unless ids are known to last, a negative number
     that stands for the point's position. That is taken in 32 bits, as a solver's checkpoint may keep it.
+    For a few ids, the owners' three coordinates of each follow.
     """
-    table, votes = points.rows, np.ones(len(ids))
+    votes, exact = np.ones(len(ids)), np.full((len(ids) * (len(ids) <= POSITIONS_MAX), 3), np.inf)
+    if points is None:
+        return np.append(votes, exact)
+    table = points.rows
     rows = np.flatnonzero(np.isin(table.ids, ids) & ~table.ghost)
     is_own = np.isin(ids, table.ids[rows])
     votes[is_own] = 0
     if len(rows) and not points.ids_last:
         rows = rows[np.argsort(table.ids[rows])]
-        positions = table.positions[rows]
+        positions = table.positions[rows[table.ids[rows].searchsorted(ids[is_own])]]
+        if len(exact):
+            exact[is_own] = 0
+            exact[is_own, : positions.shape[1]] = positions
         with np.errstate(all="ignore"):
             positions[~(np.abs(positions) > _ZERO * np.abs(points.spec.domain).max())] = 0
             places = positions.astype(np.float32).view(np.int32) @ _MIXERS[: positions.shape[1]] % _PRIME
-        votes[is_own] = -1 - places[table.ids[rows].searchsorted(ids[is_own])]
-    return votes
+        votes[is_own] = -1 - places
+    return np.append(votes, exact)

@@ -27,7 +27,7 @@ _TEXTS_AT = _STARTS[1] + KEPT[1] * _ROW.size
 _NUMBERS = {fate: number for number, fate in enumerate(FATES)}
 _CAUSES = (None, *Cause)
 _UNTROUBLED = (-1, -1, 0, 0, 0)
-_decode_text = codec.decoder(tuple[bytes, tuple[str, ...] | None, Shortfall | None]).decode
+_decode_text = codec.decoder(tuple[bytes, tuple[str, ...] | None, Shortfall | None, tuple[float, ...]]).decode
 BYTES = _TEXTS_AT + _TEXTS_BYTES
 
 
@@ -43,7 +43,7 @@ class ReceiptRings:
             at, time = _place(it.series, it.number), math.inf if it.time is None else it.time
             pieces = it.pieces and min(max(it.pieces, 0), 2**31 - 1)
             own, first, cause, length, text_at = _UNTROUBLED
-            if it.raised or it.cause or it.error or it.shortfall:
+            if it.raised or it.cause or it.error or it.shortfall or it.positions:
                 (own, first), cause, (length, text_at) = _raised(it), _CAUSES.index(it.cause), self._write_text(it)
             row = it.index, it.hash, it.step, time, pieces, own, first, _flags(it), cause, length, text_at
             words[at // _NUMBER_BYTES] = 0
@@ -58,10 +58,10 @@ class ReceiptRings:
 
     def _write_text(self, it: Receipt) -> tuple[int, int]:
         """Its label comes first, so a text that has been overwritten is never taken for this one."""
-        if not (it.error or it.shortfall):
+        if not (it.error or it.shortfall or it.positions):
             return 0, 0
         error = it.error.encode(errors="replace")[:_ERROR_BYTES_MAX]
-        text = f"{it.series}.{it.number} ".encode() + codec.encode((error, it.changed, it.shortfall))
+        text = f"{it.series}.{it.number} ".encode() + codec.encode((error, it.changed, it.shortfall, it.positions))
         at = self._text_at if self._text_at + len(text) <= BYTES else _TEXTS_AT
         self._text_at = at + len(text)
         self._memory[at : self._text_at] = text
@@ -80,7 +80,7 @@ class ReceiptRings:
         receipt.raised = tuple(sorted({own, first} - {-1}))
         receipt.closing, receipt.revises = bool(flags & _CLOSING), bool(flags & _REVISES)
         if length and (text := self._steady(text_at, length)).startswith(label := f"{series}.{number} ".encode()):
-            error, receipt.changed, receipt.shortfall = _decode_text(text[len(label) :])
+            error, receipt.changed, receipt.shortfall, receipt.positions = _decode_text(text[len(label) :])
             receipt.error = error.decode(errors="ignore")
         return receipt
 

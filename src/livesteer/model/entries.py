@@ -171,6 +171,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     shortfall: Shortfall | None = None  # if it was partial, and all ranks were heard
     undecided: bool = False  # only the step is known, since a rank died before they had compared their fates
     reached: int = 0  # a digest of where the points were that it chose by id, unless their ids are known to last
+    positions: tuple[float, ...] = ()  # of those points if they are few, as x, y and z for each
 
     def reaches_others(self, other: Outcome) -> bool:
         return bool(self.reached and other.reached) and self.reached != other.reached

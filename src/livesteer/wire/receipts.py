@@ -42,6 +42,7 @@ class Receipt(Struct, array_like=True, gc=False):
     changed: tuple[str, ...] | None = None
     shortfall: Shortfall | None = None
     reached: int = 0
+    positions: tuple[float, ...] = ()
     closing: bool = False
     revises: bool = False
     cost_s: float = 0.0  # The command held no rank for longer than this.
@@ -58,6 +59,7 @@ class Receipt(Struct, array_like=True, gc=False):
         if other.error and (not self.error or other.raised[:1] == self.raised[:1]):
             self.error = other.error
         self.cause = self.cause or other.cause
+        self.positions = self.positions or other.positions
         self.changed = other.changed if self.changed is None else self.changed
         if other.shortfall:
             self.shortfall = other.shortfall + self.shortfall
@@ -93,6 +95,7 @@ class Receipt(Struct, array_like=True, gc=False):
             ranks_in_all=self.ranks_in_all,
             changed=self.changed,
             reached=self.reached,
+            positions=self.positions,
             shortfall=self.shortfall if whole and self.fate == "partial" else None,
         )
 

@@ -16,7 +16,6 @@ from __future__ import annotations
 
 import logging
 import struct
-import zlib
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from itertools import islice
 from typing import Any
@@ -42,6 +41,7 @@ from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.collectives.failures import Failures, describe
 from livesteer.rank.commands.undo import Originals
 from livesteer.rank.commands.verdicts import Result, Verdicts, refusal
+from livesteer.rank.commands.whereabouts import Whereabouts
 from livesteer.rank.log.fates import read_vote, vote_for
 from livesteer.rank.objects.ghosts import follow_owners
 from livesteer.rank.objects.hidden import count_hidden
@@ -101,7 +101,7 @@ class Applier:
         self._watched: dict[Hashable, float] = {}
         # By an object's key and a field, it gives the object's name and incarnation.
         self._cleared: dict[Hashable, tuple[str, int]] = {}
-        self._reached: dict[int, int] = {}  # For each of this command's surveyed parts, by its identity.
+        self._whereabouts = Whereabouts(comm, None)
         self._has_put_back = False  # True if the failed command had written something, and that has been put back.
         self._reacted = False  # True if a reaction has run in this group.
         self._memory = bytearray(_ONE_PART.size)
@@ -117,10 +117,11 @@ class Applier:
         self._by_stock.clear()
         if rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
             return result
-        self._reached.clear()
-        result = self._run_group(command.parts, arrays, firm) if command.parts else self._run_one(command, arrays)
-        if self._reached and result.fate in RAN and (reached := [it for it in self._reached.values() if it]):
-            result = replace(result, reached=zlib.crc32(codec.encode(reached)) or 1)
+        self._whereabouts = Whereabouts(self._comm, firm)
+        failure = firm if firm and firm.status == "failed" else None
+        result = self._run_group(command.parts, arrays, failure) if command.parts else self._run_one(command, arrays)
+        if result.fate in RAN:
+            result = self._whereabouts.add_to(result)
         return self._with_changes(command, result)
 
     def begin_batch(self, several: bool) -> None:
@@ -337,7 +338,7 @@ class Applier:
                 least = votes[start : (start := start + len(surveys[place]))]
                 if reason := reach.objection(part, arrays[place], least):
                     refused = refusal(Cause.INPUT, reason)
-                self._reached[id(part)] = reach.reached(part, least)
+                self._whereabouts.note(id(part), self.targets.get(part.key), *reach.reached(part, arrays[place], least))
             if refused:
                 return _at(parts, place, refused), None
             self._note_vetted(part, first if lacked and of_parameters else None, -watched)

@@ -576,7 +576,7 @@ class Commands:
         if rules < VETTED_FORMAT and (not saved or saved.status == "failed"):  # Those releases gave them read-only.
             for array in arrays:
                 array.flags.writeable = False
-        firm = saved if saved and saved.status == "failed" and self._repeats.is_firm(saved) else None
+        firm = saved if saved and self._repeats.is_firm(saved) else None
         result = self._applier.run(self._for_present_objects(command, saved, rules), arrays, rules, firm)
         if self._plans.held:
             self._plans.note_run(command, result)

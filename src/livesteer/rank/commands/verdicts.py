@@ -43,6 +43,7 @@ class Result(Struct, frozen=True, gc=False):
     changed: tuple[str, ...] | None = None
     shortfall: Shortfall | None = None
     reached: int = 0
+    positions: tuple[float, ...] = ()
 
 
 def refusal(cause: Cause, error: str) -> Result:
