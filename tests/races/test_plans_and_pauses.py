@@ -87,16 +87,16 @@ class Forced(Timed):
     def declare(self):
         super().declare()
         self.turns = []
-        self.seen = []
+        self.heard = []
         self.sea = self.steering.parameters(
             "sea", effects=("dt",), tide=livesteer.Param(0.0), inflow=livesteer.Param(0.0)
         )
-        self.sea.command(lambda target: self.seen.append("note"), name="note")
+        self.sea.command(lambda target: self.heard.append("note"), name="note")
         self.steering.react("dt", self.react)
 
     def react(self):
         self.turns.append(self.steering.step)
-        self.seen.append((self.steering.step, self.steering.agree(self.sea["tide"]), self.sea["inflow"]))
+        self.heard.append((self.steering.step, self.steering.agree(self.sea["tide"]), self.sea["inflow"]))
 
 
 BEYOND = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 711: actions keep their steps")
@@ -137,8 +137,8 @@ def test_series_and_a_burst_share_their_turns_alike_in_the_run_and_its_replay(bo
     run_to(world, (last := user.call(burst).step + 5) + 2)
     live, replayed = world.job.ranks[0], world.replay(last).ranks[0]
     assert [it for it in live.turns if begun <= it <= last] == [*range(begun, last + 1)]
-    assert {it[2] for it in live.seen if it != "note"} >= {it for it in range(12) if it % 3}
-    assert replayed.turns[-1] == last and replayed.seen == live.seen[: len(replayed.seen)]
+    assert {it[2] for it in live.heard if it != "note"} >= {it for it in range(12) if it % 3}
+    assert replayed.turns[-1] == last and replayed.heard == live.heard[: len(replayed.heard)]
 
 
 class Coupled(Timed):

@@ -498,6 +498,8 @@ class Commands:
 
     def _react_to_series(self, coming: Command | None = None) -> None:
         """Run the reactions that series are owed, but for those that a set of parameters is about to run."""
+        if coming and not coming.key and coming.name == FOLLOW:
+            coming = coming.parts[0]
         is_set = coming is not None and coming.stock and "field" not in coming.args
         was_applying, self.applying = self.applying, True
         try:
