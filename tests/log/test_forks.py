@@ -50,6 +50,16 @@ async def test_the_history_has_actions_that_the_state_has_dropped(log, reopen, m
     assert await log.actions([*range(1, 13)]) == await (await reopen()).actions([*range(1, 13)]) == expected
 
 
+async def test_a_skip_reaches_an_action_that_the_state_has_dropped(log, monkeypatch):
+    for module in ("state", "history"):
+        monkeypatch.setattr(f"livesteer.log.{module}.ACTIONS_MAX", 4)
+    await fill(log, 8, [10] * 8)
+    for index in range(1, 9):
+        await log.save_outcomes(1, [ran(index, 20 + index)])
+    await log.save_outcomes(await log.begin_attempt("again", None, [1, 8]), [Outcome(8, 10, "skipped", revised=True)])
+    assert [it.status for _, it in sorted((await log.actions([1, 2, 8])).items())] == ["skipped", "applied", "skipped"]
+
+
 async def test_a_checkpoint_may_bring_thousands_of_long_errors(log):
     await fill(log, 3000)
     outcomes = [Outcome(index, 5, "rejected", error="x" * 1000) for index in range(1, 3001)]

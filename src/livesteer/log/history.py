@@ -143,6 +143,10 @@ class History:
                     found |= {it.index: it for it in record.actions if it.index in old}
                     position += 1
                 await asyncio.sleep(0)  # a store may answer without ever yielding
+            # A skip marks only the actions that the state still has.
+            found |= {
+                it: Outcome(it, None, "skipped", action=True) for it in old & found.keys() & state.control.skipped
+            }
         return found
 
     async def saved_in_format_1(self) -> int:
