@@ -27,6 +27,11 @@ client was told changes, and `reply.attempt` tells the two apart.
 
 **Since format 4,** [the end is an ordinary boundary](../the-last-boundary.md). Cases (a) and (b) are closed: no command of a new log moves. Case (c) is a stated limit.
 
+**Holding replies was tried, and dropped.** In the simulator, the gateway held each reply until the steps of all the commands in it were saved. While the log couldn't be written, none of ten queries was then answered, against all ten without it.
+That is the only time at which the case can arise for more than a moment, and queries are promised to go on then. In plain use it would also put a sync of the log into every reply that follows a command.
+
+**Nor do commands wait for a resume to catch up,** though one that is sent meanwhile changes steps that clients have seen. A run that blew up at step 1,000 would otherwise reach no new command before it blew up again.
+
 ## With a rank's death alone
 
 [A check on real processes](../check-of-the-new-tree.md) saw five ranks of six apply a command as the sixth died, and the resume apply it a step later. Every agent and gateway lived.
@@ -34,7 +39,7 @@ client was told changes, and `reply.attempt` tells the two apart.
 **Cause.** A sum of receipts waits for every rank that can be heard. A dead rank's node can be heard, so the others' receipts stayed in the station.
 
 **Rule.** Before an attempt begins, the gateway has stations pass on whatever they hold, asks every node again, and saves any receipt. A node writes a receipt before it shows the step, so no reply is ahead of that.
-After `vouch_for_writes` a lone receipt gives the step but not the fate: a write to the dead rank's cells has `missed` by all the others. Its outcome is saved as `undecided`, which no client is told, and the next attempt revises it.
+After `vouch_for_writes`, which has since been removed, a lone receipt gives the step but not the fate: a write to the dead rank's cells has `missed` by all the others. Its outcome is saved as `undecided`, which no client is told, and the next attempt revises it.
 That is done only if the old attempt can't go on, since the resume may yet be refused.
 
 **Test.** `tests/races/test_last_steps.py`. Ten of its twelve cases gave step 3 for 2 before.

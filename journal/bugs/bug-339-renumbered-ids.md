@@ -1,6 +1,6 @@
 # Bug 339: points whose ids are renumbered take commands that were meant for others
 
-State: partly fixed
+State: shown to be impossible
 
 [An earlier check](../audits.md) has been added since this page was written.
 

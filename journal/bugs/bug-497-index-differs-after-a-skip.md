@@ -1,6 +1,6 @@
 # Bug 497: after a skip, a replay gives an action another `steering.index`
 
-State: fixed
+State: partly fixed
 
 Found by a model, testing resumes and replays. Saltmarsh ran a scheduled `gauges.create`, wrote a checkpoint, and was resumed with the next command skipped.
 In the replay the gauge had id 1000002, not 1000001, and the checksum differed with no warning. A later `gauges.delete` that had applied was rejected. Release 8e7a9b2's checksum differs too.
@@ -19,3 +19,5 @@ It also left [bug 519](bug-519-index-after-a-skip-in-an-upgraded-run.md). Giving
 **Test.** `tests/found/test_index_after_a_skip.py`. Its first two tests are expected to fail, and the third shows the nearby fix.
 
 **Since format 4,** [the log states each fact](../history-states-facts.md). An action has its schedule's index. Earlier logs keep their meaning. The case is in `tests/races/test_history.py`.
+
+**What is left.** Outside handlers, checks and reactions, `steering.index` still counts a skipped command sooner in a replay. The try above was at that. It is an expected failure in `tests/races/test_limits_of_resumes.py`.

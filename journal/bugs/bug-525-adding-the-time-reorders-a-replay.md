@@ -10,4 +10,4 @@ The changelog advised that very change, and now says when not to make it.
 
 **Test.** `tests/log/test_released.py` has one on a stored run of format 3, which is expected to fail.
 
-**Since format 4,** [the log states each fact](../history-states-facts.md). Actions run only in `apply`, so new logs can't have the fault. Earlier logs are a stated limit.
+**Since format 4,** [the log states each fact](../history-states-facts.md). Actions run only in `apply`, so new logs can't have the fault. Earlier logs are a stated limit: a solver that gave `apply` the time and one that didn't left the same log, with the same steps and times, and their replays must differ.

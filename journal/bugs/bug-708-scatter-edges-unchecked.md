@@ -17,4 +17,14 @@ At first each strip took its middle for the whole, and one case was wrong by 5% 
 Errors under 1%, at an edge or in the rounding of an `add`, stay unreported, as the manual says. Nearly every sum of floats rounds.
 `tests/commands/test_small_losses.py` has an expected failure for each, which loses 0.5%.
 
-**The fix caused a bug.** A model, testing it, saw a polygon that held no centre end as `partial`. One that holds none on any level has `missed` again.
+**Tighter limits were tried, and dropped.** There were 300 scatters of 20 by 20 values over random boxes of 200 to 600 cells a side, and 300 adds of 0.01 to 1 to float32 cells of 0 to 10.
+
+| Limit | Scatters that were `partial`, % | Adds, % |
+|---|---|---|
+| 1% | 0 | 0 |
+| 0.1% | 98 | 0 |
+| 1e-9 | 100 | 100 |
+
+Each of those wrote every cell of its target once, with the value that was sent, as nearly as a float can hold it. A box whose edge cuts a cell can't also keep its integral, and any limit above zero leaves a loss below it. With none, `partial` says nothing.
+
+**The first fix caused a bug.** A model, testing it, saw a polygon that held no centre end as `partial`. One that holds none on any level has `missed` again.

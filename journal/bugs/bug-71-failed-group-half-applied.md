@@ -42,4 +42,5 @@ If the handler has changed the layout of an object that it edited, the fields st
 | `edit(field)`, of 8 MB | 21 µs | 440 to 670 µs |
 | A stock `add` of 100 cells | 69 µs | 65 µs |
 
-The solver's own variables remain, with their expected failure.
+The solver's own variables remain, with their expected failure. The first table says why nothing can put them back.
+Fields after a new layout are the same case. Their arrays and the solver's list of patches are its own variables, so putting the library's table back would describe arrays that no longer exist.

@@ -12,4 +12,15 @@ Found by a model, testing release cdf9a99a. Each cycle declared an object, stepp
 
 **Cost.** None.
 
-**What is left.** If nothing in the log names the later object, nothing shows the mistake. That is an expected failure in the same file. A cure needs deletions in the log, and has not been tried.
+**A second fix.** If nothing in the log named the later object, nothing showed the mistake. Now, when a deletion follows a checkpoint at the same step, and a schedule or series waits for that object, rank 0 notes it in the run's folder.
+An attempt from that checkpoint stops at its first boundary if the object is still there. `skip` or `revise` of those commands lets it go on, as a solver needs that deletes its objects only to tidy up at its end.
+
+| Not chosen | Why |
+|---|---|
+| End the waiting actions as `deleted` at once, which would put the deletion in the log | A solver that only tidies up would lose them for good, and outcomes would change their steps |
+| Count the deletion for the solver | The same solver's actions would end as `deleted`, with no word |
+
+It costs a small file for each such deletion, for which rank 0 waits 0.25 s at most.
+
+**What no rule closes.** A job that dies between its checkpoint and the deletion leaves just what one leaves that would never have deleted. The note is also lacking in a branch or a restored folder, or if rank 0 has moved to a machine with its own copy of the folder.
+The first is an expected failure in the same file.

@@ -6,7 +6,7 @@ Found by a model, testing release cdf9a99a. A handler held a `lock_guard`, and r
 
 **Cause.** An unchecked call leaves its callback by `longjmp`.
 
-**Not fixed,** since it needs new native code. Under `__cplusplus`, the header's macro would throw, and the header would register a function that calls each callback inside `try`.
+**Not fixed,** since it needs new native code, which this round of fixes did not allow. No change in Python can run a destructor. Under `__cplusplus`, the header's macro would throw, and the header would register a function that calls each callback inside `try`.
 Until then, C++ code should define `LIVESTEER_CHECK_ERRORS`, and return from the callback itself.
 
 **Test.** An expected failure in `tests/embed/test_destructors.py`.

@@ -1,11 +1,17 @@
 # Bug 762: a resume from a text checkpoint is stopped at a write by id
 
-State: open
+State: partly fixed
 
 Found by a model, testing the fix of bug 709, which caused it. Release cdf9a99a served this resume. Still points with sound ids were saved as text, to the millimetre. The repeat of a `set` by id stopped the attempt: "finds points with its ids at other places".
 
 **Cause.** `reach._places_of` votes the float32 bits of each position, and the outcome keeps a hash of the votes. Any coarser rounding changes it.
 
-**Not fixed.** A hash allows no tolerance. Coarser bins would still part the points near their edges, and would merge close neighbours. A cure needs the positions in the outcome, which is a stored format. Until then, keep all digits in the checkpoint, or declare `ids=True`, under which positions aren't compared.
+**Fix.** If a command or group names 16 ids at most, its outcome keeps their positions too. A repeat passes if each of those points is still the nearest of its set to where it was. That needs no tolerance: rounding passes until it makes another point the nearer, and renumbering doesn't.
+Coarser bins would still have parted the points near their edges, and merged close neighbours.
 
-**Test.** `test_a_write_by_id_is_repeated_after_a_text_checkpoint` in `tests/races/test_rounded_checkpoints.py` is a strict expected failure with 3 decimals, and passes with 12.
+**Cost.** 27 bytes in the outcome and three more words in the vote, for each of those ids. A repeat whose positions differ takes one more reduction.
+
+**What is left.** A write to more ids is still compared by its digest alone. Outcomes pass through a fixed ring in shared memory, and 4,096 of them go into each checkpoint, so they can't grow with a command's ids. A sample of the ids would pass some renumberings.
+Keep all digits in the checkpoint, declare `ids=True`, or pass `revise`.
+
+**Test.** `tests/races/test_rounded_checkpoints.py`, whose case of 18 ids is an expected failure.

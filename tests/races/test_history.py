@@ -227,6 +227,16 @@ def test_it_stops_too_if_no_command_names_the_next_object(boot, monkeypatch, opt
     assert fate is None or outcomes(world.user("bob").ready())[-1].status == fate
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 717: no attempt has come to the deletion")
+def test_it_stops_too_if_the_job_died_before_the_delete(boot, monkeypatch):
+    world = boot(toy=Cycling)
+    done(world.user("ann").ready(), lambda run: run.schedule("dye", "set", {"mass": 4}, at_step=38))
+    world.until(lambda: world.job.checkpoints and world.job.checkpoints[-1].step == 20, "there is no checkpoint")
+    monkeypatch.setattr(Cycling, "cure", "keep it")
+    job = resume(world, world.job.checkpoints[-1])
+    assert job.refusal or outcomes(world.user("bob").ready())[-1].status == "deleted"
+
+
 def test_a_write_for_a_later_object_does_not_reach_the_one_that_a_skip_has_kept(boot):
     class Replacing(Timed):
         def declare(self):
