@@ -104,13 +104,13 @@ class Commands:
         self._attempt = opening.attempt
         self._forks_seen = script.attempt
         self._of_format_1 = script.of_format_1
-        self._payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
+        self.payloads = Payloads(writer.folder.path if writer else None, comm, source.read_blob)
         known = resumed.outcomes if opening.attempt else resumed.known_outcomes()  # Format 1's are only roughly known.
         self._fates = Fates(comm, writer.control.receipts if writer else None, known)
         self._fates.on_overwritten = partial(source.send_revision, opening.attempt)
-        self.ledger = Ledger(resumed.index, resumed.hash, self._payloads.hold)
+        self.ledger = Ledger(resumed.index, resumed.hash, self.payloads.hold)
         mailbox = writer.mailbox if writer else None
-        self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self._payloads, mailbox)
+        self._sealer = Sealer(comm, opening.attempt, source, self.ledger, self.payloads, mailbox)
         self._repeats = Repeats(script, resumed.index, opening.revise)
         dropped = resumed.schedules.keys() & script.skipped
         self._skipped = {*resumed.skipped, *dropped}
@@ -151,8 +151,8 @@ class Commands:
         self._draining = False  # True once the log has been sealed. No batch then stops short of its end.
         self._closing = False
 
-        self._payloads.skipped = frozenset(script.skipped)
-        self._payloads.expect_script(resumed.index + len(script.entries))
+        self.payloads.skipped = frozenset(script.skipped)
+        self.payloads.expect_script(resumed.index + len(script.entries))
         if not self.ledger.take(script.entries):
             raise UsageError("the log does not continue from this checkpoint; they come from different runs")
         self.ledger.end_script()
@@ -397,7 +397,7 @@ class Commands:
         repeats = self._repeats
         if ledger.applied + 1 in repeats.skipping:
             return self._has_come_to_skip(last)
-        if ledger.applied + 1 in self._payloads.skipped:
+        if ledger.applied + 1 in self.payloads.skipped:
             return bool(repeats.steps) or ledger.applied < last
         if repeats.steps:
             return repeats.is_due(self.timeline.step, self._closing) and not self._waits_for_publish()
@@ -418,7 +418,7 @@ class Commands:
     def _has_come_to_skip(self, last: int) -> bool:
         """Passing the entry saves its skip for good. So it waits for its own turn, or until it holds up another."""
         repeats = self._repeats
-        skipped = self._payloads.skipped
+        skipped = self.payloads.skipped
         for place, entry in enumerate(self.ledger.pending):
             if entry.index in skipped and entry.index not in repeats.skipping:
                 continue
@@ -531,8 +531,8 @@ class Commands:
         index = entry.index
         command = decode_command(entry.body)
         self._names.append(name_of(client_in_log(command.user, command.client), command.seq))
-        step = saved.step if saved and index in self._payloads.skipped else self.timeline.step
-        if index in self._payloads.skipped:
+        step = saved.step if saved and index in self.payloads.skipped else self.timeline.step
+        if index in self.payloads.skipped:
             self._skipped.add(index)
             result = Result("skipped", True)
             saved = None
@@ -553,7 +553,7 @@ class Commands:
         elif not command.key and "alarm" in command.args and (ending := self._fire(index, command)):
             result = ending
         else:
-            arrays = self._payloads.take(index, command.uploads) if command.blob or command.parts else ()
+            arrays = self.payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
         self._repeated_at = self.timeline.step if saved else self._repeated_at
         receipt = Receipt(
@@ -648,7 +648,7 @@ class Commands:
                 )
 
     def _begin_plan(self, index: int, command: Command) -> Result:
-        uploaded = zip([it.param for it in command.uploads], self._payloads.take(index, command.uploads), strict=True)
+        uploaded = zip([it.param for it in command.uploads], self.payloads.take(index, command.uploads), strict=True)
         columns = command.args | dict(uploaded)
         first = replace(command.parts[0], format=command.format)
         plan = Plan(first, np.asarray(columns["times"]).tobytes(), np.asarray(columns["values"]).tobytes())
