@@ -323,3 +323,12 @@ def test_a_backlog_of_dear_commands_is_slowed_before_it_is_stopped():
         run.period(0.0, commands=0.1)
         gaps.append(run.rhythm.backlog_steps)
     assert gaps[0] == 1 and 3 < gaps[4] < 6 and gaps[-1] == math.inf
+
+
+def test_a_loads_partial_first_period_does_not_put_off_shared_boundaries():
+    run = Run()
+    run.run(10, 0.0)
+    run.period(0.01)
+    while run.controller.savings > 0:
+        run.period(0.05)
+    assert run.rhythm.answer_steps == 2

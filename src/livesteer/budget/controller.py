@@ -45,6 +45,7 @@ _GRACE = 1.0  # times those savings may be owed before the rate is cut, so that 
 _PAST_GRACE = 1.25  # However small their aim is, queries may owe so many times that, or no cut would ever come.
 _LEAP = 0.25  # of the budget: a kind of work that takes so much more than usual in one period may have had a hiccup
 _LEAPS_S = 16.0  # A leap is remembered for about this long.
+_RESAVING = 0.15  # of its aim, with which a flood pays back the savings that it has spent
 _OWING_S = 6.0  # Queries may owe so many seconds of their aim, and pay that off with up to half of it.
 _RANGE = 200.0  # a rate stays within this factor of its resting value
 
@@ -101,7 +102,7 @@ class Controller:
         self._admitted_s = self._answering_s = 0.0
         self._fitting = 0.0  # the seconds that gateways may admit for each that queries may take
         self._saved_s = 0.0  # of their aim that queries have lately left unused; negative while they owe
-        self._had_savings = False  # all that there can be, since the last flood
+        self._spent_savings_s = 0.0  # that a flood would have to pay back
         self._recent_spent = self._shown_spent = Spent()  # The second has the hiccups too.
         self._leaps = [_Leaps() for _ in Spent._fields]
         self._recent_s = 0.0
@@ -210,11 +211,13 @@ class Controller:
         aim as any other load.
         """
         most_s = (1 - TARGET) * budget * _SAVING_S
-        if flooded and self._had_savings:
-            self._saved_s -= most_s
+        if flooded:
+            self._saved_s -= (part_s := min(_RESAVING * aim * own_s / stretch, self._spent_savings_s))
+            self._spent_savings_s -= part_s
+        elif self._saved_s >= most_s:
+            self._spent_savings_s = most_s
         owing_s = max(_OWING_S * aim, _PAST_GRACE * _GRACE * most_s)
         saved_s = max(self._saved_s + (aim * own_s - spent_s) / stretch, -owing_s)
-        self._had_savings = not flooded and (self._had_savings or saved_s >= most_s)
         self._saved_s = saved_s = min(saved_s, most_s)
         self.savings = saved_s / most_s
         return saved_s / _SAVING_S if saved_s > 0 else max(saved_s / (RECENT_S + 3 * own_s / stretch), -aim / 2)

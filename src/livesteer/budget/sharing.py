@@ -27,6 +27,7 @@ class Sharing:
     def __init__(self) -> None:
         self.steps = 1
         self._savings = 0.0
+        self._is_answering = False
         self._boundaries_s: deque[float] = deque(maxlen=_BOUNDARY_PERIODS)  # what the queries of one have cost
 
     def settle(self, reading: Reading, controller: Controller, step_s: float, answer_steps: int) -> None:
@@ -35,7 +36,8 @@ class Sharing:
         self._savings = savings
         steps, budget = self.steps, controller.allowance.budget
         apart_s = steps * step_s
-        if reading.spent.answers and reading.steps:
+        was_answering, self._is_answering = self._is_answering, bool(reading.spent.answers)
+        if was_answering and self._is_answering and reading.steps:  # A load's first period is partly empty.
             self._boundaries_s.append(reading.spent.quick / max(reading.steps // answer_steps, 1))
         # Half as many steps to a boundary would add at most this share, and twice as many would save half of it.
         gain = min(self._boundaries_s, default=0.0) / apart_s
