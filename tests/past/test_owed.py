@@ -7,9 +7,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from livesteer import BadRequest, Incomplete
+from livesteer import BadRequest, Field, Incomplete, Param
 from livesteer.past import peers
 from livesteer.rank.steering import Steering
+from livesteer.views.listing import Values
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, end, leave_only_gateways, pour, reach, water
 from tests.past.test_records import PROBE, SHAPE, alarms, arm, do, read, start
 from tests.simulator import test_tracks as tracks
@@ -79,7 +80,73 @@ def test_an_alarm_with_no_cell_is_refused_or_misses_its_steps():
         assert "no cell" in str(user.call(lambda run: run.status()).problems)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a region's bounds say whether it may hold no cell")
+def test_a_condition_that_the_one_cell_of_a_small_region_does_not_meet_is_a_test():
+    with World(POND) as world:
+        user = start(world)
+        dry = {"region": (5.1, 0.1, 5.15, 0.15), "where": "h > 99"}
+        do(user, "alarm", "flooded", "sea", "area", dry, above=0)
+        do(user, "alarm", "deep", "sea", "max", dry | {"field": "h"}, above=0)
+        world.run(1)
+        assert [it.steps_missed for it in alarms(user)] == [0, 0]
+
+
+class Houses(Pond):
+    def declare(self):
+        super().declare()
+        fields, ids = {"h": Field("m", "float32")}, np.arange(12 * (self.rank == 0))
+        houses = self.steering.points("houses", domain=(0, 0, 1, 1), fields=fields, ids=True)
+        houses.set_rows(ids, np.full((len(ids), 2), 0.5))
+        houses["h"] = lambda: np.full(len(ids), 0.001, np.float32)
+        self.steering.mesh("globe", domain=(0, -90, 360, 90), cells=(36, 18), fields={"h": "m"}, unit="degrees")
+
+
+def test_a_listing_that_is_cut_short_is_refused_and_a_whole_one_is_tested_in_its_own_type(monkeypatch):
+    monkeypatch.setitem(Values.params, "limit", Param(10, low=1, high=99, type="int"))
+    with World(replace(POND, toy=Houses)) as world:
+        user, asked = start(world), ("houses", "values")
+        with pytest.raises(BadRequest, match="only 10 of the 12"):
+            do(user, "record", "all", *asked, {"field": "h"})
+        with pytest.raises(BadRequest, match="only 11 of the 12"):
+            do(user, "alarm", "most", *asked, {"field": "h", "limit": 11}, above=1)
+        do(user, "record", "some", *asked, {"field": "h", "limit": 5})
+        do(user, "alarm", "few", *asked, {"field": "h", "limit": 5}, above=1)  # Its view has just been tried.
+        do(user, "alarm", "film", *asked, {"field": "h", "limit": 12}, above=0.001)
+        world.run(1)
+        few, film = alarms(user)
+        assert few.steps_missed and "only 5 of the 12" in few.problem
+        assert not (film.fired or film.steps_missed or read(user, "some").gaps)
+
+
+def test_a_track_or_an_alarm_on_a_box_across_the_seam_is_refused():
+    with World(replace(POND, toy=Houses)) as world:
+        user, window = start(world), {"field": "h", "region": (-20, 50, 20, 60), "shape": (2, 4)}
+        with pytest.raises(BadRequest, match="would miss 340 to 360"):
+            do(user, "track", "globe", "peak", **window)
+        with pytest.raises(BadRequest, match="would miss 340 to 360"):
+            do(user, "alarm", "high", "globe", "window", window, above=1)
+
+
+def test_a_dead_runs_last_copy_of_a_track_names_the_steps_after_it():
+    with World(POND) as world:
+        user = tracks.begin(world, ["peak"])
+        world.run(9)
+        world.job.kill()
+        world.run(3)
+        reply, last = tracks.read(user, "peak", last_kept=True), user.call(lambda run: run.status()).step
+        assert reply.step < last
+        tracks.check(reply, range(reply.step + 1, last + 1))
+
+
+def test_the_past_can_be_read_while_the_log_cannot():
+    with World(replace(POND, gateways=3)) as world:
+        user = start(world)
+        do(user, "record", "quay", *DEPTH)
+        do(user, "alarm", "high", *DEPTH, above=1)
+        world.cut("log")
+        world.run(3)
+        assert read(user).steps[-1] > world.job.step - 30 and not alarms(user)[0].steps_missed
+
+
 def test_a_sum_over_a_slanted_sliver_with_no_cell_misses_its_steps():
     sliver = {"type": "Polygon", "coordinates": [[[1, 0], [5, 0.99], [5.001, 0.99], [1, 0]]]}
     with World(SHAPE) as world:

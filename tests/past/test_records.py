@@ -252,8 +252,10 @@ def test_after_a_resume_a_series_follows_the_living_attempt_and_an_alarm_stays_f
         first = do(user, "record", "quay", *PROBE, every=3).step
         arm(user, step := world.job.step + 40, then=NOTE)
         world.run(1)
-        checkpoint, sent = world.job.checkpoints[-1], user.send()
-        world.run(6)
+        checkpoint = world.job.checkpoints[-1]
+        world.run(3)
+        sent = user.send()  # It follows the firing, so it can't have caused that.
+        world.run(3)
         before, [fired], acted = read(user), alarms(user), notes(world)
         assert fired.step == step > checkpoint.step and len(acted) == 1
         world.job.kill()

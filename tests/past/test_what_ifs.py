@@ -5,10 +5,14 @@ from __future__ import annotations
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 import livesteer
+from livesteer.log.script import WholeLog
+from livesteer.model.entries import Progress
 from livesteer.rank.log import ledger
-from tests.past.ponds import DEPTH, POND, SHUT, branch, end, pour, reach, resume, water
+from livesteer.wire import codec
+from tests.past.ponds import DEPTH, POND, SHUT, Failing, branch, end, pour, reach, restore, resume, water
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
@@ -114,7 +118,6 @@ def test_a_branch_that_has_taken_no_step_shows_only_the_past_before_its_skip():
             tracks.read(user, "peak", last_kept=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a branch adds skips of its own")
 def test_a_resume_that_skips_a_cause_does_not_repeat_the_action():
     with World(POND) as world:
         user = start(world)
@@ -124,3 +127,89 @@ def test_a_resume_that_skips_a_cause_does_not_repeat_the_action():
         world.launch(skip=(cause.index,))
         reach(world, cause.step + 20)
         assert not alarms(user)[0].fired
+
+
+def test_a_firing_is_skipped_with_its_cause_though_the_attempt_dies_between_them_and_a_replay_must_be_told():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=80, then=[("pond", "set", {"gate": 9.0})])
+        cause = pour(user, inflow=1)
+        reach(world, cause.step + 70)
+        pour(user, gate=1)
+        reach(world, last := cause.step + 100)
+        [fired] = alarms(user)
+        world.job.kill()
+        with pytest.raises(livesteer.UsageError, match=f"command {fired.index} is an alarm's firing"):
+            WholeLog(world.cluster.run_id, world.disk.records).replay(None, [cause.index])
+        assert world.replay(last, skip=(cause.index,), revise=[fired.index]).ranks[0].pond["gate"] == 9
+        world.launch(skip=(cause.index,))
+        reach(world, cause.step + 30)
+        world.job.kill()
+        user = resume(world, None)
+        reach(world, last)
+        assert world.job.ranks[0].pond["gate"] == 1 and not alarms(user)[0].fired
+
+
+def branch_that_has_acted_ahead(world):
+    opened, later = parent_that_shuts_by_hand(world)
+    user = resume(world, None)
+    reach(world, opened.step + 60)
+    return user, alarms(user)[0], later
+
+
+def test_a_client_that_has_heard_of_an_action_which_ran_ahead_is_still_answered():
+    with World(POND) as world:
+        user, alarm, later = branch_that_has_acted_ahead(world)
+        acted = outcome(user, alarm.index)
+        assert acted.step <= user.call(lambda run: run["pond"].query("depth")).step < later.step
+
+
+@pytest.mark.parametrize("has_it", [False, True])
+def test_a_checkpoint_must_agree_with_the_log_about_an_action_that_ran_ahead(has_it):
+    with World(POND) as world:
+        _, alarm, _ = branch_that_has_acted_ahead(world)
+        log = WholeLog(world.cluster.run_id, world.disk.records)
+        progress = codec.decoder(Progress).decode(world.job.checkpoints[-1].steering)
+        with pytest.raises(livesteer.UsageError, match=f"{'has applied' if has_it else 'lacks'} command {alarm.index}"):
+            log.replay(progress, [alarm.index]) if has_it else log.replay(structs.replace(progress, orders=b""), [])
+
+
+def test_a_start_that_fails_saves_no_skip_though_its_checkpoint_has_an_action_that_ran_ahead():
+    with World(POND) as world:
+        _, _, later = branch_that_has_acted_ahead(world)
+        world.job.kill()
+        saved, world.shape = world.job.checkpoints[-1], replace(POND, toy=Failing)
+        world.launch(saved, skip=(later.index,))
+        world.run(5)
+        world.job.kill()
+        world.shape = POND
+        user = resume(world, saved)
+        reach(world, later.step + 10)
+        assert outcome(user, later.index).status == "applied"
+
+
+def test_an_action_that_ran_ahead_is_not_called_applied_once_its_alarm_is_skipped():
+    with World(POND) as world:
+        user, alarm, later = branch_that_has_acted_ahead(world)
+        world.job.kill()
+        world.launch(skip=(1,), revise=[alarm.index])
+        reach(world, later.step + 20)
+        assert water(world.job) > 100 and outcome(user, alarm.index).status == "skipped"
+
+
+def test_a_firing_acts_though_a_restored_log_gives_it_the_index_of_one_that_ran_ahead():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=30, then=[("pond", "set", {"inflow": 0.5})])
+        do(user, "alarm", "higher", *DEPTH, above=100, then=SHUT)
+        opened, shut = pour(user, inflow=1), pour(user, inflow=0)
+        reach(world, shut.step + 120)
+        pour(user, gate=1)
+        branch(world, [shut.index])
+        resume(world, None)
+        position = len(world.disk.records)
+        reach(world, opened.step + 60)
+        restore(world, position)
+        resume(world, world.job.checkpoints[-1])
+        reach(world, opened.step + 220)
+        assert 100 < water(world.job) < 105

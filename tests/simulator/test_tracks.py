@@ -393,7 +393,8 @@ def test_gateways_keep_what_the_ranks_have_let_go_or_lost(monkeypatch):
         world.run(3.0)
         with pytest.raises(livesteer.Unavailable, match="last_kept"):
             read(user, "arrival")
-        check(read(user, "arrival", last_kept=True))
+        kept = read(user, "arrival", last_kept=True)
+        check(kept, range(kept.step + 1, user.call(lambda run: run.status()).step + 1))
         with pytest.raises(livesteer.Unavailable):  # It was the oldest of five copies.
             read(user, "peak", last_kept=True)
 

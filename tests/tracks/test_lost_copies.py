@@ -2,16 +2,47 @@
 
 from __future__ import annotations
 
+from unittest.mock import patch
+
 import pytest
 
 from livesteer import BadRequest
+from livesteer.gateway.past.bearings import Bearings
 from livesteer.tracks import shares, windows
 from tests.past.ponds import end, reach
-from tests.simulator.test_tracks import Sea, begin, check, read
+from tests.simulator.test_tracks import Sea, begin, check, define, read
 from tests.simulator.world import Shape, World
 
 
-@pytest.mark.xfail(strict=True, raises=BadRequest, reason="a forget waits for final copies only if all ranks are heard")
+def test_a_forget_that_would_lose_a_final_map_is_refused_while_an_agent_stays_down(monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 1)
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["peak", "low"])
+        world.kill("agent1")
+        user.call(lambda run: run.forget("peak"))
+        with pytest.raises(BadRequest, match=r"final map of the track 'peak'.*not every rank is heard"):
+            user.call(lambda run: run.forget("low", timeout=10))
+        assert user.call(lambda run: run["row"].add("level", 0.0)).index == 4
+
+
+def test_a_gateway_that_has_yet_to_hear_the_ranks_does_not_give_an_earlier_track_of_that_name():
+    with World(Shape(toy=Sea)) as world:
+        user = begin(world, ["peak"])
+        user.call(lambda run: run.forget("peak"))
+        world.run(2)
+        with patch.object(Bearings, "note"):
+            (since,) = user.call(lambda run: define(run, ["peak"]))
+            world.kill("gateway0")
+        thaws = [world.freeze(it) for it in world.names if it != "gateway0"]
+        world.start("gateway0")
+        reading = user.process.create_task(user.run.tracked("sea", "peak"))
+        world.run(0.5)
+        for thaw in thaws:
+            thaw()
+        world.until(reading.done, "no reply")
+        assert reading.result().since_step == since
+
+
 def test_tracks_that_are_forgotten_while_an_agent_is_down_keep_their_final_maps(monkeypatch):
     async def forget():
         for name in names:

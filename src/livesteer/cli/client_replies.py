@@ -29,8 +29,9 @@ def check_out(out: Path | None) -> None:
 
 def check_whole(reply: Any, allow_partial: bool) -> None:
     from livesteer.client.display import shortfall
+    from livesteer.wire.api import is_short
 
-    if not reply.complete and not allow_partial:
+    if is_short(reply.missing) and not allow_partial:
         raise Incomplete(f"{shortfall(reply)}; --allow-partial prints what arrived")
 
 

@@ -102,6 +102,6 @@ class Reply:
 
 
 def whole(reply: Reply, allow_partial: bool) -> Reply:
-    if reply.missing and not allow_partial:
+    if reply.missing and not allow_partial and api.is_short(reply.missing):
         raise Incomplete(f"{shortfall(reply)}; allow_partial=True returns what arrived", reply)
     return reply

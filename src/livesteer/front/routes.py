@@ -246,7 +246,7 @@ async def _replies(request: web.Request, answer: Any, options: ViewOptions) -> w
     replies = answer.replies if isinstance(answer, api.Replies) else [answer]
     shown = [text.fields(reply) | {"complete": not reply.missing} for reply in replies]
     body = {"type": "Replies", "replies": shown} if isinstance(answer, api.Replies) else shown[0]
-    if not options.allow_partial and (partial := next((reply for reply in replies if reply.missing), None)):
+    if not options.allow_partial and (partial := next((it for it in replies if api.is_short(it.missing)), None)):
         failure = api.Failure(0, Incomplete.code, f"{shortfall(partial)}; allow_partial=1 accepts what arrived")
         return await stream_json(request, text.fields(failure) | {"reply": body}, 503, {"Retry-After": "1"})
     return await with_arrays(request, body)

@@ -64,8 +64,8 @@ class Commands:
         recorder.receipts.on_whole = bills.take
         self._refresh: asyncio.Future[None] | None = None
 
-    def submit(self, caller: Caller, request: api.Submit, respond: Respond) -> None:
-        """Raises, with nothing logged, if the command can't be considered now."""
+    def submit(self, caller: Caller, request: api.Submit, respond: Respond, objection: str | None = None) -> None:
+        """Raises, with nothing logged, if the command can't be considered now. An `objection` refuses it for good."""
         if not caller.can_steer:
             raise Unauthorized(f"the token of {caller.user} may watch, but not steer")
         if not 0 < len(request.client) <= CLIENT_ID_MAX or not 0 < request.seq < 2**53 or request.born < 0:
@@ -87,6 +87,8 @@ class Commands:
                 raise Overloaded("the command could not be logged before its timeout, and was withdrawn", 1.0)
             if not request.withdraws and self._queue.is_overdue(client, request.seq):
                 raise Overloaded("the command waited too long while more were sent, and was withdrawn; send fewer", 1.0)
+            if objection:
+                raise BadRequest(objection)
             made = self._bodies.make(caller.user, request)
             if self._log.branch:
                 self._recorder.refuse_if_late(made[0])

@@ -320,11 +320,11 @@ class Gateway:
             await defining.time_view(self.run_state, self.queries.submit, caller, request)
 
     async def _submit_after(
-        self, first: Awaitable[None], caller: Caller, request: api.Submit, respond: Respond
+        self, first: Awaitable[str | None], caller: Caller, request: api.Submit, respond: Respond
     ) -> None:
         try:
-            await first
-            self.commands.submit(caller, request, respond)
+            objection = await first
+            self.commands.submit(caller, request, respond, objection)
         except SteeringError as error:
             respond(api.Failure.of(request.id, error))
         except Exception as error:
@@ -351,7 +351,8 @@ class Gateway:
                 return await self.tracks.answer(caller, request)
             case api.Await():
                 outcome = await self._tickets.outcome(caller, request)
-                return api.Done(request.id, self.log.attempt, outcome)
+                is_ahead = bool(self.log.action_of(outcome.index)) and outcome.index in self.log.with_orders
+                return api.Done(request.id, self.log.attempt, outcome, is_ahead)
             case api.Describe():
                 return await listings.objects(self.recorder, self.past, request)
             case api.ListOrders():

@@ -28,6 +28,7 @@ _LOOK_S = 0.25
 _FETCH_S = 30.0
 _RETRY_S, _FINAL_RETRY_S = 5.0, 1.0
 _CLOSING_S = 3.0
+_OBSTACLE_S = 3.0  # A `forget` waits so long for one to pass.
 
 _Key = tuple[int, int, bool]  # an attempt, a track's index, and whether that track has had its last step
 
@@ -75,19 +76,26 @@ class TrackCopies:
             if self._due_at.get(key) != math.inf
         }
 
-    def holds_up(self, request: api.Submit) -> bool:
-        """Whether it is a `forget` that would make the ranks let go of an earlier track, which has no final copy."""
-        if request.object or request.command != FORGET or request.void or not self._run_state.is_whole:
-            return False
-        orders = self._run_state.expected_orders().copy()
+    def holds_up(self, request: api.Submit) -> Order | None:
+        """The track with no final copy of which the ranks would let go, if this is a `forget`."""
+        run_state = self._run_state
+        if request.object or request.command != FORGET or request.void or run_state.dead or run_state.vitals.ended:
+            return None
+        orders = run_state.expected_orders().copy()
+        before = {it.index for it in windows.kept_by_ranks(orders)}
         orders.apply(0, Command("", FORGET, {"name": str(request.args.get("name"))}), 0)
-        staying = {it.index for it in windows.kept_by_ranks(orders)}
-        leaving = [key for key in self._kept() if key[1] not in staying and key not in self._troubles]
-        return not self._run_state.stuck and any([self._due_at.get(key) != math.inf for key in leaving])
+        leaving = before - {it.index for it in windows.kept_by_ranks(orders)}
+        uncopied = [it for key, it in self._kept().items() if self._due_at.get(key) != math.inf]
+        return next((it for it in uncopied if it.index in leaving), None)
 
-    async def make_way_for(self, request: api.Submit) -> None:
-        while self.holds_up(request):
+    async def make_way_for(self, request: api.Submit) -> str | None:
+        """Returns why it must be refused, if it must."""
+        deadline = self._clock() + _OBSTACLE_S
+        while order := self.holds_up(request):
+            if self._clock() > deadline and (obstacle := self.unsaved().get(f"the track {order.name!r}")):
+                return f"that would lose the final map of the track {order.name!r}, which isn't saved yet: {obstacle}"
             await asyncio.sleep(_LOOK_S / 5)
+        return None
 
     def _kept(self) -> dict[_Key, Order]:
         run_state = self._run_state

@@ -8,12 +8,13 @@ from typing import Any
 from livesteer.gateway import orders
 from livesteer.gateway.orders import name_of
 from livesteer.gateway.run_state import RunState
-from livesteer.model import cover, params
+from livesteer.model import cover, crs, params
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import DEFINE, TRACK, Command
 from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import resolve
 from livesteer.model.orders import Order
+from livesteer.model.spec import ObjectSpec
 from livesteer.model.units import COORDINATES
 from livesteer.tracks import windows
 from livesteer.views.common import REGION
@@ -34,6 +35,7 @@ def make(run_state: RunState, call: api.Call) -> Command:
     args["region"] = (
         params.drawn_region(spec, "region", REGION, given["region"]) if args["region"] else list(spec.domain)
     )
+    check_off_seam(spec, args["region"])
     formula = resolve(spec, args["field"])
     if isinstance(formula.source, bytes):
         args["program"] = formula.source.hex()
@@ -60,6 +62,12 @@ def make(run_state: RunState, call: api.Call) -> Command:
     if command.cost_us > (room_us := orders.room_us(run_state) - orders.turns_us(run_state, command)):
         raise orders.overload(run_state, command, _cure(args["shape"], (0.8 * room_us - fixed_us) / samples_us))
     return command
+
+
+def check_off_seam(spec: ObjectSpec, region: Any) -> None:
+    """A window shows at once that what is over a globe's seam is missing. An order would miss it for the whole run."""
+    if isinstance(region, list):
+        crs.check_off_seam("region", region[0], region[len(region) // 2], spec)
 
 
 def _cost_us(

@@ -64,10 +64,9 @@ class TrackStore:
     def is_catching_up(self) -> bool:
         return self._past.bearings.is_catching_up
 
-    def as_listed(self, stopped: Order) -> tuple[Order, int]:
-        """The order, which may since have been forgotten, and the furthest step that the run has reached."""
-        bearings = self._past.bearings
-        return bearings.stopped(stopped.index) or stopped, bearings.step
+    async def owed_until(self, order: Order) -> int:
+        """The first step that the track doesn't owe. It may have been forgotten since a copy was made."""
+        return await self._past.bearings.owed_until(order.index)
 
     async def version(self, order: Order) -> Version:
         """Of the copy that a majority of the gateways hold."""

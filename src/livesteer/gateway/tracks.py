@@ -60,12 +60,16 @@ class Tracks:
             sheet = self._held_at(asked)
         elif query.last_kept and (run_state.stuck or not run_state.is_current):
             sheet = await self._from_store(asked, Unavailable(_NO_COPY), last_kept=True)
+            if sheet.order.closed_step is None:
+                sheet.steps_behind = max(await self._store.owed_until(sheet.order) - 1 - sheet.account.step, 0)
         else:
             sheet = await self._final(asked, query.seen, deadline) or await self._newest(caller, query, asked, deadline)
         if asked.object not in ("", sheet.order.object):
             raise BadRequest(f"the track {asked.name!r} is of {sheet.order.object}, not of {brief(asked.object)}")
+        if asked.at_step is None and (stopped_step := sheet.order.stopped_step) is not None:
+            sheet.steps_behind = max(await self._store.owed_until(sheet.order) - stopped_step, 1)
         self._hold(sheet)
-        return self._with_steps_since_stop(sheet).reply(query.id, asked.first_row, asked.stride)
+        return sheet.reply(query.id, asked.first_row, asked.stride)
 
     def close(self) -> None:
         while self._held:
@@ -87,15 +91,6 @@ class Tracks:
                 return await self._store.mended(await self._fetch(caller, order, seen, deadline))
             finally:
                 self._fetching -= samples
-
-    def _with_steps_since_stop(self, sheet: Sheet) -> Sheet:
-        """The ranks do nothing for a track that they have stopped, so they don't count what it goes on to miss."""
-        if (stopped_step := sheet.order.stopped_step) is None:
-            return sheet
-        order, reached = self._store.as_listed(sheet.order)
-        until = reached + 1 if order.ended_step is None else order.ended_step
-        account = replace(sheet.account, missed=sheet.account.missed + max(until - stopped_step, 1))
-        return replace(sheet, order=order, account=account)
 
     async def _newest(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         run_state, seen, name = self._run_state, query.seen, asked.name
@@ -124,7 +119,9 @@ class Tracks:
         run_state = self._run_state
         sheet = None if run_state.is_current else await self._store.read(asked.name, asked.order)
         if sheet and sheet.order.closed_step is not None:
-            return sheet
+            if asked.order is None:  # Ranks that are yet to be heard may have a newer track of that name.
+                await self._until(lambda: run_state.is_current or self._has_no_ranks(), deadline)
+            return None if run_state.is_current else sheet
         if not (sheet and sheet.ended and sheet.attempt >= max(self._store.attempt, seen.attempt)):
             return None
         if sheet.attempt < run_state.newest_attempt:  # That one has taken no step, unless it is about to.

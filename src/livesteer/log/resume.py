@@ -4,6 +4,7 @@ Afterwards, replaying the log from the start gives the checkpoint's state at the
 which that can't be made true is refused. A replay goes through the same decisions, and stores nothing.
 
 A skip becomes history only once its attempt has come to the command. Until then the next attempt drops it.
+The firing of each alarm that may have had its cause among the skips is skipped too, and that alarm is tested anew.
 """
 
 from __future__ import annotations
@@ -34,6 +35,7 @@ from livesteer.model.entries import (
 )
 from livesteer.model.errors import BadRequest
 from livesteer.model.lineage import Lineage
+from livesteer.model.orders import Orders
 from livesteer.wire import codec
 
 if TYPE_CHECKING:
@@ -69,6 +71,7 @@ async def begin_attempt(
     if nonce in control.nonces:
         return control.attempt - control.nonces[::-1].index(nonce)
     skip = with_own_skips(control, progress, skip)
+    skip += sorted(await _firings_after(draft, history, skip) - set(skip))
     past = await _read_past(history, progress, skip)
     before = draft.head, draft.saved
     try:
@@ -86,14 +89,9 @@ async def begin_attempt(
 
 
 async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[int]) -> None:
-    """These skips are history at once, so that no attempt of the branch has to be told of them.
-
-    It also skips the firing of each alarm that may have had its cause among them. Those alarms are tested anew.
-    """
+    """These skips are history at once, so that no attempt of the branch has to be told of them."""
     _check_logged(draft, skip)
-    later = [it for it in draft.state.with_orders if it > min(skip, default=draft.head)]
-    entries = [entry for index in later for entry in await history.entries(index - 1, 1, 0)]
-    retested = _caused_by(draft, past := await _read_past(history, None, skip), entries)
+    retested, past = await _firings_after(draft, history, skip), await _read_past(history, None, skip)
     attempt, parted = draft.control.attempt, draft.control.parted
     if (
         step := min(_first_changed(draft, past), parted[1] if parted and parted[0] == attempt else math.inf)
@@ -106,6 +104,24 @@ async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[i
     retested |= draft.control.retested & draft.control.skipped
     draft.control = replace(draft.control, branch=run_id, skipping=skipping, sealed=False, retested=retested)
     draft.save_skips(draft.head)
+
+
+async def _firings_after(draft: Draft, history: History, skip: list[int]) -> frozenset[int]:
+    """Those that may have had their cause among the commands to be skipped."""
+    first = min(set(skip) - draft.control.skipped, default=draft.head)
+    later = [it for it in draft.state.with_orders if it > first]
+    entries = [entry for index in later for entry in await history.entries(index - 1, 1, 0)]
+    return _caused_by(draft, await _read_past(history, None, skip), entries) if entries else frozenset()
+
+
+def check_firings_named(draft: Draft, past: Past, entries: list[Entry], named: Iterable[int]) -> None:
+    """A replay has no gateway to test an alarm anew, so it must be told which actions still follow from its skips."""
+    unnamed = sorted(_caused_by(draft, past, entries) - draft.control.skipped - set(named))
+    for index in [it for it in unnamed if codec.decoder(Command).decode(entries[it - 1].body).parts]:
+        raise BadRequest(
+            f"command {index} is an alarm's firing, which a skipped command may have caused, and a replay can't test "
+            f"alarms. Add it to skip to leave it out, or give revise=[{index}] to repeat it; or use a branch"
+        )
 
 
 def _first_changed(draft: Draft, past: Past) -> float:
@@ -205,6 +221,7 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
         _check_entries(draft, past, progress)
         _check_skips(progress, skipped)
         _check_actions(draft, progress, {*revise, *skipped})
+        _check_firings(draft, progress, skipped)
         news = _compare_outcomes(draft, past, progress, set(revise))
         _check_forks(draft, progress)
         if last := _last_to_move(draft, past, progress, skipped):
@@ -315,6 +332,19 @@ def _check_actions(draft: Draft, progress: Progress, revise: Container[int]) -> 
             continue
         if mine.step != logged.step or not mine.ends_like(logged):
             raise _disagreement(mine, logged)
+
+
+def _check_firings(draft: Draft, progress: Progress, skipped: frozenset[int]) -> None:
+    """Those that ran ahead of their entries are beyond the checkpoint's index, so nothing else compares them."""
+    ahead = codec.decoder(Orders).decode(progress.orders).ahead if progress.orders else {}
+    for index in sorted(skipped.intersection(ahead)):
+        raise _contradiction(f"it has applied command {index}, which is to be skipped")
+    for index in sorted((draft.state.actions.keys() & draft.state.with_orders) - ahead.keys() - skipped):
+        logged = draft.state.actions[index]
+        if index > progress.index and logged.status in RAN and _is_by(logged, progress.step):
+            raise _contradiction(
+                f"it is from step {progress.step} and lacks command {index}, applied at step {logged.step}"
+            )
 
 
 def _compare_outcomes(draft: Draft, past: Past, progress: Progress, revise: Container[int]) -> list[Outcome]:

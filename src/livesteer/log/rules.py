@@ -208,7 +208,8 @@ class Draft:
         """Saves the outcomes of entries that extend the saved prefix, and the revisions and actions that are news."""
         self._fence(attempt)
         if self.control.skipping:  # Ranks go through the log in order, so any outcome shows how far they have come.
-            self.save_skips(max([it.index for it in outcomes if it.status != "not_applied"], default=0))
+            in_turn = [it for it in outcomes if not (it.action and it.index in self.state.with_orders)]  # Not firings.
+            self.save_skips(max([it.index for it in in_turn if it.status != "not_applied"], default=0))
         for outcome in outcomes:
             if outcome.action:
                 self._save_action(outcome)
@@ -229,7 +230,9 @@ class Draft:
         state = self.state
         control = self.control
         reached = {index: cancelled for index, cancelled in control.skipping.items() if index <= last}
-        left = {index: cancelled for index, cancelled in control.skipping.items() if index > last}
+        if reached:  # The next attempt must not repeat a firing without its cause.
+            reached |= dict.fromkeys(control.retested.intersection(control.skipping), 0)
+        left = {index: cancelled for index, cancelled in control.skipping.items() if index not in reached}
         self.control = replace(control, skipped=control.skipped.union(reached), skipping=left)
         for index in {*reached.values()} - {0} - self.control.skipped:
             self.actions[index] = Outcome(index, None, "scheduled", action=True)

@@ -65,7 +65,9 @@ class WholeLog:
         skipping = [(entries[it - 1], next(iter(outcomes[it - 1 : it]), None)) for it in skip if 0 < it <= len(entries)]
         draft = Draft(self._state)
         try:
-            resume.fork(draft, resume.Past(self.run_id, digest, outcomes, skipping), progress, list(skip), revise)
+            past = resume.Past(self.run_id, digest, outcomes, skipping)
+            resume.check_firings_named(draft, past, entries, [*skip, *revise])
+            resume.fork(draft, past, progress, list(skip), revise)
         except BadRequest as error:
             raise UsageError(str(error)) from None
         draft.save_skips(draft.head)

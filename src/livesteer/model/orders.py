@@ -81,7 +81,9 @@ class Orders(Struct, omit_defaults=True):
     ] = {}  # the last that were forgotten, by name or, if that is taken again, by a text that is none
     published: int = 0  # counts the steps that were published while ranks had any to serve, over all attempts
     revision: int = 0  # counts the changes
-    acted: tuple[int, ...] = ()  # These firings have run ahead of their entries, whose turns are still to come.
+    # The firings that have run ahead of their entries, whose turns are still to come. Each has its alarm's index, since
+    # a restored log may give its own to another.
+    ahead: dict[int, int] = {}
     # As the log's `origins`, of the attempts that led to this one. A log from an older backup lacks them.
     origins: tuple[tuple[int, int, int], ...] = ()
 
@@ -145,6 +147,15 @@ class Orders(Struct, omit_defaults=True):
         """It stays listed until it is forgotten. This is not logged, so a resume from before here undoes it."""
         self.revision += 1
         self.live[name] = replace(self.live[name], stopped_step=step)
+
+
+def for_the_log(saved: bytes) -> bytes:
+    """The part of a checkpoint's registry that is checked against the log."""
+    return saved and msgpack.encode(Orders(ahead=msgpack.decode(saved, type=_Ahead).ahead))
+
+
+class _Ahead(Struct):
+    ahead: dict[int, int] = {}
 
 
 def _size(command: Command) -> int:

@@ -20,7 +20,7 @@ from threading import Event, Thread
 from livesteer.log.disk import sync_folder
 
 FOLDER = "shares"
-KEPT_MIN, KEPT_MAX = 2, 256  # checkpoints; between these, as many as fit the next two limits
+KEPT_MIN, KEPT_MAX = 2, 4096  # checkpoints; between these, as many as fit the next two limits
 _KEPT_BYTES_MAX = 2 << 30
 _KEPT_FILES_MAX = 1 << 16
 _WAIT_S, _BYTES_PER_S = 2.0, 20e6  # A slower disk is left to finish in the background.
@@ -103,8 +103,8 @@ class Shelf:
             for folder in (place, *[it.parent for it in made]):
                 sync_folder(folder)
             if place in made:  # On each file system, only one rank has made it.
-                for old in sorted([it for it in self.home.iterdir() if it < place])[: 1 - kept]:
-                    shutil.rmtree(old, ignore_errors=True)
+                for old in sorted([it for it in os.listdir(self.home) if it < place.name])[: 1 - kept]:
+                    shutil.rmtree(self.home / old, ignore_errors=True)
         except OSError as error:
             if not written.is_set():
                 self._warn(str(error))

@@ -26,6 +26,7 @@ class Sheet(Struct, eq=False):
     tiles: Tiles
     missing: list[api.Gap] = []
     ended: bool = False  # The run has.
+    steps_behind: int = 0  # So many are owed after its last, since it was stopped or is an early copy.
 
     @classmethod
     def unpack(cls, data: bytes) -> Sheet:
@@ -60,19 +61,24 @@ class Sheet(Struct, eq=False):
         if args["how"] == "duration":  # A unit such as "hours since 2024-01-01" would make it a date.
             result["unit"] = re.split(r"(?i)\s+since\s", args["unit"])[0]
         result |= {name: args[name] for name in ("axis", "offset") if args["offset"] is not None}
-        problem = "; and ".join(filter(None, [account.problem, self.order.problem]))
+        missed, lacking = account.missed + account.failed, []
+        problems = [account.problem] * bool(missed)
+        if missed:
+            lacking.append(api.Gap(None, [], f"{missed} of the track's steps: {account.problem}"))
+        if self.steps_behind:
+            problems.append(self.order.problem or "this is the last copy that was kept")
+            reason = f"the steps after {account.step}: {problems[-1]}"
+            lacking.append(api.Gap(None, [], reason, is_asked_for=not self.order.problem))
         result |= {
             "extent": [left, bottom, right, top],
             "shape": [rows, columns],
             "rows": [first_row, end_row],
             "order": self.order.index,
             "since_step": self.order.step,
-            "steps_missed": account.missed + account.failed,
-            "problem": problem if account.missed + account.failed else "",
+            "steps_missed": missed + self.steps_behind,
+            "problem": "; and ".join(problems),
             "forgotten": self.order.ended_step is not None,
         }
         time = math.nan if account.time is None else account.time
-        which = "the last" if self.order.problem else result["steps_missed"]  # All pages of a reply must agree.
-        lacking = [api.Gap(None, [], f"{which} of the track's steps: {problem}")]
-        missing = self.missing + lacking * bool(result["steps_missed"])
+        missing = self.missing + lacking
         return api.Reply(id, self.attempt, account.step, time, account.index, result, missing, self.ended)

@@ -85,7 +85,11 @@ class Seen(Struct, frozen=True, array_like=True):
         if kind is Reply or kind is Replies:
             reply = response if kind is Reply else response.replies[0]
             return self.then(reply.attempt, reply.step, 0)
+        if kind is Recorded or (kind is Series and response.newest):
+            return self.after(response.reply if kind is Recorded else response.newest)
         if kind is Done and response.outcome.step is not None and response.outcome.status != "skipped":
+            if response.is_ahead:
+                return self.then(response.attempt, response.outcome.step, 0)
             return self.then(0, -1, response.outcome.index)
         if kind is Status and response.state in ("running", "paused"):  # It has been told of any resume.
             return self.then(response.attempt, -1, 0)
@@ -194,6 +198,11 @@ class Gap(Struct, frozen=True):
     reason: str
     # This is a box around what the node holds, or the domain if that isn't known.
     region: tuple[float, ...] | None = None
+    is_asked_for: bool = False  # as are the steps after a track's last kept copy. It then needs no `allow_partial`.
+
+
+def is_short(missing: list[Gap]) -> bool:
+    return not all([it.is_asked_for for it in missing])
 
 
 class Reply(Message):
@@ -352,6 +361,7 @@ class Await(Message):
 class Done(Message):
     attempt: int
     outcome: Outcome
+    is_ahead: bool = False  # It is an alarm's firing, which has run before earlier commands.
 
 
 class Describe(Message):

@@ -22,9 +22,6 @@ export async function trackedScene(link, spec, track, isWhen) {
   const stride = Math.ceil(Math.sqrt((shape[0] * shape[1]) / TRACK_SAMPLES_MAX));
   const reply = await link.tracked({ name, order: track.index, stride });
   const { result } = reply;
-  const { state, step } = link.status;
-  if (!["running", "paused"].includes(state) && reply.step < step)
-    reply.missing.push({ ranks: [], reason: `the steps after ${reply.step}, as this is the last copy that was kept` });
   if (isWhen && result.when) Object.assign(result, { value: result.when, unit: spec.time_unit });
   const missed = result.steps_missed;
   const scene = sceneOf(spec, track.args, reply, {

@@ -265,7 +265,7 @@ def _test_stretch(stretch: Stretch, args: dict[str, Any], watch: _Watch) -> None
     for end in np.flatnonzero(hits.any(1))[:1].tolist():
         found = values[end][hits[end]]
         watch.tested_step, watch.value = steps.item(end), (found.max() if "above" in args else found.min()).item()
-    may_select_none = args["args"].get("where") and not args.get("narrow")  # Its cells were tested, and none met it.
+    may_select_none = args["args"].get("where")  # Its cells were tested, and none met it.
     if not may_select_none and (blank := ~shown[:end].any(1)).any():
         watch.missed, watch.problem = watch.missed + int(blank.sum()), NO_CELL
         watch.trouble = NO_CELL * (not shown[end - 1].any())

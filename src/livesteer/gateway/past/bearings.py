@@ -71,9 +71,13 @@ class Bearings:
             return self._run_state.orders
         return self._orders if self._loaded.get(_ORDERS, (0, 0))[0] == self.attempt else Orders()
 
-    @property
-    def step(self) -> int:
-        return self._run_state.reached if self._has_stepped else self._reach.step
+    async def owed_until(self, index: int) -> int:
+        """The step at which that order was forgotten, or else the first that the run has not reached."""
+        if not self._run_state.is_current:
+            await self.load()
+        ends = [it.ended_step for it in self.orders.ended.values() if it.index == index and it.ended_step is not None]
+        reached = max([it.step for it in (self._reach, self._now(False)) if it.attempt == self.attempt], default=-1)
+        return min(ends, default=min(reached, self._last_shared) + 1)
 
     def stopped(self, index: int) -> Order | None:
         """That order, if the ranks have found it too dear."""

@@ -12,13 +12,12 @@ from collections.abc import Callable
 from typing import Any
 
 from msgspec import convert
-from msgspec.structs import replace
 
 from livesteer.gateway import track_orders
 from livesteer.gateway.caller import Caller
 from livesteer.gateway.flight import Flight
 from livesteer.gateway.orders import name_of, room_us
-from livesteer.gateway.past.finishing import RESULT_BYTES_MAX
+from livesteer.gateway.past.finishing import LISTINGS, RESULT_BYTES_MAX, check_all_listed
 from livesteer.gateway.run_state import RunState
 from livesteer.model import params
 from livesteer.model.definitions import with_definitions
@@ -26,9 +25,9 @@ from livesteer.model.entries import ALARM, DEFINE, ENTRY_BYTES_MAX, RECORD, TRAC
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
 from livesteer.model.expressions import names_float32
 from livesteer.model.outlines import is_nested
-from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import VIEW_ERRORS, View, blame
+from livesteer.model.witnesses import witness_of
 from livesteer.views import batch as batches
 from livesteer.views import unattended
 from livesteer.views.common import REGION, SMALL_REPLY_BYTES
@@ -39,7 +38,7 @@ _BYTE_S = 1e-9  # for a node to copy and send
 _CHEAP_S, _TRIAL_S, _TIMED_FOR_S = 2e-5, 2.0, 30.0
 _CHEAP_TRACK = 0.25  # of the room that the budget has left
 _TABLES = ("layout", "rows", "totals")  # stock views whose value is no number
-_PICKING = ("max", "min", "probe", "line", "window")  # stock views that give values as a field holds them
+_PICKING = ("max", "min", "probe", "line", "window", "values")  # stock views that give values as a field holds them
 
 
 def wants_trial(run_state: RunState, request: api.Submit) -> bool:
@@ -52,7 +51,7 @@ def wants_trial(run_state: RunState, request: api.Submit) -> bool:
             is_cheap = guess_us < _CHEAP_TRACK * room_us(run_state)
         else:
             spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
-            is_plain = view.in_ranks and not view.plans_slowly
+            is_plain = view.in_ranks and not view.plans_slowly and asked.view not in LISTINGS
             is_cheap = is_plain and view.plan(spec, asked.args, run_state.everyone.bit_count()).cost_s < _CHEAP_S
     except Overloaded:
         is_cheap = False
@@ -68,7 +67,11 @@ async def time_view(run_state: RunState, submit: Callable[..., Flight], caller: 
         answered = asyncio.get_running_loop().create_future()
         query = api.Query(0, asked.object, asked.view, asked.args, _TRIAL_S)
         flight = submit(caller, query, answered.set_result)
-        if type(await answered) is not api.Reply or not flight.bill.costs_s:
+        if type(reply := await answered) is not api.Reply:
+            break
+        if request.command != TRACK:
+            check_all_listed(request.command, request.args, reply.result)
+        if not flight.bill.costs_s:
             break
         by_agents = run_state.regular or flight.needs_frame  # Each of those does the work of all its ranks.
         share = len(run_state.members) / run_state.everyone.bit_count() if by_agents else 1.0
@@ -100,20 +103,16 @@ def alarm(run_state: RunState, asked: api.NewAlarm, then: tuple[Command, ...]) -
     spec, _, _, view = run_state.find_view(asked.object, asked.view, None)
     if view.in_ranks and (asked.view in _TABLES or not spec.traits.spatial):
         raise BadRequest(f"an alarm needs a view whose value is a number, such as max or probe, and not {asked.view}")
-    command = _order(run_state, ALARM, asked, limit, 1, then)
-    if spec.traits.boxes and "region" in view.params and asked.args.get("region"):
-        bounds = Region.from_wire(
-            params.check(spec, {"region": REGION}, {"region": asked.args["region"]})["region"]
-        ).bounds
-        if _is_narrow(spec, bounds):
-            return replace(command, args=command.args | {"narrow": True})
-    return command
+    if view.in_ranks and asked.view == "window" and asked.args.get("region"):
+        track_orders.check_off_seam(spec, params.drawn_region(spec, "region", REGION, asked.args["region"]))
+    return _order(run_state, ALARM, asked, limit, 1, then)
 
 
-def _is_narrow(spec: ObjectSpec, bounds: tuple[float, ...]) -> bool:
-    """Whether it may hold no cell's centre, where the mesh is at its coarsest."""
-    sides = zip(bounds, bounds[len(bounds) // 2 :], spec.domain, spec.domain[spec.dim :], spec.cells, strict=False)
-    return any([min(high, end) - max(low, start) < (end - start) / cells for low, high, start, end, cells in sides])
+def _needs_witness(spec: ObjectSpec, view: View, asked: api.NewRecord | api.NewAlarm) -> bool:
+    """Whether its value would be the same if its region held no cell."""
+    may_be_empty = asked.view in ("sum", "area") or asked.args.get("where")
+    has_stock_area = "area" in spec.views and spec.views["area"].path.startswith("livesteer.views.")
+    return bool(view.in_ranks and may_be_empty and asked.args.get("region") and has_stock_area)
 
 
 def _order(
@@ -142,6 +141,11 @@ def _order(
             args["float32"] = True
         if "nested" not in args:
             args |= unattended.ready_made(key, path, plan)
+        if kind == ALARM and _needs_witness(spec, view, asked):
+            args["witness"] = {}
+            if "question" in args and 2 * len(codec.encode(args)) < ENTRY_BYTES_MAX:
+                _, area, counting = unattended.plan_of(spec, witness_of(args))
+                args["witness"] = unattended.ready_made(key, area, counting)
     except SteeringError:
         raise
     except VIEW_ERRORS as error:

@@ -15,6 +15,7 @@ from livesteer.model.entries import ALARM, Command
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import VIEW_ERRORS, Plan, blame
+from livesteer.model.witnesses import parts_of
 from livesteer.past.owed import Reach
 from livesteer.views import batch as batches
 from livesteer.views import unattended
@@ -25,6 +26,7 @@ RESULT_BYTES_MAX = 16 << 20
 _IN_ONE_PASS = 50  # of the event loop, so that no query waits behind a thousand gauges
 _PLANS_MAX = 4096
 LEFT_OUT = "the budget was short"
+LISTINGS = ("layout", "rows", "values")
 NO_CELL = "its view has no cell or point to test; give it a larger region"
 
 
@@ -78,16 +80,13 @@ class Finisher:
 
     def _result(self, order: int, answers: dict[int, batches.Answer]) -> bytes | str:
         try:
-            command, planned = self._book.commands[order], self._plans.get(order)
-            if not planned or planned.number not in answers:
-                planned = self._plans[order] = self._plan(order, command)
-            if planned.number not in answers:
-                return f"no rank has {planned.spec.name!r}"
-            result = batches.finish(planned.spec, planned.path, planned.plan, answers[planned.number], True)
-            if not isinstance(result, dict):
-                return "its view asks for a second round, and the step has passed by then"
+            command = self._book.commands[order]
+            own, *witnesses = parts_of(order, command.args)
+            result = self._finish(*own, answers)
+            check_all_listed(command.name, command.args, result)
             if command.name == ALARM:
-                if "narrow" in command.args and result.get("count") == 0:  # A sum over no cell is 0.
+                is_empty = result.get("count") == 0 or result.get("value") is None
+                if is_empty and any([not self._finish(*it, answers)["count"] for it in witnesses]):
                     return NO_CELL
                 self._on_alarm(command, result.get("value"))
             data = codec.encode(result)
@@ -95,9 +94,31 @@ class Finisher:
         except VIEW_ERRORS as error:
             return str(error)[:500] if isinstance(error, BadRequest) else blame("its view raised", error)
 
-    def _plan(self, order: int, command: Command) -> _Planned:
-        spec, key, _, _ = self._run_state.find_view(command.args["object"], command.args["view"], None)
+    def _finish(self, index: int, args: dict[str, Any], answers: dict[int, batches.Answer]) -> dict[str, Any]:
+        if not (planned := self._plans.get(index)) or planned.number not in answers:
+            planned = self._plans[index] = self._plan(index, args)
+        if planned.number not in answers:
+            raise BadRequest(f"no rank has {planned.spec.name!r}")
+        result = batches.finish(planned.spec, planned.path, planned.plan, answers[planned.number], True)
+        if not isinstance(result, dict):
+            raise BadRequest("its view asks for a second round, and the step has passed by then")
+        return result
+
+    def _plan(self, index: int, args: dict[str, Any]) -> _Planned:
+        spec, key, _, _ = self._run_state.find_view(args["object"], args["view"], None)
         self.specs[spec.name] = spec
         if len(self._plans) >= _PLANS_MAX:
             self._plans.clear()
-        return _Planned(unattended.number_of(order, key), *unattended.plan_of(spec, command.args))
+        return _Planned(unattended.number_of(index, key), *unattended.plan_of(spec, args))
+
+
+def check_all_listed(kind: str, order: dict[str, Any], result: dict[str, Any]) -> None:
+    """A listing stops at its limit. Only a record that was given one may keep what is left."""
+    if order["view"] in LISTINGS and "total" in result and (kind == ALARM or "limit" not in order.get("args", ())):
+        value = result.get("ids", result.get("value"))
+        column = next(iter(value.values()), None) if isinstance(value, dict) else value
+        if isinstance(column, np.ndarray) and len(column) < result["total"]:
+            raise BadRequest(
+                f"{order['view']} lists only {len(column)} of the {result['total']} that match; give the {kind} a "
+                "greater limit, or a smaller region" + ", or use max or min" * (kind == ALARM)
+            )

@@ -18,7 +18,7 @@ from livesteer.gateway.past.finishing import LEFT_OUT, Finisher
 from livesteer.gateway.recorder import Recorder
 from livesteer.model.cluster import Cluster
 from livesteer.model.coordinates import brief
-from livesteer.model.entries import ALARM, RECORD
+from livesteer.model.entries import ALARM, BACKLOG_MAX, RECORD
 from livesteer.model.errors import BadRequest, Unavailable
 from livesteer.model.orders import NOUNS, Order
 from livesteer.model.params import offer
@@ -36,6 +36,7 @@ if TYPE_CHECKING:
 _TEND_S = 1.0
 _LOOK_S = 0.25
 _DRAIN_S = 1.0  # A read waits this long for steps that are on their way.
+_LOG_S = 0.5  # A read that can do without the log waits this long for it.
 _STALLED_S = 2.0
 _LAST_TURNS_S_MAX = 25.0
 _NAMED_MAX = 5  # records in one problem
@@ -165,8 +166,23 @@ class Past:
         """The book may be half a second behind the log, and a restored log may lack some."""
         return bool(self._log.with_orders or self._book.by_name)
 
+    @property
+    def _knows_as_much_as_ranks(self) -> bool:
+        """If so, nothing that this gateway has yet to read from the log can bear on the past."""
+        log, run_state = self._log, self._run_state
+        is_placed = run_state.applied <= log.head and not any(
+            [log.saved < it <= run_state.applied for it in log.with_orders[-BACKLOG_MAX:]]
+        )
+        return run_state.is_whole and not log.is_unread and run_state.attempt == log.attempt and is_placed
+
     async def _catch_up(self) -> None:
-        await self._log.refresh()
+        log = self._log
+        try:
+            async with asyncio.timeout(_LOG_S if self._knows_as_much_as_ranks else None):
+                await log.refresh()
+        except (Unavailable, TimeoutError) as error:
+            if not self._knows_as_much_as_ranks:
+                raise Unavailable(str(error) or "the command log can't be read") from None
         if not self._run_state.is_whole and self.copies.exists:
             await self.bearings.load()
 

@@ -82,7 +82,7 @@ class Mpi:
         from mpi4py import MPI
 
         self._comm, self._solvers = comm.Dup(), comm
-        self._in_place, self._min = MPI.IN_PLACE, MPI.MIN
+        self._in_place, self._min, self._byte = MPI.IN_PLACE, MPI.MIN, MPI.BYTE
         self.rank, self.size = comm.Get_rank(), comm.Get_size()
 
     def minimum(self, values: np.ndarray) -> None:
@@ -100,9 +100,9 @@ class Mpi:
 
     def broadcast(self, data: bytes | None, root: int) -> bytes:
         size = np.array([len(data or b"")])
-        self._comm.Bcast(size, root)
+        self._comm.Bcast([size, self._byte], root)  # as compiled ranks of the same job do
         buffer = bytearray(data or b"") if self.rank == root else bytearray(int(size[0]))
-        self._comm.Bcast(buffer, root)
+        self._comm.Bcast([buffer, self._byte], root)
         return bytes(buffer)
 
     def send_parcels(self, parcels: dict[int, bytes]) -> list[memoryview]:

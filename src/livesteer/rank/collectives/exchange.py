@@ -12,7 +12,8 @@ _decode_parcels = codec.decoder(dict[int, memoryview]).decode
 
 def exchange(comm: Communicator, parcels: dict[int, bytes]) -> list[memoryview]:
     """Send each parcel to the rank that it is for, and return those that have come."""
-    if send := getattr(comm, "send_parcels", None):
+    send = getattr(comm, "send_parcels", None)
+    if not is_so_anywhere(comm, [not send])[0] and send:  # One job may have ranks in Python and compiled ones.
         return [memoryview(it) for it in send(parcels) if it]
     received = []
     for sender in gather_numbers(comm, np.array([comm.rank] if parcels else [])).tolist():

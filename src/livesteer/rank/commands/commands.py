@@ -731,8 +731,7 @@ class Commands:
 
     def _fire(self, index: int, group: Command) -> Result | None:
         """End the alarm that has caused this group. None if its commands are to run."""
-        if index in self.orders.acted:
-            self.orders.acted = tuple([it for it in self.orders.acted if it != index])
+        if self.orders.ahead.pop(index, None) == group.args["order"]:
             return Result("applied", True)
         if not (alarm := self.orders.armed(group)):
             return refusal(Cause.ORDER, "the alarm had been forgotten")
@@ -741,8 +740,14 @@ class Commands:
 
     def _run_firings(self) -> None:
         for index, group in self._firings.take(self.step):
-            if self.orders.armed(group) and self._fire(index, group) is None:
-                self.orders.acted += (index,)
+            if self.orders.ahead.get(index) == group.args["order"]:
+                continue
+            if not self.orders.armed(group):
+                if saved := self._repeats.actions.get(index):
+                    self._repeats.note_run(index)
+                    self._outcomes.note_action(index, refusal(Cause.ORDER, "the alarm had been forgotten"), saved)
+            elif self._fire(index, group) is None:
+                self.orders.ahead[index] = group.args["order"]
                 self._run_action(index, replace(group, parts=(group,)))
 
     def _due_actions(self) -> Sequence[int]:

@@ -21,6 +21,7 @@ from livesteer.model.beats import always_takes_turn, intervals_in
 from livesteer.model.entries import ALARM, RECORD
 from livesteer.model.orders import Order, Orders
 from livesteer.model.view import VIEW_ERRORS, Plan, load_view
+from livesteer.model.witnesses import parts_of
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
@@ -200,22 +201,24 @@ class Recording(Duty):
             basis.append((key, self._finer.of(name, pieces_of(key)) if is_nested else b""))
         if basis != members.basis:
             by_object = dict(zip(members.objects, basis, strict=True))
-            members.questions = b"".join(
-                [self._question(it, *by_object[it.object]) + _lap_of(it) for it in members.orders]
-            )
+            members.questions = b"".join([self._questions(it, *by_object[it.object]) for it in members.orders])
             members.basis = basis
         return members.questions
 
-    def _question(self, order: Order, key: str, covering: bytes) -> bytes:
+    def _questions(self, order: Order, key: str, covering: bytes) -> bytes:
+        parts = parts_of(order.index, order.args)
+        return b"".join([self._question(*it, key, covering) for it in parts]) + _lap_of(order)
+
+    def _question(self, index: int, args: dict[str, Any], key: str, covering: bytes) -> bytes:
         """Empty if it can't be planned. The gateways find the same, and say why."""
-        if question := unattended.question_in(order.args, order.index, key):
+        if question := unattended.question_in(args, index, key):
             return question
         try:
-            if self._plans.get(order.index, ("", None))[0] != key:
-                self._plans[order.index] = key, unattended.plan_of(self.objects.by_query_key[key].spec, order.args)
-            spec, path, plan = self._plans[order.index][1]
+            if self._plans.get(index, ("", None))[0] != key:
+                self._plans[index] = key, unattended.plan_of(self.objects.by_query_key[key].spec, args)
+            spec, path, plan = self._plans[index][1]
             plan = load_view(path).in_one_round(spec, plan, covering)
-            return batches.pack(unattended.number_of(order.index, key), key, path, plan)
+            return batches.pack(unattended.number_of(index, key), key, path, plan)
         except KeyboardInterrupt:
             raise
         except VIEW_ERRORS:
