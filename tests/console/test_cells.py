@@ -26,7 +26,7 @@ def test_faces_of_a_stretched_mesh_are_drawn_where_they_are(start_cluster, page)
 def test_triangles_are_drawn_probed_and_written_and_an_island_is_not_missing(start_cluster, page, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=":")
     command = [sys.executable, str(ROOT / "tests/views/cells/bay.py")]
-    cluster = start_cluster(nodes=2, ranks=2, mpi=True, command=command, budget=1.0)
+    cluster = start_cluster(nodes=2, ranks=2, mpi=True, command=command)
     console = Console(page, (8, 8)).open(cluster)
     page.select_option("#object", "bed")
     page.select_option("#field", "heat")

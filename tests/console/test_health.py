@@ -104,7 +104,6 @@ def test_a_dead_run_can_be_asked_about_its_last_kept_step(start_cluster, command
 
 def test_a_records_plot_outlasts_a_death_and_follows_the_resume(cluster, command, console, page):
     with cluster.connect(timeout=60) as run:
-        run.set_budget(1.0)
         run.record("pier", "pond", "probe", {"field": "depth", "at": (4, 4)}).wait()
         console.shows("figure output", "depth 1 m")
         wait_until(lambda: run.status().step > 100)

@@ -256,7 +256,6 @@ def test_the_csv_of_a_slice_says_where_it_was_cut(show, page, axis, middle):
 
 
 def test_an_upright_track_brings_its_plane_and_can_be_stretched(cluster, run, page):
-    run.set_budget(1.0)
     run["base"].track("wall", "heat + 3", axis="y", offset=2.5, shape=(8, 32)).wait()
     console = Console(page, (32, 8)).open(cluster)
     console.press("wall")
@@ -267,7 +266,6 @@ def test_an_upright_track_brings_its_plane_and_can_be_stretched(cluster, run, pa
     console.hover((20.4, 7.4))  # The same pixel is now nearer the middle.
     console.shows("#readout", re.compile(r"x 20.\d+ m, z 5.\d+ m"))
     run.forget("wall").wait()
-    run.set_budget(cluster.cluster.budget)
 
 
 def test_patches_are_shown_beside_a_globes_seam(show, page):

@@ -6,12 +6,10 @@ Answers are compared with the arrays that each program writes in its own checkpo
 from __future__ import annotations
 
 import shutil
-from contextlib import suppress
 
 import numpy as np
 import pytest
 
-from livesteer import Overloaded
 from tests.embed.support import EXAMPLES, STRICT, SYSTEM_PATH, config, run
 from tests.support import wait_until
 
@@ -138,12 +136,7 @@ def test_the_fortran_example_is_built_by_cmake_steered_and_resumed(start_cluster
         assert (now.step, now.value["depth"]) == (stood.step + 5, pytest.approx(3 + 6e-5 * (now.time - stood.time)))
         client.proceed()
         client.set_budget(1.0)
-
-        def record():
-            with suppress(Overloaded):  # Bug 913: the ranks have yet to take the new budget up.
-                return client.record("edge", "water", "probe", {"field": "level", "at": [(0.05, 0.05), (5.05, 5.05)]})
-
-        wait_until(record)
+        client.record("edge", "water", "probe", {"field": "level", "at": [(0.05, 0.05), (5.05, 5.05)]})
         splashed = water.splash(at=(5, 5)).wait()
         wait_until(lambda: paddle.values().step > splashed.step)
         stopped = paddle.stop().wait()

@@ -490,12 +490,16 @@ def test_a_resume_waits_for_the_steps_that_only_the_nodes_have():
         assert [(it.step, it.steps_missed) for it in alarms(user)] == [(step, 0)]
 
 
-def test_a_record_is_judged_by_a_budget_that_has_only_just_been_raised():
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_record_is_judged_by_a_budget_that_has_only_just_been_raised(is_paused):
     large = "row", "window", {"field": "level", "shape": (1000, 1000)}
     with World(SHAPE) as world:
         user = start(world)
         with pytest.raises(Overloaded, match="raise the budget"):
             do(user, "record", "map", *large)
+        if is_paused:  # The ranks then judge it too, by a budget that they can't settle anew.
+            do(user, "record", "small", "row", "window", {"field": "level", "shape": (50, 50)})
+            do(user, "pause")
         user.call(lambda run: run.set_budget(1.0))
         do(user, "record", "map", *large)
 

@@ -21,7 +21,7 @@ from livesteer.model.spec import ObjectSpec, name_in
 from livesteer.wire import api
 
 ROWS_SHOWN_MAX = 40
-_WORKED_OUT = ("program", "extent", "form", "reads", "calls", "space", "witness")  # what a gateway adds to an order
+_WORKED_OUT = ("program", "extent", "form", "reads", "calls", "space", "witness", "budget")  # by a gateway
 NAMES_SHOWN_MAX = 8
 PIPE_COLUMNS = 10_000  # so that a line is never folded for grep
 _LANES = {"frames": "by the agents, from kept steps", "boundary": "by the ranks, between steps"}

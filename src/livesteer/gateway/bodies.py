@@ -62,7 +62,7 @@ class BodyEncoder:
         blobs.check_together(list(map(blobs.size_of, request.uploads)))
         command = self._command(call, request.uploads)
         if not command.key and command.name in ORDER_KINDS:
-            orders.admit(self._run_state, command)
+            command = orders.admit(self._run_state, command)
         command = replace(command, format=FORMAT)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
         body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen)))

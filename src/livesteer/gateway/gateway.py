@@ -39,7 +39,6 @@ from livesteer.gateway.track_copies import TrackCopies
 from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks
 from livesteer.model.cluster import Cluster
-from livesteer.model.entries import ALARM, RECORD, TRACK
 from livesteer.model.errors import BadRequest, SteeringError, Unavailable
 from livesteer.tree import details
 from livesteer.tree.children import Child, Children
@@ -51,7 +50,6 @@ from livesteer.wire.receipts import Receipts
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
-_NEW_BUDGET_S = 3.0  # An order waits this long at most for the ranks to take it up.
 logger = logging.getLogger(__name__)
 
 
@@ -88,6 +86,7 @@ class Gateway:
         self.recorder = Recorder(log, self.run_state, self.children, len(cluster.gateways) == 1)
         self._confirmed = Confirmed(log, self.run_state)
         self._budgets = Budgets(log, cluster.budget_id)
+        self.run_state.budget = self.budget
         self.gathers = Gathers(cluster, self.run_state, self.queries, self.tallies, self._confirmed, self.counters)
         self.blobs = BlobStore(cluster, self.index, log, self.folder)
         self._blob_server = BlobServer(self.blobs, self.gathers.address_of)
@@ -153,8 +152,9 @@ class Gateway:
                             claims.hear_out(run_state, self.tallies, request.seen), caller, request, respond
                         )
                     )
-                elif caller.can_steer and (self._awaits_budget(request) or defining.wants_trial(run_state, request)):
-                    self.spawn(self._submit_after(self._prepare_order(caller, request), caller, request, respond))
+                elif caller.can_steer and defining.wants_trial(run_state, request):
+                    trial = defining.time_view(run_state, self.queries.submit, caller, request)
+                    self.spawn(self._submit_after(trial, caller, request, respond))
                 elif not request.object and caller.can_steer and self._track_copies.holds_up(request):
                     self.spawn(self._submit_after(self._track_copies.make_way_for(request), caller, request, respond))
                 else:
@@ -304,20 +304,6 @@ class Gateway:
             self._settings = settings
             for child in self.children.by_name.values():
                 child.link.send(settings)
-
-    def _awaits_budget(self, request: api.Submit) -> bool:
-        """Whether an order would be judged by a budget that has been raised since the ranks last settled theirs."""
-        run_state = self.run_state
-        is_order = not request.object and request.command in (TRACK, RECORD, ALARM)
-        is_stepping = is_order and run_state.is_whole and not run_state.is_idle
-        return is_stepping and run_state.allowance.budget < 0.999 * self.budget()
-
-    async def _prepare_order(self, caller: Caller, request: api.Submit) -> None:
-        deadline = self._loop.time() + _NEW_BUDGET_S
-        while self._awaits_budget(request) and self._loop.time() < deadline:
-            await asyncio.sleep(_NEW_BUDGET_S / 100)
-        if defining.wants_trial(self.run_state, request):
-            await defining.time_view(self.run_state, self.queries.submit, caller, request)
 
     async def _submit_after(
         self, first: Awaitable[str | None], caller: Caller, request: api.Submit, respond: Respond

@@ -5,6 +5,8 @@ from __future__ import annotations
 import math
 from hashlib import blake2b
 
+from msgspec.structs import replace
+
 from livesteer.budget import orders as budget
 from livesteer.gateway.run_state import RunState
 from livesteer.model.coordinates import brief
@@ -14,14 +16,18 @@ from livesteer.model.orders import NAME_CHARS_MAX, NOUNS
 from livesteer.wire import api, codec
 
 RETRY_AFTER_S = 30.0  # Only a change of the budget, or of the other orders, makes room.
+_ROUNDED = 0.999  # The ranks' copy of the budget has fewer digits.
 
 
-def admit(run_state: RunState, command: Command) -> None:
+def admit(run_state: RunState, command: Command) -> Command:
+    """Returns it as it is to be logged: with the budget that has room for it, if the ranks have yet to take that up."""
     check_name(run_state, command)
     if command.name in (DEFINE, FORGET):
-        return
+        return command
     if command.cost_us + turns_us(run_state, command) > room_us(run_state):
         raise overload(run_state, command, "ask for less, or less often")
+    is_raised = run_state.allowance.budget < _ROUNDED * run_state.budget()
+    return replace(command, args=command.args | {"budget": run_state.budget()}) if is_raised else command
 
 
 def check_name(run_state: RunState, command: Command) -> None:
@@ -48,7 +54,7 @@ def room_us(run_state: RunState) -> float:
     allowance, step_s = run_state.allowance, run_state.vitals.step_s
     if not (allowance.period and 0 < step_s < math.inf):
         raise Unavailable("the run has not timed its steps yet, so it can't tell what the budget would carry")
-    return budget.room_us(allowance.budget, step_s, run_state.expected_orders().cost_us)
+    return budget.room_us(run_state.budget(), step_s, run_state.expected_orders().cost_us)
 
 
 def turns_us(run_state: RunState, command: Command) -> float:

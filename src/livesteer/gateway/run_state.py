@@ -50,6 +50,7 @@ class RunState:
         self.specs: dict[str, ObjectSpec] = {}  # They are listed by their objects' names.
         self.keys: dict[str, str] = {}  # Each object's name maps to its query key.
         self.disputed: set[str] = set()
+        self.budget = lambda: cluster.budget  # as it has been set. The ranks take a new one up a few steps later.
         self.timed_views: dict[bytes, float] = {}  # A rank takes so long for each view that is about to be recorded.
         self.orders = Orders()  # in force. It is replaced at each change.
         self.orders_sent: list[SentOrder] = []  # These went through this gateway, and may not have applied yet.

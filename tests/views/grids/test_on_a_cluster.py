@@ -21,7 +21,7 @@ AREAS = np.outer([4, 2], [0.5, 1.5, 2.5, 3.5, 2])  # of the faces
 def run(request, tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LIVESTEER_LANE", request.param)
-        cluster = LocalCluster(tmp_path_factory.mktemp("run"), nodes=2, ranks=2, mpi=True, command=COMMAND, budget=1.0)
+        cluster = LocalCluster(tmp_path_factory.mktemp("run"), nodes=2, ranks=2, mpi=True, command=COMMAND)
         with cluster, cluster.connect(timeout=120) as run:
             yield run
 

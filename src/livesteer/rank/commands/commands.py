@@ -724,6 +724,7 @@ class Commands:
             if reason := orders.objection(command):
                 return refusal(Cause.ORDER, reason)
             taken_us = orders.cost_us if command.cost_us and budget and step_s else 0
+            budget = max(budget, command.args.get("budget", 0.0))
             if taken_us and command.cost_us > room_us(budget, _PACE_SLACK * step_s, taken_us):
                 return refusal(Cause.ORDER, "other tracks, records and alarms have left the budget no room for it")
         orders.apply(index, command, self.step)
