@@ -12,6 +12,7 @@ import livesteer
 from livesteer import Incomplete
 from livesteer.model.entries import ALARM, Command
 from livesteer.model.orders import Order
+from livesteer.rank.boundary.boundary import Boundary
 from livesteer.rank.orders.stopping import too_dear
 from tests.past import ponds
 from tests.past.ponds import Depth, Pond
@@ -19,6 +20,7 @@ from tests.past.test_keeping import collect
 from tests.past.test_records import alarms, do, read
 from tests.simulator import test_tracks as tracks
 from tests.simulator.cores import CoreWorld, Costs
+from tests.simulator.seams import watch
 from tests.simulator.test_budget import BUDGET
 from tests.simulator.traffic import Stream, Team, measure, probe
 
@@ -162,6 +164,32 @@ def test_a_track_makes_way_for_a_later_alarm():
         world.dear |= {"high": 0.04, "sea": 0.04}
         world.run(20)
         assert "the track 'peak'" in problems(user) and not alarms(user)[0].steps_missed
+
+
+@pytest.mark.parametrize("steps", range(76, 100, 4))
+def test_forgetting_a_dear_track_just_before_its_stop_does_not_stop_an_alarm_in_its_place(steps):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1)
+        user.call(lambda run: tracks.define(run, ["peak"]))
+        world.dear |= {"high": 0.005, "sea": 0.2}
+        ponds.reach(world, world.job.step + steps - 16)
+        do(user, "forget", "peak")
+        world.run(3)
+        assert not alarms(user)[0].steps_missed
+
+
+@pytest.mark.parametrize("by_a_client", [False, True])
+def test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_orders(by_a_client):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1)
+        world.dear["high"] = 0.024
+        world.run(2)
+        if by_a_client:
+            user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=10**6))
+        world.dear["upkeep"] = 0.04
+        with watch(Boundary, "_announce", before=lambda *_: DearPond.spend("upkeep")):
+            world.run(30)
+        assert bool(alarms(user)[0].stopped_step) != by_a_client
 
 
 def test_a_record_by_time_is_stopped_if_the_ranks_cannot_afford_to_meet():

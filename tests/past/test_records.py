@@ -502,6 +502,9 @@ def test_a_record_is_judged_by_a_budget_that_has_only_just_been_raised(is_paused
             do(user, "pause")
         user.call(lambda run: run.set_budget(1.0))
         do(user, "record", "map", *large)
+        if is_paused:
+            do(user, "proceed")
+            world.run(1)
 
 
 class Drifting(Diarist):

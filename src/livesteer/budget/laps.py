@@ -6,16 +6,18 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from livesteer.budget import clock
+from livesteer.budget.orders import OrdersPace
 
 RECORDS = 0  # stands in place of an order's index, for all the work that leaving a step out would save
 _TICK_S = 1e-9  # Work that is too quick for the clock still has a part.
 
 
 class Laps:
-    WIDTH = 2  # of its votes
+    WIDTH = 3  # of its votes
 
     def __init__(self) -> None:
         self.firm_s: defaultdict[int, float] = defaultdict(float)  # by order, since they last fitted the budget
+        self.is_commanded = False  # whether a boundary of this period has had commands, schedules or series to see to
         self._records_s = self._all_firm_s = 0.0  # in this period
         self._at = 0.0
 
@@ -34,12 +36,14 @@ class Laps:
 
     def cast(self, is_firm_in_debt: bool) -> list[float]:
         """End a period. Returns votes, to be combined by minimum."""
-        votes = [-self._records_s, -self._all_firm_s]
+        votes = [-self._records_s, -self._all_firm_s, -float(self.is_commanded)]
+        self.is_commanded = False
         self._records_s = self._all_firm_s = 0.0
         if not is_firm_in_debt:
             self.firm_s.clear()
         return votes
 
     @staticmethod
-    def records_part(votes: Sequence[float]) -> float:
-        return votes[0] / total if (total := votes[0] + votes[1]) else 1.0
+    def count(votes: Sequence[float], pace: OrdersPace) -> None:
+        records_s, firm_s, pace.is_commanded = -votes[0], -votes[1], bool(votes[2])
+        pace.records_part = records_s / (records_s + firm_s) if firm_s else 1.0

@@ -7,7 +7,8 @@ A gateway admits them by what they are expected to cost. The ranks then measure 
 3. The requests' floor shrinks, for the sake of alarms and tracks.
 4. Alarms and tracks are *firm*: they never leave a step out. If they still don't fit, some are stopped for good.
 
-Nothing that a request does brings on the last. journal/firm-orders.md has the reasons.
+Whatever clients do, firm orders keep the half of the budget that they were admitted to. Only the solver's own upkeep
+can take that from them. journal/firm-orders.md has the reasons.
 """
 
 from __future__ import annotations
@@ -36,10 +37,12 @@ class OrdersPace:
     def __init__(self) -> None:
         self.pace = 1.0  # the share of their due steps at which records are taken
         self.records_part = 0.0  # of the orders' time in the period that is to be settled
+        self.is_commanded = False  # whether commands, schedules or series have added to its upkeep
         self.firm_fitting = 1.0  # If this is under 1, only that part of the firm orders' cost may go on.
         self.needs_frames_time = False
         self._debt_s = self._firm_debt_s = self._credit_s = 0.0
         self._spent_s = self._served_s = 0.0  # by records, and the run's time that they were kept for. Both fade.
+        self._plain_upkeep_s = 0.0  # of a step, in the last period that had no commands
         self._turn = 0.0
 
     @property
@@ -54,9 +57,9 @@ class OrdersPace:
     def note_due_step(self, is_taken: bool) -> None:
         self._turn = min(max(self._turn + self.pace - is_taken, 0.0), 1.0)
 
-    def note_stop(self) -> None:
-        """Those that are left have half the credit in which to show that they fit."""
-        self.firm_fitting, self._firm_debt_s = 1.0, self._credit_s / 2
+    def note_departure(self) -> None:
+        """A firm order has gone. Those that are left have at least half the credit in which to show that they fit."""
+        self.firm_fitting, self._firm_debt_s = 1.0, min(self._firm_debt_s, self._credit_s / 2)
 
     def settle(
         self, now: Spent, recent: Spent, budget: float, target: float, elapsed_s: float, steps: int, kept: float
@@ -75,7 +78,10 @@ class OrdersPace:
         firm = min(now.orders - records, recent.orders)
         upkeep = min(now.upkeep + now.reports, recent.upkeep + recent.reports)
 
-        for_firm = max(ceiling - upkeep, floor)
+        if steps and not (self.is_commanded or now.commands):
+            self._plain_upkeep_s = upkeep * own_s / steps
+        promised = min(ceiling - self._plain_upkeep_s * steps / (own_s or 1.0), ADMITTED * budget)
+        for_firm = max(ceiling - upkeep, promised, floor)
         records_floor = min(max(target - upkeep - firm, floor - firm, 0.0), floor)
         self._firm_debt_s = max(self._firm_debt_s + min(firm - for_firm, budget) * elapsed_s, 0.0)
         self.firm_fitting = for_firm / firm if firm > for_firm and self._firm_debt_s > self._credit_s else 1.0

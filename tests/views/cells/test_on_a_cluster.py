@@ -60,7 +60,7 @@ def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run):
     run.record("gauges", "bay", "probe", {"field": "heat", "at": gauges}).wait()
     run.record("mean", "bay", "mean", {"field": "heat", "where": "heat > -9"}).wait()
     wait_until(lambda: len(run.series("mean").steps) > 6)
-    means, gauged, coldest = run.series("mean"), run.series("gauges"), bay.tracked("coldest")
+    means, gauged, coldest = run.series("mean"), run.series("gauges"), tracked(bay, "coldest")
     for name in ("coldest", "gauges", "mean"):
         run.forget(name).wait()
     np.testing.assert_allclose(means.values, 9 + means.steps, rtol=1e-13)
@@ -71,20 +71,27 @@ def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run):
     np.testing.assert_allclose(steps, began, rtol=1e-12)
 
 
+def tracked(target, name):
+    """A track on a mesh that changes at every step takes this solver over the budget, and is stopped if it lasts."""
+    reply = target.tracked(name, allow_partial=True)
+    assert all(f"stopped at step {reply.step + 1}," in gap.reason for gap in reply.missing)
+    return reply
+
+
 def test_a_track_has_the_same_samples_as_a_window_on_every_edge(run):
     bed, on_edges = run["bed"], {"region": [-0.25, -0.25, 8.25, 8.25], "shape": (17, 17)}
     for name in ("bed", "bay"):
         run[name].track(f"{name} time", "number >= 0", "duration", **on_edges).wait()
     for how in ("min", "max"):
         began = bed.track(how, "number", how, **on_edges).wait().step
-    wait_until(lambda: bed.tracked("max").step > began + 6)
+    wait_until(lambda: tracked(bed, "max").step > began + 6)
     window = bed.window("number", **on_edges)
     assert window.mask.sum() == 9
     for how in ("min", "max"):
-        np.testing.assert_array_equal(bed.tracked(how).value, np.where(window.mask, np.nan, window.value))
+        np.testing.assert_array_equal(tracked(bed, how).value, np.where(window.mask, np.nan, window.value))
         run.forget(how).wait()
     for name in ("bed", "bay"):
-        times = run[name].tracked(f"{name} time")
+        times = tracked(run[name], f"{name} time")
         run.forget(f"{name} time").wait()
         np.testing.assert_array_equal(times.mask, window.mask)
         assert np.ptp(times.value[~window.mask]) == 0, "one rank alone has each sample at each step"

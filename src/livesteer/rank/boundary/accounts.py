@@ -81,7 +81,7 @@ class Accounts:
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
-        controller.orders.records_part = Laps.records_part(votes[-Laps.WIDTH :])
+        Laps.count(votes[-Laps.WIDTH :], controller.orders)
         reading = self.sensor.count_period(votes[3 : -Laps.WIDTH], in_step and not rhythm.skipped_steps)
         reading = reading._replace(admitted_s=-votes[1])
         if starting := controller.allowance.period < STARTING_PERIODS:

@@ -539,6 +539,7 @@ class Boundary:
         self._words[ANSWERING] = 0
         effects_s = self._effects.end()
         self.accounts.commands_step = int(step)
+        self.accounts.laps.is_commanded |= self._commanding
         self._take_outside_time(self._cause(UPKEEP))
         self._sensor.begin()
         if news := self._commands.publish(time, effects_s):
@@ -606,7 +607,7 @@ class Boundary:
         looks = duties.looking and not self._deferring
         for duty in duties.busy:
             duty.step_s = self._rhythm.step_s
-        if looks and self._objects.audited:
+        if looks and self._objects.audited and duties.asks_about(self._objects.audited):
             self._objects.prepare_look(self._comm, self._steps, self._voter.parted)
         news = self._lane.serve(self._node, (int(step), time, self._ledger.applied, self._ordinal), looks)
         self._sensor.end_orders()

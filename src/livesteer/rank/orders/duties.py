@@ -35,6 +35,9 @@ class Duty:
         """Whether the next `serve` may need the objects. It must be the same on all ranks."""
         return True
 
+    def asks_about(self, names: list[str]) -> bool:
+        return False
+
     def is_idle(self) -> bool:
         """Whether `pass_over` will do for the next step. It is asked only if no duty `looks`."""
         return False

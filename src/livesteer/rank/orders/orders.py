@@ -45,6 +45,7 @@ class Duties:
             Recording(orders, objects, comm, laps, saved.get(Recording.name, b""), pace),
             Tracks(orders, objects, comm, laps, saved.get(Tracks.name, b""), shelf),
         ]
+        self._firm: set[int] = set()
         self._revision = 0
         self._step: int | None = None  # the last that was served
         self._last_saved: dict[str, bytes] | None = None  # once the run has ended
@@ -57,6 +58,10 @@ class Duties:
         """Call it when the orders may have changed."""
         if self._revision != self._orders.revision:
             self.busy = [it for it in self._all if it.follow()]
+            firm, self._firm = self._firm, {index for it in self.busy for index in it.firm_costs()}
+            if firm - self._firm:  # What has been measured is no guide to the rest.
+                self._pace.note_departure()
+                self._laps.firm_s.clear()
             self._revision = self._orders.revision
             self._objects.list_orders(self._orders)
             self._plan()
@@ -74,6 +79,10 @@ class Duties:
         self.follow()
         self._plan()
         return any(news)
+
+    def asks_about(self, names: list[str]) -> bool:
+        """Whether the next `serve` may run a view of one of these objects."""
+        return any([it.asks_about(names) for it in self.busy])
 
     def pass_over(self, step: int) -> None:
         if step != self._step:
@@ -118,8 +127,7 @@ class Duties:
             self._orders.stop(order.name, step)
             if self._comm.rank == 0:
                 logger.warning("the %s %r: %s", NOUNS[order.kind], order.name, self._orders.live[order.name].problem)
-        self._pace.note_stop()
-        self._laps.firm_s.clear()
+        self._pace.note_departure()
         self.follow()
 
     def _save(self, step: int, together: bool) -> dict[str, bytes]:

@@ -115,6 +115,11 @@ class Recording(Duty):
         published = self.orders.published
         return self._is_afforded and any([published % it.every == it.phase for it in self._beats.values()])
 
+    def asks_about(self, names: list[str]) -> bool:
+        published = self.orders.published
+        due = [it for beat, _, it in self._groups if self._is_afforded and published % beat.every == beat.phase]
+        return any([name in it.objects for it in (self._alarms, *due) for name in names])
+
     def is_idle(self) -> bool:
         published = self.orders.published
         for beat in self._beats.values():
