@@ -220,6 +220,7 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
     if progress is not None:
         _check_entries(draft, past, progress)
         _check_skips(progress, skipped)
+        _check_cancellations(progress, _skipping(draft, past))
         _check_actions(draft, progress, {*revise, *skipped})
         _check_firings(draft, progress, skipped)
         news = _compare_outcomes(draft, past, progress, set(revise))
@@ -292,6 +293,14 @@ def _check_skips(progress: Progress, skipped: frozenset[int]) -> None:
             raise _contradiction(
                 f"it has skipped command {index}, which is to be applied unless you give skip=[{index}]"
             )
+
+
+def _check_cancellations(progress: Progress, skipping: dict[int, int]) -> None:
+    """After a skip, an action may come due before its cancellation. It is then left out, ahead of that entry."""
+    left_out = {it.index for it in progress.known_outcomes() if it.action and it.status == "cancelled"}
+    for index, schedule in skipping.items():
+        if schedule in left_out:
+            raise _contradiction(f"it has left out the action that command {index} cancels, which is to be skipped")
 
 
 def _check_forks(draft: Draft, progress: Progress) -> None:

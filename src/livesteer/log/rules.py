@@ -235,7 +235,9 @@ class Draft:
         left = {index: cancelled for index, cancelled in control.skipping.items() if index not in reached}
         self.control = replace(control, skipped=control.skipped.union(reached), skipping=left)
         for index in {*reached.values()} - {0} - self.control.skipped:
-            self.actions[index] = Outcome(index, None, "scheduled", action=True)
+            known = self.actions.get(index) or state.actions.get(index)
+            if not known or known.status == "cancelled":  # It may have come due before its cancellation.
+                self.actions[index] = Outcome(index, None, "scheduled", action=True)
         for index in reached:
             if index in state.scheduled or index in state.actions:
                 self.actions[index] = Outcome(index, None, "skipped", action=True)

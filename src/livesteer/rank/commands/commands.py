@@ -769,10 +769,9 @@ class Commands:
             self._repeats.note_run(index)
             self._repeated_at = self.timeline.step
         if saved and saved.status in FINAL:
-            if saved.status != "cancelled":  # A cancelled action is noted by its cancellation.
-                receipt = self._outcomes.note_action(index, self._refuse_again(action, saved, rules))
-                receipt.step = saved.step or 0
-                receipt.time = saved.time
+            receipt = self._outcomes.note_action(index, self._refuse_again(action, saved, rules))
+            receipt.step = saved.step or 0
+            receipt.time = saved.time
             return
         if saved and saved.step != self.timeline.step and self._repeats.has_firm_step(saved, rules):
             self._outcomes.disagree(saved, f"is due at step {self.timeline.step}")
