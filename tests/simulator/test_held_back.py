@@ -1,5 +1,6 @@
 """Requests that would fit the budget, and are refused or kept waiting because of others."""
 
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
@@ -9,10 +10,8 @@ from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.test_budget import started
 from tests.simulator.traffic import Stream, Team, any_command, measure, probe
 
-HELD_BACK = pytest.mark.xfail(strict=True, raises=Overloaded, reason="bug 948: it is priced like the slow call")
 
-
-@pytest.mark.parametrize("once_s", [1e-4, pytest.param(2.0, marks=HELD_BACK)])
+@pytest.mark.parametrize("once_s", [1e-4, 2.0])
 def test_a_quick_view_is_answered_soon_after_one_slow_call_of_it(once_s):
     costs = Costs(view_s=1e-4)
     with started("ordinary", costs) as world:
@@ -22,7 +21,20 @@ def test_a_quick_view_is_answered_soon_after_one_slow_call_of_it(once_s):
         with patch.dict(vars(costs), view_s=once_s):
             user.call(lambda run: run["row"].census(nonce=3, timeout=30))
         world.run(10)
-        assert user.call(lambda run: run["row"].census(nonce=0, timeout=10)).complete
+        for nonce in (0, 4, 5):
+            assert user.call(lambda run, nonce=nonce: run["row"].census(nonce=nonce, timeout=10)).complete
+
+
+@pytest.mark.parametrize("in_turn_s", [(2.0, 2.0), (2.0, 1e-4)])
+def test_slow_calls_of_a_view_that_was_quick_stop_at_the_second_until_they_are_paid_for(in_turn_s):
+    costs, ran_s = Costs(view_s=1e-4), []
+    with started("ordinary", costs) as world:
+        user = world.user("ann").ready()
+        for nonce, view_s in enumerate((1e-4,) * 3 + in_turn_s * 5):
+            with patch.dict(vars(costs), view_s=view_s), suppress(Overloaded):
+                user.call(lambda run, nonce=nonce: run["row"].census(nonce=nonce, timeout=15))
+                ran_s.append(view_s)
+    assert ran_s.count(2.0) == 2
 
 
 def answers(rate):

@@ -63,6 +63,8 @@ class Job(Struct, eq=False, gc=False):
     opaque: bool = False
     # A first call may import or compile. If it was dear but took less than this, one more goes whatever the debt.
     warm_up_s: float = 0.0
+    # Its cost may leap with its arguments. If a cheap kind proves dear, one more goes whatever its user then owes.
+    may_leap: bool = False
     # It is the second try of a request whose first has been charged as dear, and so is not held back for that.
     is_retry: bool = False
     # Its connection is a newcomer, or asks for little, beside its user's crowd.
@@ -156,7 +158,9 @@ class Scheduler:
         """The least time until there is room for it."""
         if job.tier is DEAR:
             excused = job.cost_s < job.warm_up_s and self.weights.deserves_retry(job.kind, job.guess_s)
-            return 0.0 if excused or job.is_retry else self.dear_wait_s(job.user)
+            if excused or job.is_retry:
+                return 0.0
+            return self.dear_wait_s(None if self.weights.is_in_doubt(job.kind, job.guess_s) else job.user)
         return 0.0 if job.tier is UNTIMED else max(-self._ledgers[job.tier].room(job.user, job.connection), 0.0)
 
     def dear_wait_s(self, user: Hashable) -> float:
@@ -176,7 +180,7 @@ class Scheduler:
         else:
             self._charge(job, job.cost_s)
         self._let_in_s[job.user] += job.cost_s / job.rate
-        if job.tier is DEAR:
+        if job.tier is DEAR and not self._repeats_leap(job):
             self.weights.note_retry(job.kind, job.guess_s)
         if job.opaque and not job.timed:
             self._on_trial[job.kind] = job
@@ -191,7 +195,10 @@ class Scheduler:
         if cost_s is None or (cost_s <= job.cost_s and not whole):
             return
         if learn:
+            is_in_doubt = job.may_leap and (self._is_first_leap(job, cost_s) or self._repeats_leap(job))
             self.weights.learn(job.kind, job.guess_s, cost_s, at_once=job.opaque)
+            if is_in_doubt:
+                self.weights.note_leap(job.kind, job.guess_s)
         if cost_s > job.cost_s and (_is_dear(job, cost_s) or self._is_overdrawn(job)):
             job.tier = DEAR  # A surprise must not use up the room of other users.
         self._charge(job, cost_s - job.cost_s)
@@ -201,6 +208,14 @@ class Scheduler:
         """Call it in place of `done` for a job that has caused no work after all."""
         self.done(job)
         self._charge(job, -job.cost_s)
+
+    def _is_first_leap(self, job: Job, cost_s: float) -> bool:
+        """Only for a user who was not held back, so that slow and quick calls in turn run up no endless debt."""
+        return job.timed and job.tier is not DEAR and _is_dear(job, cost_s) and not self.dear_wait_s(job.user)
+
+    def _repeats_leap(self, job: Job) -> bool:
+        """A second try of the slow call says nothing about other calls."""
+        return job.is_retry and self.weights.is_in_doubt(job.kind, job.guess_s)
 
     def _may_borrow(self, job: Job) -> bool:
         is_crowded = job.user in self._borrowed_s

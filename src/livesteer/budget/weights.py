@@ -19,6 +19,7 @@ class _Weight(Struct, gc=False):
     peak: float  # of recent readings
     first: bool  # there has been only one reading
     retried: bool = False  # and another request has been let in since
+    leapt: bool = False  # the last reading was far above those before it, and may have been an exception
 
 
 class Weights:
@@ -36,6 +37,15 @@ class Weights:
         """Whether its only reading is of a first call, which may have imported or compiled something."""
         weight = self._weights.get((kind, _size(guess)))
         return bool(weight and weight.first and not weight.retried)
+
+    def note_leap(self, kind: Hashable, guess: float) -> None:
+        """The last reading is in doubt, so a lower next one replaces it."""
+        self._weights[kind, _size(guess)].leapt = True
+
+    def is_in_doubt(self, kind: Hashable, guess: float) -> bool:
+        """Whether it has leapt, and no request has been let in since to find out."""
+        weight = self._weights.get((kind, _size(guess)))
+        return bool(weight and weight.leapt and not weight.retried)
 
     def note_retry(self, kind: Hashable, guess: float) -> None:
         if weight := self._weights.get((kind, _size(guess))):
@@ -55,7 +65,7 @@ class Weights:
         """
         key, ratio = (kind, _size(guess)), cost / max(guess, 1e-9)
         known = self._weights.pop(key, None)
-        if not known or (known.first and ratio < known.usual):
+        if not known or ((known.first or known.leapt) and ratio < known.usual):
             self._weights[key] = _Weight(ratio, ratio, first=not known)
         else:
             usual, peak = known.usual, _PEAK_KEPT * known.peak

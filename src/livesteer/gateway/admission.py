@@ -97,9 +97,9 @@ class Admission:
         for item in flight.items:
             guess_s += item.plan.cost_s
             size += item.plan.reply_bytes
-        job = Job(
-            caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque, warm_up_s=0.0 if flight.stock else _IMPORT_S
-        )
+        job = Job(caller.user, caller, kind, guess_s + _QUERY_S, flight.opaque)
+        if not flight.stock:
+            job.warm_up_s, job.may_leap = _IMPORT_S, True
         job.is_retry = flight.tries == 1 and (flight.bill.job.tier is DEAR or flight.bill.job.is_retry)
         if now < self._refused.added_at + _PRESSING_S:
             job.may_borrow = now > max(caller.pressed_at + _PRESSING_S, self._refusing_since + _CROWD_KNOWN_S)
