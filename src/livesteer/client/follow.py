@@ -3,7 +3,7 @@
 A subscription opens as any request does, so it gets the session's failovers and deadlines. Its answer is the first
 update, or an Ack if there is nothing new. Every kind of trouble has one cure, which is to open it again after the last
 update that was given. That is done when the client moves to another gateway, when a failure is pushed, and when the
-update at hand may be out of date.
+update at hand may be out of date. An overload is not cured so. It is logged, once for each wait, and waited out.
 
 A subscriber that stays away is sent only the run's last step, since the gateway may be gone soon after that.
 """
@@ -11,6 +11,7 @@ A subscriber that stays away is sent only the run's last step, since the gateway
 from __future__ import annotations
 
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -26,6 +27,7 @@ from livesteer.wire.link import Link
 PAUSE_S, PAUSE_S_MAX = 0.25, 2.0  # between tries to open
 AWAY_S = 0.5
 _FRESH_S, _WAITING_MAX = 0.1, 16  # Updates that come in a bunch are all given, unless the first has waited longer.
+logger = logging.getLogger(__name__)
 
 
 class Follower:
@@ -47,6 +49,7 @@ class Follower:
         self._is_current = False  # What the gateway sends can be given as it is.
         self._has_listened = True  # The loop has run since `_left_at`, so nothing has grown old in the socket.
         self._is_over = False
+        self._has_warned = False  # since the last update
 
     async def next(self) -> tuple[api.Reply, int] | None:
         """The next update and the number skipped before it, or None after the run's last step.
@@ -72,7 +75,7 @@ class Follower:
                     if updates.is_news(shown, last, every) and not (
                         reply.ended and replace(shown, ended=False) == last
                     ):
-                        self._last = shown
+                        self._last, self._has_warned = shown, False
                         session.note(reply.attempt, reply.step)
                         return reply, updates.skipped(shown, last, every)
             return None
@@ -86,7 +89,8 @@ class Follower:
     def receive(self, response: Any) -> None:
         now, waiting = self._session.loop.time(), self._waiting
         if type(response) is api.Failure:
-            return self.lose()
+            is_held_back = response.code == Overloaded.code and not response.final
+            return self._warn(response.message) if is_held_back else self.lose()
         if type(response) is not api.Reply:
             return
         if waiting and now > waiting[0][1] + _FRESH_S:
@@ -145,8 +149,9 @@ class Follower:
             self.lose()
             raise
         except Overloaded as error:
-            if not self._last:  # Only a limit refuses it; a gateway that is merely busy keeps it waiting.
+            if not self._last:  # A gateway that is merely busy keeps it waiting for most of its timeout.
                 raise
+            self._warn(str(error))
             await asyncio.sleep(min(error.retry_after, PAUSE_S_MAX))
         except Ended:
             if not self._last:
@@ -164,6 +169,11 @@ class Follower:
         status = await self._status()
         is_resuming = status.state == "waiting" and status.attempt > self._last.attempt
         return is_resuming or status.state in ("running", "paused", "stalled")
+
+    def _warn(self, reason: str) -> None:
+        if not self._has_warned:
+            self._has_warned, request = True, self._request
+            logger.warning("the subscription to %s.%s is held back: %s", request.object, request.view, reason)
 
     def _leave(self) -> None:
         self._waiting.clear()

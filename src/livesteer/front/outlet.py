@@ -104,7 +104,9 @@ class Outlet:
             self._subscriptions.close(subscriber, failure)
             return False
         if memory.free - size < memory.plenty and size > UNCOUNTED_BYTES and not self._has_room(size):
+            self._tell_of_no_room(subscriber)
             return False
+        subscriber.roomless_since = math.inf
         connection.writelines(pieces)
         self._unechoed_bytes += size
         if self._unechoed_bytes >= _ECHO_BYTES:
@@ -133,6 +135,13 @@ class Outlet:
             self._is_retrying = True
             self._connection.all.loop.call_later(_RETRY_S, self._retry)
         return False
+
+    def _tell_of_no_room(self, subscriber: Subscriber) -> None:
+        now, request = self._connection.all.clock(), subscriber.request
+        subscriber.roomless_since = min(subscriber.roomless_since, now)
+        if now > subscriber.roomless_since + request.timeout_s:
+            subscriber.roomless_since = now
+            self.tell(api.Failure.of(request.id, Overloaded(NO_ROOM, _RETRY_S)))
 
     def _retry(self) -> None:
         self._is_retrying = False

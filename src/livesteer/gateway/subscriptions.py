@@ -6,7 +6,8 @@ asks for it once when a step is due. It also asks whenever the run changes in a 
 or returns, or the run resumes or ends.
 
 A topic is asked for at the pace of the most eager subscriber who can afford it, and is charged to that one. So nobody
-waits for another's debt, or pays for another's pace.
+waits for another's debt, or pays for another's pace. If it can't be had within its timeout, its subscribers are told
+why, by an `Overloaded` that is not final.
 """
 
 from __future__ import annotations
@@ -38,6 +39,7 @@ _AHEAD_STEPS = 2  # A query is made so long before its step, and waits for it in
 _ASKS_IN_A_PASS = 8  # Other clients are served between passes of the loop.
 _LATEST_S, _LATEST_BYTES_MAX = 2.0, 16 << 20
 _RECENT_S = 0.1
+_PATIENCE = 0.75  # of its timeout, for which a subscriber's first update is tried for in silence
 
 Ask = Callable[[Caller, Any, Respond], Flight | None]
 
@@ -65,6 +67,7 @@ class Subscriptions:
         if subscriber.is_closed:
             return
         request = subscriber.request
+        subscriber.held_since = min(subscriber.held_since, self._loop.time())
         caller = self._patient(subscriber.caller.user) if request.after else subscriber.caller
         query = query_for(questions_of(request), type(request) is api.Subscribe, request.timeout_s, subscriber.seen)
         self._ask(caller, query, partial(self._opened, subscriber, self._present_condition()))
@@ -133,7 +136,12 @@ class Subscriptions:
             if self._is_final(response, condition):
                 return self.close(subscriber, response)
             self._loop.call_later(_pause_after(response), self.open, subscriber)
-            return None if response.code == Overloaded.code else sink.tell(replace(response, id=request.id))
+            again_at = self._loop.time() + _pause_after(response)
+            if response.code != Overloaded.code or again_at > subscriber.held_since + _PATIENCE * request.timeout_s:
+                subscriber.held_since = math.inf
+                sink.tell(replace(response, id=request.id))
+            return None
+        subscriber.held_since = math.inf
         update = Update(response, self._loop.time())
         if update.shown.index < subscriber.seen.index:  # A command has been confirmed meanwhile.
             return self.open(subscriber)
@@ -320,7 +328,7 @@ class Subscriptions:
         if self._is_final(failure, condition):
             for subscriber in topic.subscribers:
                 self.close(subscriber, failure)
-        elif is_plain and failure.code != Overloaded.code and (run_state.dead or not run_state.heard):
+        elif failure.code == Overloaded.code or (is_plain and (run_state.dead or not run_state.heard)):
             for subscriber in topic.subscribers:
                 subscriber.sink.tell(replace(failure, id=subscriber.request.id))
 

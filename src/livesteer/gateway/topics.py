@@ -46,7 +46,7 @@ class Sink(Protocol):
 
 
 class Subscriber:
-    __slots__ = ("cadence", "caller", "is_closed", "is_owed", "last", "request", "sink")
+    __slots__ = ("cadence", "caller", "held_since", "is_closed", "is_owed", "last", "request", "roomless_since", "sink")
 
     def __init__(self, caller: Caller, request: api.Subscribe | api.SubscribeAll, sink: Sink) -> None:
         self.caller = caller
@@ -56,6 +56,8 @@ class Subscriber:
         self.cadence: Cadence | None = None  # from its first answer on
         self.is_owed = False
         self.is_closed = False
+        self.held_since = math.inf  # It has waited from then on for its first update, with no word.
+        self.roomless_since = math.inf  # The same, for the gateway to have the memory for an update.
 
     @property
     def seen(self) -> api.Seen:
