@@ -7,7 +7,7 @@ import pytest
 from livesteer import BadRequest, Resumed
 from livesteer.wire import api
 from tests.races.support import acked, answered, outcome
-from tests.races.test_schedules import run_to
+from tests.races.test_schedules import done, run_to
 
 
 def seen_by(world, user):
@@ -48,6 +48,19 @@ def test_the_step_to_follow_outlasts_a_second_resume(boot):
     world.job.kill()
     resume(world)
     assert outcome(world, sent).step > seen
+
+
+@pytest.mark.parametrize("read", ["series", "recorded"])
+def test_a_step_that_was_read_from_a_record_has_been_seen(boot, read):
+    world = boot(budget=0.5)
+    done(world.user("bob").ready(), lambda run: run.record("gauge", "row", "probe", {"field": "level", "at": (1, 0.5)}))
+    user = world.user("ann").ready()
+    run_to(world, 400)
+    user.call(lambda run: getattr(run, read)("gauge"))
+    world.job.kill()
+    resume(world)
+    with pytest.raises(Resumed):
+        user.call(lambda run: run["row"].command("stir", number=1))
 
 
 @pytest.mark.parametrize("gateways", [1, 3])

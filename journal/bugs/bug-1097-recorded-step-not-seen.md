@@ -1,0 +1,13 @@
+# Bug 1097: a command applied before a step that its sender had read from a record
+
+State: fixed
+
+Found by a model, testing this release's first fixes; release cdf9a99a has it too. A client had read step 402 with `series`. The run was resumed from step 50, and its next command applied at step 54, where after a query it gets `Resumed`.
+
+**Cause.** A client counted only the replies of queries as seen.
+
+**Fix.** It counts a recorded reply, and the newest row of a series.
+
+**Test.** `test_a_step_that_was_read_from_a_record_has_been_seen`, in `tests/races/test_fences.py`.
+
+**Cost.** That client's next query waits for a step that is no older.
