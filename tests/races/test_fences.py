@@ -52,7 +52,7 @@ def test_the_step_to_follow_outlasts_a_second_resume(boot):
 
 @pytest.mark.parametrize("read", ["series", "recorded"])
 def test_a_step_that_was_read_from_a_record_has_been_seen(boot, read):
-    world = boot(budget=0.5)
+    world = boot()
     done(world.user("bob").ready(), lambda run: run.record("gauge", "row", "probe", {"field": "level", "at": (1, 0.5)}))
     user = world.user("ann").ready()
     run_to(world, 400)
