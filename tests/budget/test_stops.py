@@ -6,8 +6,6 @@ import subprocess
 import sys
 import time
 
-from tests.support import unmet
-
 STOP_S = 0.5
 RANK = """
 import signal
@@ -21,7 +19,6 @@ print(sensor._spent_s[ANSWERS])
 """
 
 
-@unmet("bug 943: a stop looks like a call that blocks")
 def test_the_time_for_which_a_rank_is_stopped_is_not_charged_to_steering():
     with subprocess.Popen([sys.executable, "-c", RANK], stdout=subprocess.PIPE) as rank:
         try:

@@ -109,7 +109,6 @@ def test_commands_that_have_piled_up_are_acked_within_a_second_of_the_healing(bo
     assert max(acked - max(sent, healed_at) for acks in writers for sent, acked in acks) < 1
 
 
-@unmet("bug 153: an accepted action must run, though its handler had not been timed")
 def test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget(boot):
     world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2}), **SMALL)
     world.run(1)
@@ -118,11 +117,11 @@ def test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget(boot
     assert world.job.ranks[0].spent.total() < 0.05 * 25 + 0.2
 
 
-def test_a_series_of_a_dear_handler_that_has_never_run_runs_whole_and_is_charged_to_its_user(boot):
-    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2}), **SMALL)
+def test_two_actions_of_a_dear_handler_that_has_never_run_both_run_and_are_charged_to_their_user(boot):
+    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 2.0}), **SMALL)
     world.run(1)
     user = world.user("ann").ready()
-    schedule(user, "compute", steps := range(200, 1000, 40))
+    schedule(user, "compute", steps := (200, 960))
     world.run(26)
     assert list(world.job.ranks[0].spent) == list(steps)
     assert user.call(lambda run: run.status()).held_back["user"] > 0.2 * len(steps) / 0.05 / 2

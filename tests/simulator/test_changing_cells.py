@@ -110,7 +110,6 @@ def test_commands_wait_for_no_audit():
         assert commanded(world, team)[0] < PROMPT_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/audits.md: their meetings are undercharged")
 def test_a_solvers_own_commands_fit_the_budget_while_ranks_drift():
     with drifting("", ()) as (world, team):
         Stream(team, confirmed_churn, 4)

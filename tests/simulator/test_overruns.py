@@ -9,7 +9,6 @@ from tests.simulator.test_budget import BUDGET
 from tests.simulator.test_orders import done
 from tests.simulator.toy import PATCHES
 from tests.simulator.traffic import Stream, Team, measure
-from tests.support import unmet
 
 SHORT_STEPS = Costs(step_s=0.002, orders_s=5e-5, upkeep_s=3e-5, binding_s=0)
 ORDERED_S = 8e-5  # at every step while an order is in force. Upkeep is then 2.6%; real runs had 2.4 to 4.1.
@@ -19,7 +18,7 @@ def add(run, _):
     return run["row"].add("level", 1.0, region=(0, 0, PATCHES, 1), timeout=30)
 
 
-@pytest.mark.parametrize("sway", [0, pytest.param(0.4, marks=unmet("bug 940: each write makes the ranks meet"))])
+@pytest.mark.parametrize("sway", [0, 0.4])
 def test_four_stock_writes_a_second_fit_the_budget_of_a_solver_with_no_reduction(sway):
     with CoreWorld(Costs(step_s=0.04, reduces=False, sway=sway), "", True, ranks_per_core=1) as world:
         world.boot()

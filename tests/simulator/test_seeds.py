@@ -198,13 +198,6 @@ def test_a_trial_leaves_none_of_its_files_open():
     assert open_files() <= before
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=TimeoutError,
-    reason="bug 167: two long batches run up a debt that holds all commands for over 12 s",
-)
 def test_a_backlog_of_dear_commands_keeps_moving_after_the_healing():
     result = trial(7567)
-    if result.kind == "stuck" and "stuck: a command is left" in result.detail:
-        raise TimeoutError(result.detail)
     assert not result.kind, result.detail

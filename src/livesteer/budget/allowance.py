@@ -35,6 +35,8 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     # How many steps apart the ranks answer, and how many after they have voted on what to answer.
     answer_steps: int = 1
     lag_steps: int = 0
+    # True while the ranks lose so much by meeting for commands that every command counts as dear.
+    dear_meetings: bool = False
 
     @property
     def share(self) -> float:

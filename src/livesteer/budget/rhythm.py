@@ -11,6 +11,7 @@ import math
 from livesteer.budget.allowance import Allowance
 from livesteer.budget.controller import Controller
 from livesteer.budget.lane_choice import UNWATCHED_SHARE, LaneChoice
+from livesteer.budget.meetings import Meetings
 from livesteer.budget.reading import Reading
 from livesteer.budget.sharing import Sharing
 
@@ -48,9 +49,11 @@ class Rhythm:
         self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.backlog_steps = 1.0  # and for those of a backlog of dear ones
+        self.meetings = Meetings()
         self._lane = LaneChoice()
         self._sharing = Sharing()
         self._blocking_owes_s = 0.0  # what the last ballots that blocked have cost
+        self._drift_lost = 0.0
         self._stepless_s = 0.0  # periods in which the solver only tried steps belong to the next that it accepts
         self._unwanted_s = math.inf  # since a request last had to wait for a lasting frame
         self._uncopied_s = 0.0
@@ -96,15 +99,20 @@ class Rhythm:
         span = self.span_steps
         self._blocking_owes_s -= _TRIALS_SHARE * budget * reading.elapsed_s
         may_block = self._blocking_owes_s <= 0 and not reading.signals.short
+        # Ranks that lag for many periods in turn lose time, though in each period one of them has not waited.
+        is_losing, self._drift_lost = reading.drift_lost > self._drift_lost, reading.drift_lost
+        is_needed = reading.drift_lost > DRIFT_SHARE * budget / 2
         if reading.drift > share and reading.drift_s_max > share * reading.elapsed_s:
             if not span:
                 self._blocking_owes_s = min(reading.drift, 4 * budget) * min(reading.elapsed_s, 2 * PERIOD_S)
             span += 1 + span // 4
-        elif reading.drift < share / 8 and (span > 1 or may_block):
+        elif is_losing and reading.drift_lost > DRIFT_SHARE * budget:
+            span += 1 + span // 4
+        elif reading.drift < share / 8 and not is_needed and (span > 1 or may_block):
             span -= 1 + span // 8
         # Requests wait for two ballots, so one is longer than this only where the budget itself is at stake.
-        if span * step_s > _SPAN_S_MAX and reading.drift < DRIFT_SHARE * budget:
-            span = min(span, self.span_steps - (reading.drift < share))
+        if span * step_s > _SPAN_S_MAX and max(reading.drift, reading.drift_lost) < DRIFT_SHARE * budget:
+            span = min(span, self.span_steps - (reading.drift < share and not is_needed))
         if span == 1 and self._sharing.steps > 1:
             span = 2
         self.span_steps = max(min(span, _SPAN_STEPS_MAX), 0)
@@ -117,10 +125,12 @@ class Rhythm:
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:
         """Gateways pace commands. This only lets those that are over their rate share a batch's fixed cost."""
-        earned_s = allowance.command_rate * reading.elapsed_s
+        meetings = self.meetings
+        meetings.settle(reading, allowance.budget, allowance.command_rate)
+        earned_s = meetings.work_rate * reading.elapsed_s + meetings.unbilled_s
         self._commands_debt_s = max(self._commands_debt_s + reading.spent.commands - earned_s, 0.0)
         is_over = self._commands_debt_s and reading.spent.commands
-        self.command_steps = math.ceil(_BATCH_GAP_S / step_s) if is_over else 1
+        self.command_steps = math.ceil(max(_BATCH_GAP_S if is_over else 0.0, meetings.gap_s) / step_s) or 1
         # A backlog that went at full speed for a period would then stand still for ten.
         overdrawn = self._commands_debt_s / (_OVERDRAWN_S * allowance.budget)
         self.backlog_steps = math.inf if overdrawn > 1 else PERIOD_S / step_s if overdrawn > 0.5 else 1.0

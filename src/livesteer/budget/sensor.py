@@ -1,8 +1,11 @@
 """Measures the time that steering takes from one rank, and from the ranks' votes, what that adds to the step.
 
 Steering takes a rank's time in two ways. The rank spends some in the library's calls, computing or blocked, which is
-timed from entry to exit, less the waits in collectives. And it waits for its core while the agent, or another rank's
-library call, has it. That part is the CPU time that steering has used on the core, but over a period it is never more
+timed from entry to exit, less the waits in collectives. Only the solver's own code and devices can block, so any other
+time in which the rank stands still, as when it is stopped, is not steering's.
+
+And it waits for its core while the agent, or another rank's library call, has it.
+That part is the CPU time that steering has used on the core, but over a period it is never more
 than the kernel's count of how long the rank has waited for the core. So neither another rank's solver nor unrelated
 load is counted, and nor is an agent that works while the solver sleeps.
 
@@ -15,6 +18,10 @@ last by several times as much.
 Where machines are noisy, the last node is often one that has stalled, in a call as likely as anywhere. So on a node
 that usually waits long, a call that is longer than usual counts only as far as it has made its own rank the last.
 
+With no reduction, a rank that waits for the others loses its lead, which would have covered its slow steps later on.
+The run has lost as much as the rank that has been held for least, in all. So what a rank has been held beyond that is
+carried into the next periods, and counts once the others have been held as long.
+
 Once a period they also vote what the time went on, which only divides that total.
 """
 
@@ -23,7 +30,9 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any
+from itertools import accumulate
+from types import SimpleNamespace
+from typing import Any, Protocol
 
 from livesteer._native import Sums
 from livesteer.budget import clock, cores
@@ -35,6 +44,18 @@ from livesteer.budget.reading import Reading, Signals, Spent
 UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, ORDERS = _OWN_KINDS = range(6)
 # Short calls are timed by the wall clock alone. One that seems to take longer than this has lost its core.
 QUICK_S_MAX = 3e-4
+# A solver's own exchanges would hold a rank that got further ahead than this, and no lead is kept for ever.
+_LEAD_S_MAX, _LEAD_STEPS_MAX = 1.0, 16
+_LEAD_KEPT_S, _LEAD_KEPT_STEPS = 60.0, 1000
+_FREE_STEPS = 3  # A rank that has got so far ahead is not being held by its neighbours.
+# A period uses up at most so much of a lead, or this part of its steps. A rank that falls further behind was stopped.
+_USED_S_MAX, _USED_STEPS_MAX, _USED_PART_MAX = 0.2, 2, 0.1
+_DRIFT_OVER_S, _DRIFT_OVER_PERIODS = 20.0, 8  # Ballots lose time in bursts, so they are charged its mean over so long.
+
+
+class SolversCode(Protocol):
+    # A running total of the wall time in the solver's functions and handlers. It is infinite if any call may block.
+    solver_s: float
 
 
 class Sensor(Sums):
@@ -43,16 +64,18 @@ class Sensor(Sums):
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 8 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 10 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
-        *("_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped"),
+        *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
+        *("_drift_lost", "_longest_s", "_was_commanded"),
         *("copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
     _began_s: float
     _began_cpu_s: float
+    _began_solver_s: float
     _waited_s: float
     _spun_s: float
     # This rank's, in this period.
@@ -73,6 +96,7 @@ class Sensor(Sums):
     def __init__(self, rank: int) -> None:
         self.table = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
         self._clocks = vars(clock)
+        self.solver: SolversCode = SimpleNamespace(solver_s=0.0)
         self._first = float(rank == 0)
         self._stopped: tuple[float, tuple[float, ...]] | None = None  # when, and the table's words then
         self.cast_at = self.left_at = clock.now_s()  # when it entered its last ballot's reduction, and left it
@@ -84,6 +108,11 @@ class Sensor(Sums):
         self._spent_s: Any = memoryview(bytearray(8 * len(_OWN_KINDS))).cast("d")
         self._recent = (0.0, 0.0)  # time passed and `_drift_s`, both fading
         self._ordered_s = 0.0  # that this rank has waited for others in this period, for the sake of orders
+        self._timed_s = 0.0  # and to compare model times
+        self._held_s = 0.0  # that it has been held for, beyond what the run has been found to lose
+        self._longest_s = 0.0  # that it has lately been held for in one period
+        self._was_commanded = False  # in the last
+        self._drift_lost = 0.0  # the share of its time that the run has lately lost in waits for ballots
         self.frame_s = 0.0
         self.copy_s = 0.0
         self.fetch_s = 0.0
@@ -109,14 +138,14 @@ class Sensor(Sums):
     @contextmanager
     def aside(self, kind: int) -> Iterator[None]:
         """Time some work by itself, and leave it out of any call that it is in."""
-        outer = self._began_s, self._began_cpu_s, self._waited_s, self._spun_s
+        outer = self._began_s, self._began_cpu_s, self._began_solver_s, self._waited_s, self._spun_s
         self.begin()
         from_s, from_cpu_s = self._began_s, self._began_cpu_s
         try:
             yield
         finally:
             self.end(kind)
-            began_s, began_cpu_s, self._waited_s, self._spun_s = outer
+            began_s, began_cpu_s, self._began_solver_s, self._waited_s, self._spun_s = outer
             self._began_s += began_s - from_s
             self._began_cpu_s += began_cpu_s - from_cpu_s
             self._aside_until = clock.now_s()
@@ -128,10 +157,13 @@ class Sensor(Sums):
 
     def end_orders(self) -> None:
         """As `end`. Longer ballots would not shorten these waits, so they are not taken for drift."""
-        drift_s = self._drift_s
-        self.end(ORDERS)
-        self._ordered_s += self._drift_s - drift_s
-        self._drift_s = drift_s
+        self._ordered_s += self._waited_s
+        self._end_without_drift(ORDERS)
+
+    def end_timing(self) -> float:
+        """The same, where the ranks may have met only to see how far a schedule or a series has come."""
+        self._timed_s += self._waited_s
+        return self._end_without_drift(UPKEEP)
 
     def add_effects(self, held_s: float, cpu_s: float) -> None:
         """For the solver's response to commands, in which its collectives can't be told from its work."""
@@ -160,6 +192,10 @@ class Sensor(Sums):
         """The waits for ballots that blocked say nothing about those that have a span."""
         self._recent = (0.0, 0.0)
 
+    def forget_leads(self) -> None:
+        """Ranks that start up wait for each other in turn, which says nothing about their steps."""
+        self._held_s = self._longest_s = self._drift_lost = 0.0
+
     def stop(self) -> None:
         if not self._stopped:
             self._stopped = clock.now_s(), self._look()
@@ -183,36 +219,66 @@ class Sensor(Sums):
         spent_s = self._take_kinds(sharers)
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
-        least = [
-            self._commanded_s,
-            self._recent[1] / (self._recent[0] or math.inf),
-            sharers * ballot_s,
-            self._ordered_s,
-        ]
+        least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
         most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, *spent_s, *signals]
         if self.steps:
             self._step_s = (self._period_s - self._drift_s) / self.steps
             self._step_slack_s = self._slack_s / min(self._ballots + 1, self.steps)
-        self._period_s = self._slack_s = self._commanded_s = self._ordered_s = self._drift_s = 0.0
+        self._period_s = self._slack_s = self._commanded_s = self._ordered_s = self._timed_s = self._drift_s = 0.0
         return least + [-float(it) for it in most]
 
-    def count_period(self, votes: Sequence[float], in_step: bool) -> Reading:
-        """`in_step` says that the ballots were in the solver's own reductions, so that they show its ranks' slack."""
-        commanded_s, drift, ballot_s, ordered_s = votes[:4]
-        frame_s, copy_s, fetch_s, drift_s_max, *most = [-it for it in votes[4:]]
+    def count_period(self, votes: Sequence[float], in_step: bool, skipping: bool = False) -> Reading:
+        """`in_step` says that the ballots were in the solver's own reductions.
+
+        They then show its ranks' slack, unless they were `skipping` steps.
+        """
+        by_drift_s, with_timing_s, with_orders_s, lost_s, drift, ballot_s = votes[:6]
+        self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
+        frame_s, copy_s, fetch_s, drift_s_max, *most = [-it for it in votes[6:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
-        added_s = self._delay_s if in_step else self.most_s
+        added_s = self._delay_s if in_step and not skipping else self.most_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
         # Where ranks must meet, the run loses the time of the one that is held for least.
-        spent_s[COMMANDS] = max(spent_s[COMMANDS], commanded_s)
-        spent_s[ORDERS] += ordered_s
-        spent_s[UPKEEP] += min(drift * self.elapsed_s, drift_s_max)
+        met_s = max(lost_s - with_orders_s - spent_s[COMMANDS], 0.0)
+        spent_s[COMMANDS] += met_s
+        spent_s[ORDERS] += with_orders_s - with_timing_s
+        over_s = max(_DRIFT_OVER_S, _DRIFT_OVER_PERIODS * self.elapsed_s)
+        self._drift_lost += (by_drift_s * (not in_step) - self._drift_lost * self.elapsed_s) / over_s
+        spent_s[UPKEEP] += with_timing_s - by_drift_s + (by_drift_s if in_step else self._drift_lost * self.elapsed_s)
         spent = Spent._make(spent_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
         reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
+        if not in_step:
+            reading = reading._replace(met_s=met_s, drift_lost=self._drift_lost)
         self.steps = self._ballots = 0
         self.elapsed_s = self._delay_s = self.most_s = 0.0
         return reading
+
+    def _end_without_drift(self, kind: int) -> float:
+        drift_s = self._drift_s
+        spent_s = self.end(kind)
+        self._drift_s = drift_s
+        return spent_s
+
+    def _cast_held(self) -> list[float]:
+        """How long this rank has been held, as each cause is added. The least of each shows what that has lost."""
+        waits_s = list(accumulate([self._drift_s, self._timed_s, self._ordered_s, self._commanded_s]))
+        usable_s = max(_USED_S_MAX, max(_USED_STEPS_MAX, _USED_PART_MAX * self.steps) * self._step_s)
+        lead_s = min(self._held_s, usable_s)
+        self._held_s += waits_s[-1]
+        self._longest_s = max(self._longest_s, waits_s[-1])
+        self._was_commanded = self._commanded_s > 0
+        return [lead_s + it for it in waits_s]
+
+    def _lead_kept_s(self, lead_s: float) -> float:
+        """Between meetings, halo exchanges may have taken a lead anyway. No clock shows that, so only some is kept."""
+        over_s = max(_LEAD_KEPT_S, _LEAD_KEPT_STEPS * self._step_s)
+        kept = over_s / (over_s + self.elapsed_s)
+        self._longest_s *= kept
+        most_s = max(_LEAD_S_MAX, _LEAD_STEPS_MAX * self._step_s)
+        if self._was_commanded and self._longest_s < _FREE_STEPS * self._step_s:
+            most_s = self._longest_s / 2
+        return min(kept * lead_s, most_s)
 
     def _look(self) -> tuple[float, ...]:
         row = cores.row_of(self._core)

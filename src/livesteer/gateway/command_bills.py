@@ -84,6 +84,8 @@ class CommandBills:
         job = Job(caller.user, caller, guess.kind, guess.cost_s, warm_up_s=math.inf)
         if guess.kind == SCHEDULE:
             job.least_tier = Tier.PATIENT if self.scheduler.dear_wait_s(caller.user) else Tier.DEAR
+        elif self._run_state.allowance.dear_meetings:
+            job.least_tier = Tier.DEAR
         rate = self._budget() * (3 if self._run_state.dead else 1)  # A dead run earns nothing until it is resumed.
         self.scheduler.weigh(job, rate, self._budget())
         return job

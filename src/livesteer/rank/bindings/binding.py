@@ -10,6 +10,7 @@ from __future__ import annotations
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
+from time import monotonic
 from types import FunctionType
 from typing import Any, Protocol
 from weakref import WeakValueDictionary
@@ -152,6 +153,7 @@ class Bindings:
         self.writes: dict[Hashable, Finish] = {}  # The ones that the running handler has begun, by binding or draft.
         self.drafts: dict[Hashable, Any] = {}  # Its copies of the fields that have setters, by object and field.
         self.any_remote = False  # True once any field has been a `Remote`.
+        self.solver_s = 0.0  # The wall time in the solver's code, which may block. With a `Remote`, so may any call.
         self.frames_unpaid = False  # True for a run's first frames, which the budget doesn't pace.
         self.withheld = False  # True if the last frame was left out, so as not to fetch fields for one of those.
         self.edited: set[str] = set()  # Each "object.field" that has been edited since a command last began.
@@ -175,10 +177,20 @@ class Bindings:
         """Around a handler, a reaction or a hook, any of which may move the solver to other arrays."""
         holding, self.holding = self.holding, 0
         self.forget()
+        began_s = monotonic()
         try:
             yield
         finally:
             self.holding = holding
+            self.solver_s += monotonic() - began_s
+
+    def call(self, function: Callable[..., Any], *arguments: Any) -> Any:
+        """For whatever may ask a function of the solver's."""
+        began_s = monotonic()
+        try:
+            return function(*arguments)
+        finally:
+            self.solver_s += monotonic() - began_s
 
     def finish_writes(self) -> None:
         """Finish them all, even if one raises."""

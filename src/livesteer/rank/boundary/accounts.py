@@ -10,16 +10,18 @@ from operator import sub
 from msgspec.structs import replace
 
 from livesteer.budget import clock
-from livesteer.budget.controller import Controller
+from livesteer.budget.controller import TARGET, Controller
 from livesteer.budget.laps import Laps
 from livesteer.budget.reading import Signals, Spent
 from livesteer.budget.rhythm import PERIOD_S, STARTING_PERIODS, Rhythm
 from livesteer.budget.sensor import Sensor
 from livesteer.frames import board, outbox
+from livesteer.rank.commands.schedules import Pace
 from livesteer.rank.node import Node
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
 _LANE_TURN_S = 3.0
+_ACTIONS_FLOOR = 0.6  # of the budget is left for scheduled actions, however much upkeep takes
 
 
 class Accounts:
@@ -32,6 +34,7 @@ class Accounts:
         self.controller = Controller(budget)
         self.rhythm = Rhythm()
         self.laps = Laps()
+        self.pace = Pace(budget)
         self.due_s = 0.0  # how long the sensor's period is to be
         self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
@@ -40,6 +43,7 @@ class Accounts:
         self._admitted_s: list[float] = []  # the board's totals, as last seen
         # The last step at which commands may have run: now, and when this rank last voted.
         self.commands_step = self._voted_step = -1
+        self.actions_s = self._counted_actions_s = 0.0  # Scheduled actions' total time: now, and in the last period.
         self._lane = os.environ.get("LIVESTEER_LANE", "")
 
     def note_copy(self) -> None:
@@ -82,10 +86,12 @@ class Accounts:
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
         Laps.count(votes[-Laps.WIDTH :], controller.orders)
-        reading = self.sensor.count_period(votes[3 : -Laps.WIDTH], in_step and not rhythm.skipped_steps)
-        reading = reading._replace(admitted_s=-votes[1])
+        reading = self.sensor.count_period(votes[3 : -Laps.WIDTH], in_step, rhythm.skipped_steps > 0)
+        actions_s, self._counted_actions_s = self.actions_s - self._counted_actions_s, self.actions_s
+        reading = reading._replace(admitted_s=-votes[1], actions_s=min(actions_s, reading.spent.commands))
         if starting := controller.allowance.period < STARTING_PERIODS:
-            reading = reading._replace(spent=Spent(commands=reading.spent.commands))
+            reading = reading._replace(spent=Spent(commands=reading.spent.commands), drift_lost=0.0)
+            self.sensor.forget_leads()
         controller.settle(reading, board.unnumbered(-votes[0]) or controller.allowance.budget, rhythm.step_s)
         blocked = not rhythm.span_steps
         rhythm.settle(reading, controller)
@@ -95,11 +101,17 @@ class Accounts:
         ballot_steps = rhythm.skipped_steps + max(lag_steps, 1)
         controller.allowance = replace(
             controller.allowance,
+            command_rate=rhythm.meetings.work_rate,
+            commands_s=controller.allowance.commands_s - rhythm.meetings.unbilled_s,
             commands_step=self._voted_step,
             crowding=-votes[2],
             answer_steps=math.ceil(rhythm.answer_steps / ballot_steps) * ballot_steps,
             lag_steps=lag_steps,
+            dear_meetings=rhythm.meetings.are_dear,
         )
+        budget, clock_s = controller.allowance.budget, controller.allowance.clock_s
+        spare = max(TARGET * budget - controller.recent.upkeep, _ACTIONS_FLOOR * budget)
+        self.pace = Pace(budget, rhythm.step_s, spare, clock_s, self.pace.met_s + reading.met_s)
         # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
         period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
         period_s = period_s if reading.signals.watched else PERIOD_S

@@ -42,7 +42,6 @@ from livesteer.rank.boundary.voter import Voter
 from livesteer.rank.collectives.comm import Timed
 from livesteer.rank.commands.commands import NOTHING, Commands
 from livesteer.rank.commands.effects import Effects
-from livesteer.rank.commands.schedules import Pace
 from livesteer.rank.log.opening import AttemptStart
 from livesteer.rank.node import Node
 from livesteer.rank.objects.catalogue import Objects
@@ -95,6 +94,7 @@ class Boundary:
         self._passed_word: Any = [0]  # This is the board's word PASSED.
 
         self._sensor: Sensor = comm.sensor
+        self._sensor.solver = self._bindings
         self.accounts = Accounts(opening.budget, self._sensor)
         self._rhythm = self.accounts.rhythm
         self._effects = Effects(self._sensor)
@@ -514,7 +514,8 @@ class Boundary:
             sensor.end(UPKEEP)
         changes = commands.changes
         due = last > self._ledger.applied
-        commands.pace = Pace(budget * (self._attempt > 0), self._rhythm.step_s)
+        if self._attempt:
+            commands.pace = self.accounts.pace
         self._words[ANSWERING] = _AT_COMMANDS
         try:
             with self._bindings:
@@ -527,8 +528,10 @@ class Boundary:
             self._commanded_at = self._steps
             self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied and not commands.batch_full)
         self._commanding = self._has_commands()
+        self.accounts.commands_step = commands.step  # With no `agree`, the next ballot is cast before `publish`.
+        self.accounts.actions_s = commands.debts.spent_s
         self._forget_outside_time()
-        commands.note_cost(sensor.end(COMMANDS if commands.changes != changes else UPKEEP))
+        commands.note_cost(sensor.end(COMMANDS) if commands.changes != changes else sensor.end_timing())
         return effects
 
     def _has_commands(self) -> bool:

@@ -62,7 +62,7 @@ _IN_STEP_SPAN_MAX = 4
 
 def _disagreement(first: int, last: int) -> UsageError:
     if first == last:
-        return UsageError("ranks have called react for different effects, or only some have called vouch_for_writes")
+        return UsageError("ranks have called react for different effects")
     return UsageError(f"ranks gave apply steps from {first} to {last} at one boundary")
 
 

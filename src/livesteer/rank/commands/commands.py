@@ -54,6 +54,7 @@ from livesteer.model.spec import name_in
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.collectives.comm import Communicator, Counting
 from livesteer.rank.collectives.failures import Failures
+from livesteer.rank.commands.action_debts import ActionDebts
 from livesteer.rank.commands.applier import VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.commands.firings import Firings
 from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
@@ -135,6 +136,7 @@ class Commands:
             self.orders.begin_attempt(self._attempt, max(resumed.attempt, 1), resumed.step)
         self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
+        self.debts = ActionDebts(self._comm)
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
         self._plans_time: float | None = None  # This was the least of the ranks' times at `_plans_step`.
         self._plans_step = -math.inf
@@ -446,6 +448,7 @@ class Commands:
 
     def _run_batch(self, last: int, allowed_s: float = math.inf) -> None:
         ledger = self.ledger
+        self.debts.begin_batch(self.pace)
         ledger.batches += 1
         self.changes += 1
         self._reactions.begin_batch()
@@ -631,6 +634,7 @@ class Commands:
         if "at_time" in schedule.args or self.timed:  # All ranks must come to the same answer.
             first, before = self.timeline.least_first_and_before()
         overload = self._schedules.overload(schedule, first, before, self.timeline.step, self.pace)
+        overload = overload or self.debts.objection(schedule)
         if refused := self._applier.vet_action(action.parts or (action,), overload):
             return refused
         self._schedules.add(index, schedule)
@@ -719,7 +723,7 @@ class Commands:
 
     def _order(self, index: int, command: Command, saved: Outcome | None) -> Result:
         orders = self.orders
-        budget, step_s = self.pace
+        budget, step_s = self.pace.budget, self.pace.step_s
         if not self._repeats.binds(saved):
             if reason := orders.objection(command):
                 return refusal(Cause.ORDER, reason)
@@ -757,7 +761,18 @@ class Commands:
     def _run_actions(self, moment: Moment | None = None) -> None:
         for index in self._schedules.due(moment) if moment else self._due_actions():
             if schedule := self._schedules.remove(index):
-                self._run_action(index, schedule)
+                self._run_if_afforded(index, schedule)
+        self.debts.compare()
+
+    def _run_if_afforded(self, index: int, schedule: Command) -> None:
+        if index in self._repeats.actions:  # It must end as it did before.
+            self._run_action(index, schedule)
+        elif reason := self.debts.objection(schedule):
+            self._outcomes.note_action(index, refusal(Cause.SCHEDULE, reason))
+        else:
+            self.debts.begin()
+            self._run_action(index, schedule)
+            self.debts.end(schedule)
 
     def _run_action(self, index: int, schedule: Command) -> None:
         saved = self._repeats.actions.get(index)

@@ -6,7 +6,7 @@ import numpy as np
 
 from livesteer.budget import clock
 from livesteer.model.entries import GROUP, Command
-from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.collectives.comm import Counting
 
 _FIRST, _EVERY = 2, 4  # the handlers after which the ranks meet to compare their clocks
 
@@ -18,17 +18,20 @@ def runs_handler(command: Command) -> bool:
 class Stopwatch:
     """For one batch, which may take `allowed_s`."""
 
-    def __init__(self, comm: Communicator, allowed_s: float) -> None:
+    def __init__(self, comm: Counting, allowed_s: float) -> None:
         self._comm = comm
         self._handlers = 0
+        self._blocked_s = comm.blocked_s
         self._until_s = clock.held_s() + allowed_s
 
     def is_up_after(self, command: Command) -> bool:
-        """Collective."""
+        """Collective. A rank that was ahead has waited for the last, and a further batch would only add a wait."""
         if not runs_handler(command):
             return False
         self._handlers += 1
         if self._handlers > _FIRST and self._handlers % _EVERY:
             return False
-        self._comm.minimum(left_s := np.array([self._until_s - clock.held_s()]))
-        return bool(left_s[0] < 0)
+        left_s = self._until_s - clock.held_s()
+        self._comm.minimum(votes := np.array([left_s + self._comm.blocked_s - self._blocked_s, -left_s]))
+        of_busiest_s, of_last_s = votes[0], -votes[1]
+        return bool(min(of_busiest_s, of_last_s) < 0)

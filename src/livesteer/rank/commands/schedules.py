@@ -51,10 +51,19 @@ class Pace(NamedTuple):
 
     budget: float = 0.0
     step_s: float = 0.0  # from one boundary to the next
+    spare: float = 0.0  # the share of step time that actions may take
+    # Totals for the attempt: the time that has passed, and the lead that ranks have lost by meeting for commands.
+    clock_s: float = 0.0
+    met_s: float = 0.0
+
+    @property
+    def ahead_s(self) -> float:
+        """How far ahead of the budget the actions that come close together may be."""
+        return self.budget * max(RECENT_S, _AHEAD_STEPS * self.step_s)
 
 
-def _sets_parameters(action: Command) -> bool:
-    return action.stock and "field" not in action.args if action.key else all(map(_sets_parameters, action.parts))
+def sets_parameters(action: Command) -> bool:
+    return action.stock and "field" not in action.args if action.key else all(map(sets_parameters, action.parts))
 
 
 class Schedules:
@@ -84,7 +93,7 @@ class Schedules:
 
         An action can't wait for credit, so those that come close together may be only a few seconds ahead of it.
         """
-        most_s = pace.budget * max(RECENT_S, _AHEAD_STEPS * pace.step_s)
+        most_s = pace.ahead_s
         cost_s = schedule.parts[0].cost_us / 1e6
         if not (pace.budget and pace.step_s and cost_s) or self._cost_us / 1e6 + cost_s <= most_s:
             return ""
@@ -157,6 +166,6 @@ class Schedules:
     def _count(self, schedule: Command, change: int) -> None:
         (action,) = schedule.parts
         self._cost_us += change * action.cost_us
-        self.for_fields += change * (not _sets_parameters(action))
+        self.for_fields += change * (not sets_parameters(action))
         self.timed = bool(self._by_time)
         self.next_time = self._by_time[0][0] if self.timed else math.inf

@@ -189,7 +189,7 @@ class Fielded(Steerable):
                 if (binding := self.bound.get(field)) is None or binding in answers:
                     found[field] = self._fitted(field, self._read(field))
                     continue
-                values = binding.read()
+                values = self._bindings.call(binding.read)
                 if (
                     type(values) is np.ndarray
                     and values.dtype is self.dtypes[field]
@@ -265,7 +265,7 @@ class Fielded(Steerable):
             if isinstance(values := self._read(field), Remote):
                 values.check_writable()
             else:
-                binding.check_writable(values)
+                bindings.call(binding.check_writable, values)
         except Unusable as problem:
             raise self.misfit(field, str(problem)) from problem.__cause__
         if bindings.holding:
@@ -342,7 +342,7 @@ class Fielded(Steerable):
         if (values := self._bindings.answers.get(binding)) is not None:
             return values
         try:
-            return self._take(field, binding.read())
+            return self._take(field, self._bindings.call(binding.read))
         except Unusable as problem:
             raise self._refusal(field, problem) from problem.__cause__
 
@@ -385,6 +385,7 @@ class Fielded(Steerable):
     def _as_remote(self, field: str, values: Any, is_bound: bool = True) -> Remote:
         """Gateways know only the declaration, so that must say if a write is to be refused before its ack."""
         self.has_remote = self._bindings.any_remote = True
+        self._bindings.solver_s = np.inf
         if not isinstance(values, Remote):
             binding = self.bound[field] if is_bound else Fixed(values)
             values = DeviceArrays(values, self.dtypes[field], binding, self._lone_ndim, partial(self.misfit, field))
@@ -428,6 +429,6 @@ class Fielded(Steerable):
         """A write in place gives its `table`. It isn't looked at again after a regrid, which may free its array."""
         if (table is None or table is self.table) and not self.is_deleted:
             try:
-                finish()
+                self._bindings.call(finish)
             except Unusable as problem:
                 raise self.misfit(field, str(problem)) from problem.__cause__

@@ -160,7 +160,7 @@ class Mesh(Fielded):
     def _checked_bounds(self, field: str, bounds: Any) -> np.ndarray:
         if callable(bounds):
             try:
-                bounds = bounds()
+                bounds = self._bindings.call(bounds)
             except Exception as error:
                 raise self.misfit(field, f"has bounds from a function that failed: {error!r}") from error
         if type(bounds) is np.ndarray and bounds.dtype is _FLOAT64 and bounds.ndim == 1:

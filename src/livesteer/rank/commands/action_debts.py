@@ -1,0 +1,125 @@
+"""Holds scheduled actions to the budget by what they prove to cost, since their schedules were accepted on a guess.
+
+An action can't wait for credit, so one whose kind is too far in debt is rejected at its moment. A kind is one user's
+calls of the same commands, so nobody loses an action to another's. The dearest call of each is left out of the
+reckoning: it may have compiled something, or its rank may have been stopped.
+
+All ranks hold the same numbers.
+"""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Hashable
+from operator import sub
+
+import numpy as np
+from msgspec import Struct
+
+from livesteer.budget import clock
+from livesteer.model.entries import Command
+from livesteer.rank.collectives.comm import Counting
+from livesteer.rank.commands.overruns import runs_handler
+from livesteer.rank.commands.schedules import Pace, sets_parameters
+
+logger = logging.getLogger(__name__)
+_SLACK = 3.0  # A kind that costs up to so many times its price may owe as many times what schedules are accepted for.
+# Of what actions have left unused, this part lets them owe more, up to so many seconds of the budget.
+_SAVED_PART, _SAVED_S_MAX = 0.25, 30.0
+_UNCOMPARED_MAX = 16  # stock writes, before the ranks compare their times
+_BATCHES = 16  # The lead that a meeting loses is a mean over about so many.
+
+
+class _Debt(Struct, gc=False):
+    owed_s: float = 0.0
+    dearest_s: float = 0.0
+    excess_s: float = 0.0  # by which its last action was dearer than its price
+    is_as_priced: bool = True
+    warned: bool = False
+
+
+def _kind_of(schedule: Command) -> Hashable:
+    return schedule.user, frozenset([(it.key, it.name) for it in schedule.of_objects])
+
+
+class ActionDebts:
+    def __init__(self, comm: Counting) -> None:
+        self._comm = comm
+        self.spent_s = 0.0  # on all actions so far
+        self._pace = Pace()
+        self._debts: dict[Hashable, _Debt] = {}
+        self._batches = 0  # since the ranks last settled their accounts
+        self._meeting_s = self._saved_s = 0.0
+        self._unpaid_s = 0.0  # of this batch's meeting
+        self._began = 0.0, 0.0  # by `_clocks`
+        # Actions that have yet to be compared, with their times by `_clocks`.
+        self._ran: list[tuple[Command, float, float]] = []
+
+    def begin_batch(self, pace: Pace) -> None:
+        if pace is not self._pace:
+            self._follow(pace)
+        self._batches += 1
+        self._unpaid_s = self._meeting_s
+
+    def _follow(self, pace: Pace) -> None:
+        """Pay debts off. Kinds that keep to their price come first, since there was room for them."""
+        before, self._pace = self._pace, pace
+        if more := self._batches:
+            self._meeting_s += ((pace.met_s - before.met_s) / more - self._meeting_s) * min(more / _BATCHES, 1.0)
+        self._batches = 0
+        left_s = pace.spare * (pace.clock_s - before.clock_s)
+        for kind, debt in sorted(self._debts.items(), key=lambda it: it[1].excess_s):
+            if debt.owed_s > left_s:
+                debt.owed_s -= left_s
+                debt.dearest_s = min(debt.dearest_s, debt.owed_s)
+                return
+            left_s -= self._debts.pop(kind).owed_s
+        self._saved_s = min(self._saved_s + _SAVED_PART * left_s, _SAVED_S_MAX * pace.budget)
+
+    def objection(self, schedule: Command) -> str:
+        """Why its action can't run now."""
+        debt = self._debts.get(_kind_of(schedule)) if self._debts else None
+        if not debt:
+            return ""
+        if debt.owed_s - debt.dearest_s <= self._saved_s + self._pace.ahead_s * (_SLACK if debt.is_as_priced else 1):
+            return ""
+        reason = (
+            f"scheduled actions like this one have taken {debt.owed_s:.2g} s more than the budget allows; "
+            "space them out, or raise the budget"
+        )
+        if not debt.warned and self._comm.rank == 0:
+            logger.warning("some of the scheduled actions of %r are being rejected: %s", schedule.user, reason)
+        debt.warned = True
+        return reason
+
+    def begin(self) -> None:
+        self._began = self._clocks()
+
+    def end(self, schedule: Command) -> None:
+        """Collective, after its action."""
+        (action,) = schedule.parts
+        if self._pace.budget and not sets_parameters(action):
+            took_s, work_s = map(sub, self._clocks(), self._began)
+            self._ran.append((schedule, took_s, work_s))
+            if runs_handler(action) or len(self._ran) >= _UNCOMPARED_MAX:
+                self.compare()
+
+    def compare(self) -> None:
+        """Collective. An action costs the time of the rank that came to it last, or else the work of the busiest."""
+        ran, self._ran = self._ran, []
+        if not ran:
+            return
+        self._comm.minimum(votes := np.array([it for _, took_s, work_s in ran for it in (took_s, -work_s)]))
+        for (schedule, _, _), (took_s, work_s) in zip(ran, votes.reshape(-1, 2).tolist(), strict=True):
+            cost_s = max(took_s, -work_s) + self._unpaid_s
+            self._unpaid_s = 0.0
+            debt = self._debts.setdefault(_kind_of(schedule), _Debt())
+            debt.owed_s += cost_s
+            self.spent_s += cost_s
+            debt.dearest_s = max(debt.dearest_s, cost_s)
+            price_s = schedule.parts[0].cost_us / 1e6
+            debt.excess_s, debt.is_as_priced = cost_s - price_s, cost_s <= _SLACK * price_s
+
+    def _clocks(self) -> tuple[float, float]:
+        """The second leaves out waits for other ranks, and for a core."""
+        return clock.now_s(), clock.held_s() - self._comm.blocked_s

@@ -1,0 +1,72 @@
+"""Scheduled actions that prove dearer than the budget allows are rejected at their step, and no others are."""
+
+from __future__ import annotations
+
+import pytest
+
+from tests.races.support import restart_ranks
+from tests.races.test_dear_commands import SMALL, Toiling, other_user, schedule
+from tests.races.test_schedules import actions, run_to
+from tests.support import unmet
+
+
+class Dear(Toiling):
+    cost_s = 0.2
+
+
+def ended(user, plans):
+    """The steps of those schedules' actions, by how they have ended."""
+    indices, steps = {it.index for it in plans}, {}
+    for index, status, step in actions(user):
+        if index in indices:
+            steps.setdefault(status, []).append(step)
+    return steps
+
+
+RESPONSE = unmet("bug 153: what a solver does after `apply` may be its own work, so no action is rejected for it")
+
+
+@pytest.mark.parametrize("name", ["compute", "wait", "react", pytest.param("respond", marks=RESPONSE)])
+def test_each_action_of_a_series_that_does_not_fit_runs_on_all_ranks_or_is_rejected(boot, name):
+    world = boot(toy=Dear, **SMALL)
+    world.run(1)
+    plans = schedule(user := world.user("ann").ready(), name, steps := range(200, 1000, 40))
+    world.run(26)
+    first, second = [it.spent for it in world.job.ranks]
+    assert first == second and 0.03 * 20 < first.total() < 0.05 * 20 + 3 * Dear.cost_s
+    assert ended(user, plans) == {"applied": list(first), "rejected": [it for it in steps if it not in first]}
+
+
+def test_nobody_loses_an_action_to_another_kind_or_to_another_user(boot):
+    world = boot(toy=type("Light", (Toiling,), {"cost_s": 0.005}), **SMALL)
+    world.run(1)
+    ann, bo = world.user("ann").ready(), other_user(world, "bo")
+    kept = schedule(ann, "compute", range(201, 1000, 80)) + schedule(bo, "sweep", range(241, 1000, 80), times=1)
+    kept += schedule(ann, "set", range(202, 1000, 40), gain=2)
+    dear = schedule(ann, "sweep", range(200, 1000, 40), times=60)
+    world.run(28)
+    assert set(ended(ann, kept)) == {"applied"} and set(ended(ann, dear)) == {"applied", "rejected"}
+
+
+def test_one_slow_call_rejects_nothing(boot):
+    class Compiling(Toiling):
+        cost_s = property(lambda self: 0.015 if len(self.spent) > 1 else 3.0)
+
+    world = boot(toy=Compiling, **SMALL)
+    world.run(1)
+    plans = schedule(user := world.user("ann").ready(), "wait", steps := range(200, 600, 40))
+    world.run(20)
+    assert ended(user, plans) == {"applied": list(steps)}
+
+
+def test_a_resume_runs_the_same_actions_whatever_they_cost_then(boot, monkeypatch):
+    world = boot(toy=Dear, **SMALL | {"checkpoint_every": 100})
+    world.run(1)
+    plans = schedule(user := world.user("ann").ready(), "wait", range(200, 500, 40))
+    world.run(13)
+    before = ended(user, plans)
+    monkeypatch.setattr(Dear, "cost_s", 0.5)
+    restart_ranks(world, next(it for it in world.job.checkpoints if it.step == 100))
+    run_to(world, 500)
+    assert before["rejected"] and ended(user, plans) == before
+    assert [list(it.spent) for it in world.job.ranks] == [before["applied"]] * 2
