@@ -220,6 +220,8 @@ def test_a_note_states_the_unit_of_the_column_that_it_names(tmp_path, note, unit
         ("time,inflow,TimeUnits,FlowUnits\n0,1,hours,cfs", ["hours", "cfs"]),
         ("# Units: seconds, m3 s-1\ntime (s),inflow (m3/s)\n0,1", ["s", "m3/s"]),
         ("# Level units: m\ntime,level,inflow (m3/s),level_unit\n0,2,1,m", ["", "m3/s"]),
+        ("# Time units: hours\nDate,time,inflow,flow_obs,flow_units\nx,0,1,1,cfs", ["hours", "cfs"]),
+        ("time (s),inflow,unit\n0,1,s", ["s", "s"]),
         ("# Community: Parrett\n# Unit hydrograph: 100 years\ntime,inflow\n0,1", ["", ""]),
     ],
 )

@@ -106,9 +106,9 @@ def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> li
     time, value = [f"{''.join(names[at : at + 1])} [{''.join(units[at : at + 1])}]" for at in places]
     notes = [it.text for at, it in enumerate(lines) if it.is_comment or at < (start if names else first)]
     others = [it for at, it in enumerate(names) if at not in places]
-    noted = series_notes.units([*notes, *_columns_of_units(names, rows, places)], wanted.parameter, others)
-    times = Column(numbers[::2], series_notes.joined([headings.of_time(time).unit, *noted[0]]))
-    values = Column(numbers[1::2], series_notes.joined([headings.of_value(value, wanted.parameter).unit, *noted[1]]))
+    headed = headings.of_time(time).unit, headings.of_value(value, wanted.parameter).unit
+    stated = series_notes.units([*notes, *_columns_of_units(names, rows, places)], wanted.parameter, headed, others)
+    times, values = Column(numbers[::2], stated[0]), Column(numbers[1::2], stated[1])
     if not times.unit:
         check_no_dates(cells[::2], times.numbers)
     check_no_marks(cells[1::2], values.numbers)

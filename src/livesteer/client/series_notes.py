@@ -15,30 +15,33 @@ def announces_unit(heading: str) -> bool:
     return bool(_KEY.search(f"{heading[:_CHARS_MAX]}:"))
 
 
-def units(notes: list[str], parameter: str, others: list[str]) -> tuple[list[str], list[str]]:
+def units(notes: list[str], parameter: str, headed: tuple[str, str], others: list[str]) -> tuple[str, str]:
     """Of the times and of the values, from notes such as `Units: cfs`, `Time units: h` or `time (h), inflow (cfs)`.
 
-    `others` are the headings of the columns that are not read. What is said of those is passed over.
+    `headed` are the units in those two headings, and `others` the other headings. A statement that may be of another
+    column is passed over only by one whose unit is stated elsewhere.
     """
-    times: list[str] = []
-    values: list[str] = []
-    unread = {headings.of_value(it).name for it in others} - {""}
+    times, values = [headed[0]], [headed[1]]
+    unread, either = {headings.of_value(it).name for it in others} - {""}, []
     for note in dict.fromkeys(it[:_CHARS_MAX] for it in notes):
         if _KEY.search(note):
             for subject, unit in _statements(note):
-                if headings.spelled(subject) not in unread:
-                    is_time = headings.names_time(subject) if subject else not headings.of_time(unit).name
-                    (times if is_time else values).append(unit)
+                stated = times if headings.names_time(subject) else values
+                if not (subject or headings.of_time(unit).name):
+                    either.append(unit)
+                elif not (stated[0] and headings.spelled(subject) in unread):
+                    stated.append(unit)
             continue
         for part in re.split(r'[,;|\t"]|(?<=[)\]])', re.sub(r"[:=]\s*", " ", note)):
             if headings.names_value(part, parameter):
                 values.append(headings.of_value(part, parameter).unit)
             elif headings.names_time(part) and (time := headings.of_time(part)).name:
                 times.append(time.unit)
-    return times, values
+    (times if any(values) else values).extend(either)
+    return _joined(times), _joined(values)
 
 
-def joined(stated: list[str]) -> str:
+def _joined(stated: list[str]) -> str:
     """One unit if all are spellings of it, and otherwise a list, which no simulation takes."""
     distinct: list[str] = []
     for unit in dict.fromkeys(filter(None, stated)):

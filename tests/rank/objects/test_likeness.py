@@ -107,6 +107,15 @@ def test_they_are_shown_again_once_they_agree():
     assert [reply(it)["power"] for it in ranks] == [7, 7]
 
 
+def test_a_command_that_sets_one_shows_at_once_until_the_solver_assigns_it_again():
+    ranks = [parameters(), parameters(power=6.0)]
+    run([[[it] for it in ranks]])
+    for is_command, shown in [(True, 7), (False, UNLIKE)]:
+        ranks[0]._publisher.bindings.handling = is_command
+        ranks[0]["power"] = 7.0
+        assert reply(ranks[0])["power"] == shown
+
+
 @unmet("bug 833: ranks compare their values only now and then")
 def test_not_even_before_the_ranks_have_compared_them():
     assert reply(parameters(), parameters(power=6.0))["power"] == UNLIKE

@@ -43,7 +43,7 @@ class Parameters(Steerable):
         self._declared = spec.params  # in which arrays still have their types
         self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
         self._typed: set[str] = set()
-        self._unlike: dict[str, str] = {}
+        self._unlike: dict[str, bool] = {}  # of those that differed: whether they still may
         self.keeps_chosen_types = True  # not in a run whose earlier checkpoints don't say who chose them
         self.is_running: Callable[[], bool] = bool  # whether the run has passed a boundary, and so has work to lose
         for name, param in spec.params.items():
@@ -62,6 +62,8 @@ class Parameters(Steerable):
             bindings.edited.add(f"{self.spec.name}.{name}")
             if bindings.keeper:
                 bindings.keeper.keep_value(self, name)
+        if name in self._unlike:
+            self._unlike[name] = not bindings.handling
         if isinstance(value, float) and type(self.values[name]) is float:  # as a code may do at every step
             value = float(value)
         else:
@@ -106,7 +108,7 @@ class Parameters(Steerable):
 
     def withhold(self, names: Iterable[str]) -> None:
         """These, and no others, differ between ranks."""
-        self._unlike, self.encoded = dict.fromkeys(names, UNLIKE), None
+        self._unlike, self.encoded = dict.fromkeys(names, True), None
 
     def shown(self) -> dict[str, Any]:
         """The values for a query, with a few words in place of each that differs, or that there is no room for."""
@@ -116,7 +118,7 @@ class Parameters(Steerable):
                 values = values | {name: f"an array of {array.dtype} of shape {array.shape}, too large to show"}
             elif array is not None:
                 room -= array.nbytes
-        return values | self._unlike if self._unlike else values
+        return values | {name: UNLIKE for name, it in self._unlike.items() if it} if self._unlike else values
 
     def part(self) -> ParametersPart:
         return ParametersPart(self._rank, self.shown())
