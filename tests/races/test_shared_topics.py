@@ -2,10 +2,14 @@
 
 from __future__ import annotations
 
+from collections import Counter
+
 import pytest
 
 from livesteer.budget.scheduler import Scheduler
+from livesteer.gateway.admission import Admission
 from tests.races.test_subscriptions import LANES, gaps, watching
+from tests.simulator.seams import watch
 from tests.simulator.traffic import Team
 
 
@@ -17,7 +21,8 @@ def test_a_shared_view_goes_on_at_the_pace_of_whoever_can_pay(boot, monkeypatch,
         Scheduler, "has_room", lambda it, job, **more: job.user not in broke and has_room(it, job, **more)
     )
     monkeypatch.setattr(Scheduler, "admit", lambda it, job: (charged.append(job.user), admit(it, job)))
-    world = boot(lane=lane)
+    world, billed = boot(lane=lane), []  # A query that went a step early is billed again, for the same update.
+    world.enter_context(watch(Admission, "begin", before=lambda _, flight, *rest: billed.append(flight)))
     anns = watching(Team(world, "ann", 1).clients[0], every=anns_every)
     world.run(1)
     bobs = watching(Team(world, "bob", 1).clients[0], every=10)
@@ -26,10 +31,13 @@ def test_a_shared_view_goes_on_at_the_pace_of_whoever_can_pay(boot, monkeypatch,
     broke.add("ann")
     world.run(3)
     first = world.job.step
-    del bobs[:], charged[:]
+    del bobs[:], charged[:], billed[:]
     world.run(10)
     due = (world.job.step - first) / 10
-    assert len(bobs) >= due - 2 and charged.count("bob") <= due + 2 and "ann" not in charged
+    tries = Counter([it for it in billed if it.caller.user == "bob"])
+    again = sum([count > 1 for count in tries.values()])
+    assert len(bobs) >= due - 2 and charged.count("bob") - again <= due + 1 and "ann" not in charged
+    assert again < due / 4
 
     broke.clear()
     world.run(3)
