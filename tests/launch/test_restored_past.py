@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from livesteer.model.cluster import load_cluster
-from livesteer.past.store import Store, path_of
+from livesteer.past.store import Store, path_of, reading_store
 from livesteer.rank.log.takeover import attempt_in
 from livesteer.tracks import shares
 from livesteer.wire.past import Note, Parcel
@@ -47,3 +47,16 @@ def test_the_tracks_files_and_the_checkpoint_are_synced(site, backup, kind, monk
     folder = begin_anew(site, kind, "--checkpoint", site.home / "state")
     made = {*folder.glob("runs/**/*"), *folder.glob("checkpoints/*")}
     assert sum(it.is_file() for it in made) == 1 + (kind == "branch") and made <= synced
+
+
+@pytest.mark.parametrize("drops_commands", [False, True])
+def test_what_was_recorded_after_the_backup_is_kept_unless_its_commands_are_dropped(site, backup, drops_commands):
+    run_id = load_cluster(site.folder).run_id
+    if not drops_commands:
+        tool(site, "backup", backup)
+    with closing(Store.open(path_of(data := site.folder / "runs" / run_id / "gateway0", run_id, 0), 1 << 30)) as store:
+        store.take(Parcel(notes=[Note("peak", (1, 2), b"final")]))
+    next(data.glob("log-*.sqlite")).unlink()
+    assert ("may be left in" in tool(site, "init", "--resume", "--from", backup)) == drops_commands
+    with reading_store(next(site.folder.glob("restored-*"))) as seed:
+        assert seed.note("peak").data == (b"map" if drops_commands else b"final")

@@ -9,6 +9,7 @@ import pytest
 
 from livesteer.launch import family
 from livesteer.model.cluster import split_address
+from tests.support import SOLVERS
 from tests.support.deployment import deployment, until
 
 ABORTS_ONCE = """
@@ -79,3 +80,9 @@ def test_a_slow_save_outlasts_a_kill_of_run(tmp_path):
 def test_a_port_that_init_has_chosen_cannot_be_taken(tmp_path):
     with deployment(tmp_path) as site, pytest.raises(OSError, match="in use"):
         socket.create_server(split_address(site.init()["gateways"][0]["public"])).close()
+
+
+def test_revoking_the_owners_token_spoils_no_clean_end(tmp_path):
+    with deployment(tmp_path) as site:
+        solver = f"import os, runpy; os.system('livesteer token revoke owner'); runpy.run_path('{SOLVERS}/brief.py')"
+        assert "Revoked" in site.must("livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "-c", solver)

@@ -115,6 +115,16 @@ async def test_records_that_were_heard_to_be_saved_stay_so_once_the_roles_have_e
     assert await tending.Tender(tmp_path, watch, ROUND_S, print)._collect() == 0
 
 
+def test_revoking_the_owners_token_does_not_blind_it(tmp_path):
+    with deployment(tmp_path) as site:
+        site.init()
+        site.roles()
+        site.must("livesteer", "ready")
+        shutil.copy(site.folder / "connection.json", tmp_path / "leaked.json")
+        site.must("livesteer", "tend", "--", "sh", "-c", 'livesteer token revoke owner && exec "$@"', "sh", *BRIEF)
+        assert "revoked" in site.call("livesteer", "status", "--dir", "leaked.json")[1]
+
+
 def test_a_command_that_never_attaches_is_no_success(tmp_path):
     with deployment(tmp_path) as site:
         site.init()

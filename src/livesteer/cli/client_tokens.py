@@ -13,7 +13,7 @@ from livesteer.cli.client_options import json_option
 from livesteer.cli.console import refuse_shared_output
 from livesteer.front import tokens
 from livesteer.launch.claims import Claims
-from livesteer.launch.folder import HOSTS, adopt_tokens, write_cluster
+from livesteer.launch.folder import CONNECTION, HOSTS, adopt_tokens, renew_connection, write_cluster
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.errors import Unavailable, UsageError
 
@@ -108,6 +108,8 @@ def revoke(folder: Path, who: str) -> None:
     cluster = load_cluster(folder)
     revoked = {it.id: it.user for it in tokens.revoke(folder, who)}
     untold = [it for index in range(len(cluster.gateways)) if (it := _tell(folder, cluster, index, who, revoked))]
+    if not _is_copy(folder, cluster) and renew_connection(folder):
+        click.echo(f"{folder / CONNECTION} has a new token.")
     if not revoked and not tokens.was_revoked(folder, who):
         unasked = f". There was no answer from {', '.join(untold)}" if untold else ""
         raise UsageError(f"no token has that user or id; see `livesteer token list`{unasked}")

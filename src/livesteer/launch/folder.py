@@ -13,7 +13,17 @@ from typing import Any
 
 import msgspec
 
-from livesteer.front.tokens import Permit, is_put_back, issue, mark, permits, revoke, revoke_digests
+from livesteer.front.tokens import (
+    Permit,
+    digest_of,
+    is_put_back,
+    issue,
+    mark,
+    permits,
+    revoke,
+    revoke_digests,
+    revoked_digests,
+)
 from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.model.errors import SteeringError, UsageError
 
@@ -118,6 +128,16 @@ def issue_owner_token(folder: Path, resumed: bool) -> str:
             folder,
         )
     return issue(folder, OWNER, True)
+
+
+def renew_connection(folder: Path) -> bool:
+    """Gives connection.json a new token if its own is revoked, since `tend` and the other tools go by that file."""
+    with suppress(FileNotFoundError):
+        connection = msgspec.json.decode((folder / CONNECTION).read_text("utf-8-sig"))
+        if digest_of(connection.get("token", "")) in revoked_digests(folder):
+            write_json(folder / CONNECTION, connection | {"token": issue(folder, OWNER, True)})
+            return True
+    return False
 
 
 def adopt_tokens(folder: Path) -> list[Permit]:

@@ -18,6 +18,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.front.tokens import digest_of, revoked_digests
 from livesteer.launch import process_list
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
@@ -339,7 +340,10 @@ class LocalCluster:
     def connect(self, **options: Any) -> Any:
         """A blocking client, which the caller closes."""
         from livesteer.client import connect
+        from livesteer.client.places import load_connection
 
+        if digest_of(self.token) in revoked_digests(self.folder):
+            self.token = load_connection(self.folder).token or self.token
         return connect(self.urls, token=self.token, **options)
 
     def wait_ready(self, timeout_s: float | None = None) -> None:
