@@ -106,7 +106,7 @@ def _start_afresh(world, change, position=None):
         world.start(name)
 
 
-def resume(world, checkpoint, ranks=0):
-    world.launch(checkpoint, ranks, revise=range(1, 1000))
+def resume(world, checkpoint, ranks=0, skip=()):
+    world.launch(checkpoint, ranks, skip=skip, revise=range(1, 1000))
     world.until(world.is_whole, "no resume", 60)
     return world.user(f"user{len(world.users)}").ready()

@@ -1,6 +1,7 @@
 """A forecaster's random day, against the pond's closed form. `DAY_SEEDS=300` runs more.
 
-No step is excused unless the reply names it, and with every agent alive none may be lacking at all.
+No step is excused unless the reply names it. With every agent alive none may be lacking at all, but for the steps that
+records leave out and those after a named stop.
 """
 
 from __future__ import annotations
@@ -8,9 +9,11 @@ from __future__ import annotations
 import os
 from dataclasses import replace
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
+from livesteer.budget.orders import OrdersPace
 from tests.past import ponds
 from tests.past.ponds import DEPTH, POND, SHUT, branch, pour, reach, resume
 from tests.past.test_keeping import collect
@@ -24,6 +27,7 @@ class Day:
         self.world, self.random = world, random
         self.user = tracks.begin(world, ["peak", "wet"])
         self.has_lost_an_agent = self.has_had_an_outage = False
+        self.has_been_short = False
         self.furthest = 0
         do(self.user, "record", "quay", *DEPTH)
 
@@ -50,6 +54,30 @@ class Day:
         self.has_had_an_outage = True
         outage(self.world, [name], 1.5)
 
+    def run_short(self):
+        """Records are thinned for a while, and then some alarms or tracks may be stopped."""
+        fitting = self.random.choice((1, 0.9, 0.3))
+
+        def settle(pace, *args):
+            pace.pace, pace.firm_fitting = 0.3, fitting if pace.pace == 1 else 1.0
+            return args[-1]
+
+        self.has_been_short = True
+        self._between_periods()
+        with patch.object(OrdersPace, "settle", settle):
+            self.world.run(2)
+            self._between_periods()
+
+    def _between_periods(self):
+        accounts = [it.steering._boundary.accounts for it in self.world.job.ranks]
+        self.world.until(lambda: len({it.controller.allowance.period for it in accounts}) == 1, "the ranks differ")
+
+    def skip(self):
+        self.world.job.kill()
+        self.has_had_an_outage = True
+        self.world.run(1.5)
+        self._go_on(None, tuple(self._some_pouring()))
+
     def resume(self):
         world = self.world
         self.random.choice((world.job.kill, lambda: ponds.end(world)))()
@@ -58,14 +86,17 @@ class Day:
         self._go_on(self.random.choice([world.job.resume, *world.job.checkpoints]))
 
     def branch(self):
-        poured = [it.index for it in self.history() if it.command.name == "all" and "alarm" not in it.command.args]
-        branch(self.world, self.random.sample(poured, min(len(poured), 1)))
+        branch(self.world, self._some_pouring())
         self.has_lost_an_agent = False
         self._go_on(None)
 
-    def _go_on(self, checkpoint):
+    def _some_pouring(self):
+        poured = [it.index for it in self.history() if it.command.name == "all" and "alarm" not in it.command.args]
+        return self.random.sample(poured, min(len(poured), 1))
+
+    def _go_on(self, checkpoint, skip=()):
         self.furthest = max(self.furthest, self.world.job.step)
-        self.user = resume(self.world, checkpoint, self.random.randint(3, 5))
+        self.user = resume(self.world, checkpoint, self.random.randint(3, 5), skip)
         reach(self.world, self.furthest + 3)
 
     def check(self):
@@ -82,18 +113,22 @@ class Day:
         for order in orders:
             end = last + 1 if order.ended_step is None else order.ended_step
             if order.kind == "track":
-                tracks.check(reply := tracks.read(user, order.name, order=order.index))
-                assert (reply.since_step, reply.step) == (order.step, end - 1)
+                closed = end if order.stopped_step is None else order.stopped_step
+                reply = tracks.read(user, order.name, order=order.index, allow_partial=closed < end)
+                tracks.check(reply, range(closed, end))
+                assert (reply.since_step, reply.step) == (order.step, closed - 1)
             elif order.kind == "record":
                 series, every = read(user, order=order.index), order.args["every"]
                 lacking = [step for low, high in series.gaps for step in range(low, high + 1, every)]
                 assert sorted([*series.steps.tolist(), *lacking]) == list(range(order.step, end, every))
                 assert series.values.tolist() == [depths[it] for it in series.steps]
-                assert self.has_lost_an_agent or not lacking
+                assert self.has_lost_an_agent or self.has_been_short or not lacking
         for alarm in alarms(user):
             [armed] = [it.step for it in orders if it.name == alarm.name]
             due = next((it for it in range(armed, last + 1) if depths[it] > alarm.above), last + 1)
             assert due <= (alarm.step if alarm.fired else last + 1) <= due + alarm.steps_missed
+            stopped = 0 if alarm.stopped_step is None else last + 1 - alarm.stopped_step
+            assert alarm.steps_missed >= stopped if self.has_lost_an_agent else alarm.steps_missed == stopped
             assert not alarm.fired or alarm.value == depths[alarm.step]
             if alarm.index and not self.has_had_an_outage:
                 assert history[alarm.index - 1].outcome.step <= alarm.step + 8
@@ -103,12 +138,14 @@ class Day:
         return record.outcome.step, not record.command.args.get("ahead"), record.index
 
 
+@pytest.mark.parametrize("is_harder", [False, True])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("DAY_SEEDS", "8"))))
-def test_every_number_of_a_day_is_right_or_is_marked_as_lacking(seed):
+def test_every_number_of_a_day_is_right_or_is_marked_as_lacking(seed, is_harder):
     random = Random(seed)
     with World(replace(POND, gateways=random.choice((1, 1, 3)), lane=random.choice(("", "boundary"))), seed) as world:
         day = Day(world, random)
         deeds = [day.pour, day.arm, day.arm, day.reuse_names, day.lose_a_role, day.resume, day.branch]
+        deeds += [day.run_short, day.skip] * 2 * is_harder
         for deed in [day.arm, *random.choices(deeds, k=7)]:
             print(deed.__name__, world.job.step)
             deed()

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from random import Random
 
+import numpy as np
 import pytest
 
 import livesteer
@@ -45,6 +46,10 @@ class DearPond(Pond):
     def declare(self):
         super().declare()
         self.pond.view("dear", f"{__name__}:DearDepth")
+        flow = self.steering.mesh("flow", domain=(0, 0, 2, 1), cells=(2, 1), fields={"u": "m/s", "v": "m/s"})
+        flow.set_layout(0, (self.rank, 0), (self.rank + 1, 1))
+        for field in "uv":
+            flow[field] = lambda field=field: self.spend(field) or np.zeros((1, 1))
 
     def _fetch(self):
         self.spend("sea")
@@ -155,6 +160,16 @@ def test_only_the_alarm_that_is_too_dear_is_stopped_and_it_says_so(dear):
         tracks.check(tracks.read(user, "peak"))
         do(user, "forget", dear)
         assert "stopped" not in problems(user)
+
+
+@pytest.mark.parametrize("dear", ["u", "v"])
+def test_of_two_tracks_that_are_sampled_together_only_the_one_with_a_dear_field_is_stopped(dear):
+    with day() as (world, user):
+        for field in "uv":
+            do(user, "track", "flow", f"peak {field}", field, shape=(2, 2))
+        world.dear[dear] = 0.3
+        world.run(12)
+        assert [it.name for it in user.call(lambda run: run.orders()) if it.problem] == [f"peak {dear}"]
 
 
 def test_a_track_makes_way_for_a_later_alarm():

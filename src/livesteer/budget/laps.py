@@ -17,6 +17,7 @@ class Laps:
 
     def __init__(self) -> None:
         self.firm_s: defaultdict[int, float] = defaultdict(float)  # by order, since they last fitted the budget
+        self.is_weighing = False  # whether some may be stopped, so that finer laps are worth their time
         self.is_commanded = False  # whether a boundary of this period has had commands, schedules or series to see to
         self._records_s = self._all_firm_s = 0.0  # in this period
         self._at = 0.0
@@ -39,8 +40,9 @@ class Laps:
         votes = [-self._records_s, -self._all_firm_s, -float(self.is_commanded)]
         self.is_commanded = False
         self._records_s = self._all_firm_s = 0.0
-        if not is_firm_in_debt:
+        if not (is_firm_in_debt and self.is_weighing):
             self.firm_s.clear()
+        self.is_weighing = is_firm_in_debt
         return votes
 
     @staticmethod

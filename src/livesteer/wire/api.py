@@ -87,6 +87,8 @@ class Seen(Struct, frozen=True, array_like=True):
             return self.then(reply.attempt, reply.step, 0)
         if kind is Recorded or (kind is Series and response.newest):
             return self.after(response.reply if kind is Recorded else response.newest)
+        if kind is AlarmList:
+            return self.then(response.seen.attempt, response.seen.step, 0)
         if kind is Done and response.outcome.step is not None and response.outcome.status != "skipped":
             if response.is_ahead:
                 return self.then(response.attempt, response.outcome.step, 0)
@@ -470,6 +472,7 @@ class Alarm(Struct, frozen=True):
 
 class AlarmList(Message):
     alarms: list[Alarm]
+    seen: Seen = Seen()  # It has the newest step of the present attempt that the list shows.
 
 
 class History(Message):

@@ -6,12 +6,14 @@ Where each sample goes in the tiles is worked out only when this rank's part of 
 from __future__ import annotations
 
 import math
+from contextlib import suppress
 from itertools import groupby
 from typing import Any
 
 import numpy as np
 
 from livesteer import _native
+from livesteer.budget.laps import Laps
 from livesteer.model.errors import BadRequest
 from livesteer.model.expressions import resolve
 from livesteer.model.kinds import TRAITS
@@ -61,6 +63,7 @@ class Sampler:
     def __init__(self, tracks: list[Track], objects: Objects, comm: Communicator) -> None:
         args = tracks[0].order.args
         self.orders = [it.order for it in tracks]
+        self.lap = -self.orders[0].index  # for the work that they share
         self._tracks = tracks
         self._objects = objects
         self._comm = comm
@@ -117,6 +120,19 @@ class Sampler:
         for track in self._tracks:
             account = track.account
             account.step, account.index, account.time = step, index, time if is_timed else before
+
+    def time_fetches(self, pieces_of: PiecesOf, laps: Laps) -> None:
+        """Get each field from the solver ahead of `serve`, at the expense of the oldest track that reads it."""
+        if self._blocks and (key := self._objects.query_key(self._object)):
+            fetched: set[str] = set()
+            with suppress(Exception):  # `serve` meets it again.
+                pieces = pieces_of(key)
+                laps.end(self.lap)
+                for order in self.orders:
+                    for field in set(order.args["reads"]) - fetched:
+                        pieces.check(field)
+                        fetched.add(field)
+                    laps.end(order.index)
 
     def age_tiles(self) -> None:
         """Call it before any are dropped. After the next step, only those that it has used will be fresh."""

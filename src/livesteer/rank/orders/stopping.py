@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Hashable
+
 from livesteer.model.entries import ALARM, RECORD, TRACK
 from livesteer.model.orders import Order
 from livesteer.tracks.windows import sampling_of
@@ -26,6 +28,8 @@ def too_dear(orders: list[Order], costs: list[float], fitting: float) -> list[Or
     return stopped
 
 
-def _work_of(order: Order) -> bytes | int | None:
+def _work_of(order: Order) -> Hashable:
     """Equal for orders that share most of their cost. The oldest has borne it, and the next would in its place."""
-    return sampling_of(order.args) if order.kind == TRACK else order.index if order.kind == ALARM else None
+    if order.kind == TRACK:
+        return sampling_of(order.args), frozenset(order.args["reads"])
+    return order.index if order.kind == ALARM else None

@@ -77,19 +77,21 @@ class Tracks(Duty):
         for sampler in self._samplers:
             if sweeps:
                 sampler.age_tiles()
+            if pieces_of and self.laps.is_weighing and len(sampler.orders) > 1:
+                sampler.time_fetches(pieces_of, self.laps)
             sampler.serve(step, time, index, pieces_of)
-            self.laps.end(sampler.orders[0].index)
+            self.laps.end(sampler.lap)
         if sweeps:
             self._sweep()
         return False
 
     def firm_costs(self) -> dict[int, float]:
-        """Tracks that are sampled together divide their time by what each was expected to add."""
+        """Tracks that are sampled together divide the work that they share by what each was expected to add."""
         costs: dict[int, float] = {}
         for sampler in self._samplers:
             guesses = {it.index: 1 + it.command.cost_us for it in sampler.orders}
-            unit = self.laps.firm_s[sampler.orders[0].index] / sum(guesses.values())
-            costs |= {index: unit * it for index, it in guesses.items()}
+            unit = self.laps.firm_s[sampler.lap] / sum(guesses.values())
+            costs |= {index: self.laps.firm_s[index] + unit * it for index, it in guesses.items()}
         return costs
 
     def join(self, node: Node) -> None:
