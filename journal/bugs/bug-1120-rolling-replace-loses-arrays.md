@@ -6,8 +6,10 @@ Found by a model, testing the fixes of bugs 780 to 808 as an operator. Each had 
 
 **Cause.** `replace` looked only at the log's quorum. A successor votes long before it has copied the rest. `backup` also gave up on all arrays once one was lacking.
 
-**Fix.** A gateway that answers logs its own replacement, once a majority without it holds all that it does. `replace` waits for as long as it copies. A live run's `backup` asks for every array.
+**Fix.** The gateways that stay first give each other all that they hold, and `replace` waits for that. A live run's `backup` asks for every array.
 
-**Test.** `test_a_live_gateway_leaves_only_once_the_others_have_its_arrays_and_records`, in `tests/launch/test_replacing.py`.
+My first fix had the leaving gateway hand its data over. A model, testing that, couldn't replace one whose disk had failed, and it did nothing for one that had been ended first. Whatever was on a majority is on one that stays, so the leaving one isn't needed.
 
-**Cost.** The copying time. A live gateway of three is replaced only while both others run. A silent one delays `replace` by 2 s, and `tend` not at all.
+**Test.** `test_a_gateway_leaves_only_once_both_others_have_the_arrays_and_records`, in `tests/launch/test_replacing.py`.
+
+**Cost.** The copying time. A live gateway of three is replaced only while both others run. `tend` doesn't wait.

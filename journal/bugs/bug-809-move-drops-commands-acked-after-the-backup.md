@@ -7,7 +7,7 @@ Found by a model, testing the fixes of bugs 804 to 808. A client went on sending
 **Cause.** Gateways ack between the backup and their end.
 
 **Fix.** `init` reads the old log, and takes along the commands that the backup lacks, if none of them has applied. See [the decision](../moves-and-tending.md).
-It must be able to read that log: from the folder, a disk that the marks name, or the log's running members. Otherwise it names the commands, as in [bug 802](bug-802-one-disk-and-live-backups.md). A new folder knows of no old log, and says so.
+It must be able to read that log: from the folder, a disk that the marks name, or the log's running members. Otherwise it names the commands, as in [bug 802](bug-802-one-disk-and-live-backups.md). It stops before a command whose large array is on no disk that it can read. A new folder knows of no old log, and says so.
 
 **Test.** `tests/launch/test_moving_under_load.py`, and a case in `tests/launch/test_interruptions.py`.
 

@@ -7,7 +7,8 @@ Found by a model, testing the fixes of bugs 804 to 808. The fix of bug 808 cause
 **Cause.** A node whose silence the steps outlast leaves `Losses._answered`, so it never counts as silent again. With no `--restarts`, `tend` never kills for a silent node.
 
 **Fix.** Every silent node has [one count](../moves-and-tending.md#tend): its silence since the last step. Both special cases are deleted.
+With no spare, the gateway must hear other ranks stand still. I had left that out, and a model, testing the fix, saw `tend` end a stepping run whose nodes were all cut off. Such a run looks the same as one whose nodes are all lost, so `tend` waits, and says why.
 
-**Test.** The last three in `tests/launch/test_losses.py`.
+**Test.** The last four in `tests/launch/test_losses.py`.
 
 **Cost.** A working run is ended if a node is off the steering network while no step finishes for a minute, and for 200 steps' time. `--lost-after` raises the minute, and the Slurm script makes it twelve if it is never to restart.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from functools import partial
 from random import Random
 from types import SimpleNamespace
 
@@ -169,3 +170,11 @@ def test_a_node_that_was_cut_off_is_replaced_before_the_next_start():
     for step in range(3):
         watch(losses, LOST_S, "running", {"c2": Answer.NONE}, step=step)
     assert losses.lost(*watch(losses, ROUND_S, "", {"c2": Answer.NONE}), is_idle=True) == ["c2"]
+
+
+@pytest.mark.parametrize("state", ["unreachable", "waiting", "stalled"])
+def test_with_no_spare_only_ranks_that_are_heard_show_that_the_steps_have_stopped(state, monkeypatch):
+    monkeypatch.setitem(globals(), "laid_out", partial(laid_out, spares=0))
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    seen = watch(losses, 3600.0, state, {"c2": Answer.NONE})
+    assert losses.lost(*seen, is_idle=False, has_spare=False) == ["c2"] * (state == "stalled")

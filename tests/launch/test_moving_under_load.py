@@ -1,5 +1,6 @@
 """A planned move, while a client goes on sending."""
 
+import re
 import shutil
 
 import pytest
@@ -29,6 +30,7 @@ def test_they_come_from_the_gateways_own_disk_with_their_arrays_or_are_named(sit
     with Log(site.folder, site.home / "disk") as log:
         log.ack()
         tool(site, "backup", site.home / "backup", "--data", site.home / "disk")
+        log.ack()
         log.ack(body=codec.encode(Command("plate", "scatter", {}, blob=BLOB)))
     if lost == "nothing":
         (data / blobs.FOLDER).mkdir()
@@ -36,7 +38,9 @@ def test_they_come_from_the_gateways_own_disk_with_their_arrays_or_are_named(sit
     elif lost == "the disk":
         shutil.rmtree(data)
     said = tool(site, "init", "--resume", "--from", site.home / "backup")
-    assert ("lacks commands 2 to 2" in said) == (lost != "nothing")
+    assert re.findall("lacks commands (. to .)", said) == {"the array": ["3 to 3"], "the disk": ["2 to 3"]}.get(
+        lost, []
+    )
     if lost == "nothing":
         assert blobs.read_blob_beside(seed_path(site.folder, load_cluster(site.folder)), BLOB) == DATA
 

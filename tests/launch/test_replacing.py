@@ -69,7 +69,8 @@ async def test_no_station_hears_of_a_lone_gateways_replacement_before_the_folder
     assert load_cluster(site.folder).layout.hosts["gateway"] == [NEW]
 
 
-def test_a_live_gateway_leaves_only_once_the_others_have_its_arrays_and_records(site, monkeypatch):
+@pytest.mark.parametrize("is_alive", [True, False])
+def test_a_gateway_leaves_only_once_both_others_have_the_arrays_and_records(site, monkeypatch, is_alive):
     site.init("--gateway-hosts", "127.0.0.[2-4]", "--etcd", site.etcd()[1])
     cluster = load_cluster(site.folder)
     with Log(site.folder) as log:
@@ -82,10 +83,12 @@ def test_a_live_gateway_leaves_only_once_the_others_have_its_arrays_and_records(
     jobs = [gateway(site, f"gateway{it}", "--index", it) for it in range(2)]
     with monkeypatch.context() as patch:
         patch.setattr(topology, "LOGGING_S", 3.0)
-        assert "too few gateways" in tool(site, "replace", "127.0.0.2", NEW, code=1)
+        assert "too few gateways" in tool(site, "replace", "127.0.0.3", NEW, code=1)
     jobs.append(gateway(site, "gateway2", "--index", 2))
-    tool(site, "replace", "127.0.0.2", NEW)
-    site.kill(*jobs[1:])
-    for index in (1, 2):
+    if not is_alive:
+        site.kill(jobs[1])
+    tool(site, "replace", "127.0.0.3", NEW)
+    site.kill(*jobs[::2])
+    for index in (0, 2):
         with reading_store(path_of(homes[index], cluster.log_id, index)) as store:
             assert store.note("peak").data == b"map" and (homes[index] / blobs.FOLDER / BLOB.digest).exists()

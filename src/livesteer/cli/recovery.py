@@ -67,6 +67,8 @@ def _replace(folder: Path, old: str, new: str, address: str | None, gone: bool) 
     if not same_host(old, new) and (done := [it for it in topology.slots_on(cluster, new) if it in had]):
         return done
     with_node = _loses_node(folder, cluster, old, new, gone)
+    planned = topology.plan_replacement(cluster, old, new, with_node, address)
+    asyncio.run(topology.spread_data(cluster, planned, partial(click.echo, err=True)))
     with Claims() as claims:
         claims.folder(folder)
         return asyncio.run(topology.replace_host(folder, old, new, with_node, address, by_hand=True))

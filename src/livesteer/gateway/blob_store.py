@@ -155,7 +155,8 @@ class BlobStore:
 
     async def hand_to(self, peer: int) -> None:
         """Returns once that gateway has each logged array that this one has."""
-        await self._log.refresh(reserved=True)
+        with contextlib.suppress(Unavailable):  # A log that is closed has taken nothing new.
+            await self._log.refresh(reserved=True)
         for index in list(self._log.with_arrays):
             for _, uploads in blobs.blobs_in(await self._log.entries(index - 1, 1)):
                 for blob in filter(self.has, uploads):

@@ -40,9 +40,12 @@ class Mover:
             if isinstance(request, tree.Move):
                 if request.topology.layout.id != self._cluster.layout.id:
                     raise Unavailable("it was started before the last `livesteer init`; start it again")
-                await self._check_quorum(request.topology)
-                await self._hand_over(request.topology)
-                request = tree.Moved(await self._log.set_topology(request.topology))
+                if request.prepares:
+                    await self._hand_over(request.topology)
+                    request = tree.Moved(self._cluster.topology)
+                else:
+                    await self._check_quorum(request.topology)
+                    request = tree.Moved(await self._log.set_topology(request.topology))
         except SteeringError as error:
             caller.send(tree.Denied(str(error), final=False))
         topology.answer(self._cluster, caller, request)
@@ -60,33 +63,28 @@ class Mover:
                 )
 
     async def _hand_over(self, wanted: Topology) -> None:
-        """Its arrays and records must be on a majority of the disks without its own. That may take many calls."""
-        cluster = self._cluster
-        is_leaving = wanted.gateways[self._index] != cluster.gateways[self._index]
-        if is_leaving and wanted.layout.version > cluster.layout.version and len(cluster.gateways) > 1:
-            if not self._handing or self._handing.done():
-                self._handing = asyncio.create_task(self._fill_others())
-                self._handing.add_done_callback(lambda it: it.cancelled() or it.exception())
-            if not (await asyncio.wait([self._handing], timeout=_HANDING_S))[0]:
-                raise Unavailable(topology.HANDING_OVER)
-            self._handing.result()
+        """Gives its arrays and records to the other gateways that stay. That may take many calls."""
+        if not self._handing or self._handing.done():
+            staying = [at for at, it in enumerate(self._cluster.gateways) if it == wanted.gateways[at]]
+            self._handing = asyncio.create_task(self._fill(staying))
+            self._handing.add_done_callback(lambda it: it.cancelled() or it.exception())
+        if not (await asyncio.wait([self._handing], timeout=_HANDING_S))[0]:
+            raise Unavailable(topology.HANDING_OVER)
+        self._handing.result()
 
-    async def _fill_others(self) -> None:
-        count, troubles = len(self._cluster.gateways), []
-        needed = min(count // 2 + 1, count - 1)
-        for other in [it for it in range(count) if it != self._index]:
+    async def _fill(self, staying: list[int]) -> None:
+        troubles = []
+        for other in [it for it in staying if it != self._index]:
             try:
                 for store in self._stores:
                     await store.hand_to(other)
-            except SteeringError as error:
+            except (SteeringError, OSError) as error:
                 troubles.append(str(error))
-                continue
-            if not (needed := needed - 1):
-                return
-        raise Unavailable(
-            f"too few gateways would have the run's large arrays and records: {'; '.join(troubles)}; first start "
-            "`livesteer gateway` there, or replace that host"
-        )
+        if troubles and 2 * (len(staying) - len(troubles)) <= len(self._cluster.gateways):
+            raise Unavailable(
+                f"too few gateways would have the run's large arrays and records: {'; '.join(troubles)}; first start "
+                "`livesteer gateway` there, or replace that host"
+            )
 
     async def keep_up(self) -> None:
         """A station that it lacks may not know where it is, or may know that it has been replaced."""

@@ -6,7 +6,8 @@
    that takes much longer to lose a host.
 3. While a simulation runs, a node is lost only if it is silent, and a gateway has heard neither it nor any step for
    long enough. That is brief if the steps stopped as it fell silent, and a spare can take its place. Otherwise it
-   is far longer than the run's steps take. With no status, a silent node only gives up its other roles, so that one
+   is far longer than the run's steps take. With no spare, the gateway must hear other ranks stand still.
+   With no status, a silent node only gives up its other roles, so that one
    can be had.
 4. No restart comes until a gateway hears every node's agent, or that node has been replaced.
 5. While no spare answers, silence takes as long as emptiness. Haste gains nothing, and this host may be cut off.
@@ -32,6 +33,7 @@ ROUND_S = 0.5  # also the wait for each answer
 EMPTY_FACTOR = 12
 PATIENT_STEPS = 200  # a run that has shown that it can do without a node's answers may pause for so many steps' time
 STEPPING = ("running", "paused")  # the states of a simulation that works
+_HALTED, _UNHEARD = ("stalled", "dead", "ended"), ("waiting", "unreachable")
 _STILL_S = 2.0  # for which the status must show no step, since a gateway that has just started has yet to hear one
 
 
@@ -129,7 +131,10 @@ class Losses:
     def expect_roles(self, spare: str) -> None:
         self._starting_s[spare] = 0.0
 
-    def take_round(self, cluster: Cluster, status: Status | None, answers: dict[str, Answer]) -> None:
+    def take_round(
+        self, cluster: Cluster, status: Status | None, answers: dict[str, Answer], has_heir: bool = False
+    ) -> None:
+        """An heir is a spare that has a silent node's other roles already."""
         self._answered.update(host for host, it in answers.items() if it is not Answer.NONE)
         listeners = _listeners(cluster)
         self._served.update(host for host in listeners if answers[host] is Answer.ACCEPTED)
@@ -138,7 +143,9 @@ class Losses:
             self._outlasted.update(self.silent_nodes(cluster))
         silent = {host for host, it in answers.items() if it is Answer.NONE} & self._answered - heard
         self._outlasted &= silent
-        is_still = can_tell(status) and status.state not in STEPPING and not has_stepped
+        # A gateway that hears no rank knows nothing of the steps. Only spares are the operator's word to act on that.
+        state, may_guess = status.state if can_tell(status) else "", has_heir or bool(cluster.layout.spares)
+        is_still = not has_stepped and (state in _HALTED or (may_guess and state in _UNHEARD))
         self._still_s = {host: self._still_s.get(host, 0.0) + ROUND_S for host in silent if is_still}
         empty = [host for host in listeners if answers[host] is Answer.REFUSED and host in self._served]
         nodes = status.nodes if can_tell(status) else []

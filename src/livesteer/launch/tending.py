@@ -240,7 +240,8 @@ class Tender:
             self._cluster = load_cluster(self._folder)  # A person may have replaced a host.
         ports = to_probe(self._cluster, status)
         answers = await asyncio.gather(*(self._ask(*it) for it in ports.values()))
-        self._losses.take_round(self._cluster, status, dict(zip(ports, answers, strict=True)))
+        has_heir = not self._heirs.keys().isdisjoint(self._cluster.nodes)
+        self._losses.take_round(self._cluster, status, dict(zip(ports, answers, strict=True)), has_heir)
 
     async def _ask(self, address: str, port: int) -> Answer:
         asking = asyncio.create_task(self._prober.ask(address, port))

@@ -6,7 +6,7 @@
 4. A role whose slot has moved ends, so a host that was only cut off does no harm when it returns.
 5. A gateway logs no replacement of a member unless the others are a quorum without it.
 6. A topology is in the log or the folder before any role hears of it, so no version is ever given twice.
-7. A gateway that still answers logs its own replacement, once a majority of the others has its arrays and records.
+7. Before a person replaces a gateway, those that stay give each other their arrays and records.
 
 journal/topology.md gives the reasons.
 """
@@ -16,6 +16,7 @@ from __future__ import annotations
 import asyncio
 import json
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from threading import Thread
@@ -120,12 +121,9 @@ async def replace_host(
     deadline = asyncio.get_running_loop().time() + LOGGING_S
     before = slots_on(cluster, new)
     member = dict(slots_on(cluster, old)).get("log")
-    slot = dict(slots_on(cluster, old)).get("gateway") if by_hand and not is_lone else None  # `tend` has found it lost.
-    leaving = "" if slot is None else cluster.gateways[slot].tree
     planned, trouble = None, "none answers"
     while True:
-        is_there = leaving and await calls.swap(cluster, leaving)
-        gateway = leaving if is_there else await calls.swap_with_a_gateway(cluster)
+        gateway = await calls.swap_with_a_gateway(cluster)
         if cluster.topology == planned:
             break
         if asyncio.get_running_loop().time() > deadline:
@@ -140,8 +138,6 @@ async def replace_host(
                 await calls.call(cluster, gateway, tree.Move(planned), LOGGING_S / 4)
         except OSError as error:
             trouble = str(error) or "it took too long"
-            if trouble == calls.HANDING_OVER:
-                deadline = asyncio.get_running_loop().time() + LOGGING_S
         is_stuck = is_lone or (by_hand and cluster.topology != planned and await _log_waits_for(cluster, member))
         if is_stuck and cluster.layout.version < planned.layout.version:
             # A version is left out, since a gateway that is only cut off may yet log an earlier request for that one.
@@ -158,6 +154,34 @@ async def replace_host(
         await asyncio.sleep(0.1)
     update_folder(folder, cluster.topology)
     return [slot for slot in slots_on(cluster, new) if slot not in before]
+
+
+async def spread_data(cluster: Cluster, planned: Topology, say: Callable[[str], None]) -> None:
+    """Each array and record is on a majority of the gateways, and must stay so without the one that is to leave.
+
+    If that is silent, it may be lost, so its replacement goes ahead with as many copies as could be made.
+    """
+    now, staying = asyncio.get_running_loop().time, [it.tree for it in cluster.gateways if it in planned.gateways]
+    leaving = [it.tree for it in cluster.gateways if it not in planned.gateways]
+
+    async def spread_from(address: str) -> None:
+        deadline, has_said = now() + LOGGING_S, False
+        while await calls.swap(cluster, address):
+            try:
+                return await calls.call(cluster, address, tree.Move(planned, prepares=True), LOGGING_S)
+            except OSError as error:
+                if str(error) == calls.HANDING_OVER:
+                    if not has_said:
+                        say(f"Waiting for the gateway at {address}, since {error}.")
+                    deadline, has_said = now() + LOGGING_S, True
+                elif not await calls.swap(cluster, leaving[0]):
+                    return
+                elif has_said or now() > deadline:
+                    raise Unavailable(str(error) or f"the gateway at {address} took too long") from None
+            await asyncio.sleep(0.1)
+
+    if leaving:
+        await asyncio.gather(*map(spread_from, staying))
 
 
 async def catch_up(folder: Path, cluster: Cluster) -> None:

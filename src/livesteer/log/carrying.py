@@ -54,16 +54,18 @@ def _extend(copy: Path, whole: Path) -> range:
         last, position = ours.execute(_LAST).fetchone() or (None, 0)
         if record_in(theirs, position) != last or not their_saved <= head < their_head:
             return range(0)
-        later = theirs.execute("SELECT record, position FROM records WHERE position > ?", (position,)).fetchall()
-        uploads = blobs.blobs_in([entry for row in later for entry in decode_record(*row).entries()])
-        needed = {it.digest for _, named in uploads for it in named} - {*packed.digests(copy)}
-        if needed - {*packed.digests(whole)}:  # A command with no array would hold up all that follow it.
-            return range(0)
-        with ours:
-            ours.executemany("INSERT INTO records (record, position) VALUES (?, ?)", later)
-        for digest in needed:
-            packed.pack(ours, digest, packed.unpack(whole, digest) or b"")
-    return range(head + 1, their_head + 1)
+        held = {*packed.digests(copy)}
+        for row in theirs.execute("SELECT record, position FROM records WHERE position > ? ORDER BY 2", (position,)):
+            uploads = blobs.blobs_in(list(decode_record(*row).entries()))
+            needed = {it.digest for _, named in uploads for it in named} - held
+            if needed and needed - {*packed.digests(whole)}:  # A command with no array would hold up all that follow.
+                break
+            for digest in needed:
+                packed.pack(ours, digest, packed.unpack(whole, digest) or b"")
+            held |= needed
+            ours.execute("INSERT INTO records (record, position) VALUES (?, ?)", row)
+        ours.commit()
+        return range(head + 1, _counts(ours)[0] + 1)
 
 
 def _counts(database: sqlite3.Connection) -> tuple[int, int]:

@@ -342,6 +342,7 @@ class Move(Message):
     """Asks a gateway to log a topology. Answered by Moved, with the one that stands."""
 
     topology: Topology
+    prepares: bool = False  # If True, it only gives its arrays and records to the other gateways that are to stay.
 
 
 class Begin(Message):
