@@ -74,8 +74,9 @@ def test_boundaries_are_shared_further_before_queries_are_refused_and_a_flood_ge
     assert flood.served * len(flood.waits) > len(fitting.waits)
 
 
-def test_steps_of_a_few_milliseconds_share_a_boundary_by_the_dozen():
-    with CoreWorld(Costs(step_s=0.003, answering_s=6e-4), nodes=2, ranks_per_core=1) as world:
+@pytest.mark.parametrize("seed", [0, 7, 10])
+def test_steps_of_a_few_milliseconds_share_a_boundary_by_the_dozen(seed):
+    with CoreWorld(Costs(step_s=0.003, answering_s=6e-4), nodes=2, ranks_per_core=1, seed=seed) as world:
         world.boot()
         queries = Stream(Team(world, "t", 4), probe, 200)
         world.run(10)

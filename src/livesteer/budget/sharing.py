@@ -47,9 +47,11 @@ class Sharing:
         is_needed = savings < (_SAVINGS_LOW if is_worthwhile else _SAVINGS_SPENT)[steps > 1]
         # A first sudden fall may be a flood's, and gateways have yet to say whose.
         is_falling = savings < before and (savings > before - _SAVINGS_FALL_MAX or before < 0 or reading.signals.short)
+        # Savings also rise because queries are refused, which is no reason to stop short.
+        is_refusing = savings < 0 and (reading.signals.short if 2 * apart_s < _BRIEF_S else reading.signals.flooded)
         if reading.signals.hogged:
             self.steps = 1
         elif more_fit or apart_s >= _APART_S_MAX:
             self.steps = max(steps // 2, 1)
-        elif may_double and is_needed and is_falling:
+        elif may_double and (is_refusing or (is_needed and is_falling)):
             self.steps = 2 * steps
