@@ -309,7 +309,7 @@ def _marks(world: World) -> list[Any]:
         watch(Flights, "_reply", before=replying),
         watch_questions(lambda _, found: mark("batch missed", found[0] > found[1])),
         watch(portions, "_cut", after=lambda _, parts: mark("answers in portions", len(parts) > 1)),
-        watch(Ballot, "relay", before=lambda ballot: mark("relay")),
+        watch(Ballot, "relay", before=lambda ballot, _pass_arrays: mark("relay")),
         watch(Ballot, "count", after=lambda ballot, _: mark("fork", ballot.forked)),
         watch(Uplink, "_adopt", before=linked),
         watch(Draft, "submit", before=submitted),

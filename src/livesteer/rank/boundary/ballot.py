@@ -5,7 +5,7 @@ hold the same last entry. Ranks vote at different moments, though, so under a st
 ballot therefore also compares hashes at the lowest and the highest index of the ballot before, and at a few rungs
 above that. A few small entries also ride in the ballot itself (carry.py), so one rank that holds them is enough.
 If a rank still lacks entries that another held a ballot ago, its agent is probably silent, and the holder relays them
-over the simulation's communicator.
+over the simulation's communicator, with their large arrays (array_relay.py).
 
 The ballot also compares how far the ranks have applied, so that nothing else has to be right for them to stay alike.
 
@@ -16,7 +16,7 @@ from __future__ import annotations
 
 import math
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -103,12 +103,14 @@ class Ballot:
     def _rungs_up_to(self, index: int) -> list[int]:
         return [self._lowest, *[self.highest + rung for rung in _RUNGS[: bisect_right(_RUNGS, index - self.highest)]]]
 
-    def relay(self) -> None:
+    def relay(self, pass_arrays: Callable[[Entry, int, int], bool]) -> None:
+        """`pass_arrays` is `Payloads.pass_on`."""
         data = None
         if self._comm.rank == self._holder:
             data = codec.encode(self._ledger.after(self._lowest, RELAY_BYTES_MAX))
         entries = _decode_entries(self._comm.broadcast(data, self._holder))
+        is_moving = entries and pass_arrays(entries[0], self._holder, self._behind)
         if not self._ledger.full:
             self._ledger.take(entries)
         self._behind = 0
-        self._relays = min(self._relays + 1, 8)
+        self._relays = 0 if is_moving else min(self._relays + 1, 8)

@@ -14,6 +14,7 @@ from __future__ import annotations
 
 import struct
 from collections.abc import Callable
+from functools import partial
 from math import inf, nan
 from typing import Any
 
@@ -310,7 +311,7 @@ class Voter(Votes):
         if lacking and self._may_relay():
             self._relayed_at = self._reductions
             with self._sensor.aside(COMMANDS):
-                self.ballot.relay()
+                self.ballot.relay(partial(self._commands.payloads.pass_on, self._ballots_apart_s()))
         if commanded and self._writer:
             self._writer.ints[HELD_ANYWHERE] = self.ballot.highest
             self._writer.ints[FORKED] = self.ballot.forked
@@ -327,6 +328,10 @@ class Voter(Votes):
         rhythm = self._accounts.rhythm
         ballots_apart_s = rhythm.step_s * (rhythm.skipped_steps + 1)
         return rhythm.command_steps == 1 or (self._reductions - self._relayed_at) * ballots_apart_s >= PERIOD_S
+
+    def _ballots_apart_s(self) -> float:
+        rhythm = self._accounts.rhythm
+        return rhythm.step_s * (rhythm.skipped_steps + max(rhythm.span_steps, 1))
 
     def _parameters(self) -> list[Parameters]:
         return [it for it in self._objects.own.values() if isinstance(it, Parameters)]

@@ -7,8 +7,10 @@ from pathlib import Path
 
 import numpy as np
 
-from livesteer.model.entries import Blob
+from livesteer.model.entries import Blob, Entry
 from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.log.array_relay import ArrayRelay
+from livesteer.rank.log.ledger import decode_command, may_have_blobs
 
 
 class Payloads:
@@ -19,6 +21,7 @@ class Payloads:
         self._folder, self._comm, self._read = folder, comm, read
         self._mapped: dict[int, list[np.ndarray]] = {}  # by entry
         self._scripted = 0
+        self._relay = ArrayRelay(folder, comm)
 
     def expect_script(self, last: int) -> None:
         """Rank 0 has the arrays of the entries up to `last`, as when a run resumes, replays or ends.
@@ -34,14 +37,23 @@ class Payloads:
         if self._folder is None:
             return False
         try:
-            self._mapped[index] = [np.memmap(self._folder / f"blob-{blob.digest}", np.uint8, "c") for blob in blobs]
+            paths = [self._folder / f"blob-{blob.digest}" for blob in blobs]
+            self._mapped[index] = self._relay.mapped(blobs) or [np.memmap(it, np.uint8, "c") for it in paths]
         except (OSError, ValueError):
             return False
         return True
 
+    def pass_on(self, ballots_apart_s: float, entry: Entry, holder: int, ballots: int) -> bool:
+        """Collective, for an entry that some rank has lacked for so many more ballots. True if a slice has gone."""
+        if not may_have_blobs(entry.body):
+            return False
+        blobs, own = decode_command(entry.body).uploads, self._mapped.get(entry.index, [])
+        return self._relay.pass_on(blobs, own, holder, ballots * ballots_apart_s, ballots_apart_s)
+
     def take(self, index: int, blobs: list[Blob]) -> list[np.ndarray]:
         """An entry's arrays, which the solver may keep and write to. Collective, for an entry of a script."""
         mapped, comm, arrays = self._mapped.pop(index, []), self._comm, []
+        self._relay.note_applied(blobs)
         for place, blob in enumerate(blobs):
             if index <= self._scripted:
                 data = np.asarray(bytearray(comm.broadcast(self._read(blob) if comm.rank == 0 else None, 0)))
