@@ -7,6 +7,7 @@ Found by a model, testing release cdf9a99a. After two restores, an add was `appl
 **Cause.** A restored log takes the word of a checkpoint that is ahead of it.
 
 **Fix.** A checkpoint has a *lineage*: its branch, and the epoch in which each of its commands was logged. One that is ahead of the log must be of its branch, and agree with it about the epoch of the log's last command. An epoch's log only grows, so all earlier commands then agree too.
+Nor are another branch's skips taken over.
 
 The first fix noted the attempts of the folder's other logs. That missed a new folder and [refused sound checkpoints](bug-806-sound-checkpoint-called-a-rival.md), and is deleted.
 

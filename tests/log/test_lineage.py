@@ -6,12 +6,17 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from livesteer.log import resume
+from livesteer.gateway.tickets import Tickets
+from livesteer.log import CommandLog, resume
+from livesteer.log.memory import MemoryStore
 from livesteer.log.records import Control
 from livesteer.log.rules import Draft
 from livesteer.log.state import State
+from livesteer.model.cluster import Cluster
 from livesteer.model.entries import Progress
 from livesteer.model.errors import BadRequest
+from livesteer.wire import api
+from tests.log.helpers import command
 
 
 def restored(control: Control, commands: list[int]) -> Draft:
@@ -52,3 +57,20 @@ def test_any_series_of_restores(seed):
 def test_a_branch_is_another_run(ours, theirs):
     with pytest.raises(BadRequest, match="another branch"):
         go_on(restored(Control(branch=ours), [1]), replace(Control(), branch=theirs), [1, 2])
+
+
+@pytest.mark.parametrize("branch", ["", "twig"])
+def test_a_restored_log_takes_over_only_its_own_runs_skips(branch):
+    progress = Progress("run", 9, 2, b"", skipped=[1], lineage=Control(branch=branch).lineage)
+    resume._catch_up_with(draft := restored(Control(), [1, 2]), resume.Past("run", b"", [], []), progress)
+    assert draft.control.skipped == (set() if branch else {1})
+
+
+async def test_the_ack_of_a_repeat_that_a_restore_has_kept_agrees_with_the_logs_lineage():
+    log = await CommandLog.open(MemoryStore(), "run")
+    await log.submit(command("ada", 1))
+    await log.begin_epoch(1)
+    await log.submit(command("ben", 1))
+    tickets = Tickets(Cluster("run", "secret", [], [], []), log, None)
+    assert [api.epoch_in(tickets.sign(index, "ada", 1)) for index in (1, 2)] == [0, log.epoch]
+    await log.close()

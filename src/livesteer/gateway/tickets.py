@@ -31,9 +31,9 @@ class Tickets:
         self._reading = asyncio.Lock()
 
     def sign(self, index: int, client: str, seq: int) -> str:
-        """Names the command, so it can be checked by itself."""
+        """Names the command, so it can be checked by itself. A repeat's names the epoch that first logged it."""
         claim = f"{index}:{seq}:{client}"
-        epoch = f"{self._log.epoch}." if self._log.epoch else ""
+        epoch = f"{self._log.lineage.epoch_of(index)}." if self._log.epoch else ""
         return f"{epoch}{blake2b(claim.encode(), key=self._key, digest_size=12).hexdigest()}:{claim}"
 
     def check_not_lost(self, index: int, proof: str) -> None:

@@ -154,7 +154,9 @@ def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
     """A restored log that has taken no command yet takes a newer checkpoint's word for what its backup lacks."""
     state, control = draft.state, draft.control
     attempt = max(control.attempt, progress.attempt)
-    draft.control = replace(control, attempt=attempt, skipped=control.skipped.union(progress.skipped))
+    is_of_this_run = not progress.lineage or progress.lineage.branch == control.branch
+    skipped = control.skipped.union(progress.skipped if is_of_this_run else ())
+    draft.control = replace(control, attempt=attempt, skipped=skipped)
     listed = {it.index for it in progress.known_outcomes() if it.action}
     for index in state.scheduled - progress.schedules.keys() - listed:
         if index <= progress.index:
