@@ -6,7 +6,7 @@ The project's [own records](../inputs-that-arrive.md) admit it. If a solver assi
 
 **Cause.** One node answers for all, and only the ranks that differed from the first knew of it.
 
-**Fix.** When ranks compare their values, all of them learn which differ. Each then publishes "not the same on all ranks" in that value's place, until the digests agree again. The other parameters are still served, and checkpoints are unchanged.
+**Fix.** When ranks compare their values, all of them learn which differ. Each then publishes NaN in that value's place, or None if it is no number, until the digests agree again. The other parameters are still served, and checkpoints are unchanged.
 
 **What is left.** Digests are compared with the accounts, so the replies until then have one rank's value. The answering node has the same bytes whether or not another differs.
 So only a meeting of all ranks for each frame could tell, which the simulation would wait for, or a question to every node, and then no parameter could be read while any node is down.

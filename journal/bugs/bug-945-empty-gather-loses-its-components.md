@@ -10,7 +10,9 @@ A model found it while [testing the contracts](../contracts-testing.md). Where a
 **Fix.** Both take the shape from points outside the region.
 
 **What is left can't be fixed.** If the set has no point at all, nothing shows the components. A first attempt looked at the arrays of ranks with no rows, and found none: such a rank's functions are never called, so that a solver need not allocate anything there.
-A scalar field and a vector field then make the same calls.
+A scalar field and a vector field then make the same calls. The same holds for a solver's own view on a node with no point.
+
+A model that retested this found that stock `values` of an empty region has the shape (0,) too. That was left: it asks only the nodes near the region, often none, and would have to ask all.
 
 **Tests.** `tests/bulk/test_empty_gathers.py`, whose empty set is expected to fail, and `tests/views/test_own_views_pieces.py`.
 

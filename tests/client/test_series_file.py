@@ -207,6 +207,12 @@ def test_a_note_states_the_unit_of_the_column_that_it_names(tmp_path, note, unit
     assert [it.unit for it in read(tmp_path, f"{note}\n{below}\n0,1\n")] == units
 
 
+HARMLESS = [
+    *("Units: time (s), inflow (m3/s)", "Units: time in s, inflow in m3/s", "Units: SI", "Units: [s], [m3/s]"),
+    *("Units: m3/s, hourly means", "Hydrologic Unit: Lower Parrett", "Elevation units: m", "Lag units: h"),
+]
+
+
 @pytest.mark.parametrize(
     ("text", "units"),
     [
@@ -222,6 +228,10 @@ def test_a_note_states_the_unit_of_the_column_that_it_names(tmp_path, note, unit
         ("# Level units: m\ntime,level,inflow (m3/s),level_unit\n0,2,1,m", ["", "m3/s"]),
         ("# Time units: hours\nDate,time,inflow,flow_obs,flow_units\nx,0,1,1,cfs", ["hours", "cfs"]),
         ("time (s),inflow,unit\n0,1,s", ["s", "s"]),
+        *[(f"# {it}\ntime (s),inflow (m3/s)\n0,1", ["s", "m3/s"]) for it in HARMLESS],
+        ("# Units: ft3 s-1\ntime,inflow (m3/s)\n0,1", ["", "m3/s, ft3 s-1"]),
+        ("time (s),inflow (h),unit\n0,1,h", ["s", "h"]),
+        ("time,inflow,unit\n0,1,-", ["", ""]),
         ("# Community: Parrett\n# Unit hydrograph: 100 years\ntime,inflow\n0,1", ["", ""]),
     ],
 )

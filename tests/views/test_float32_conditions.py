@@ -15,11 +15,15 @@ def values(text):
 
 
 @pytest.mark.parametrize("sign", ["<", "<=", "==", "!=", ">=", ">"])
-@pytest.mark.parametrize("number", ["0.001", "1/1000", "10**-3", "max(0.001, 0)", "0.3", "3/10"])
-@pytest.mark.parametrize("term", ["h", "abs(h)", "min(h, 0.3)", "max(1/1000, h)", "where(h > 0.5, 0.3, h)"])
+@pytest.mark.parametrize(
+    "number", ["0.001", "1/1000", "10**-3", "max(0.001, 0)", "0.3", "3/10", "where(wide > 0.5, 1, 0.001)"]
+)
+@pytest.mark.parametrize(
+    "term", ["h", "abs(h)", "min(h, 0.3)", "max(1/1000, h)", "where(h > 0.5, 0.3, h)", "min(h, where(wide > 0, 1, 2))"]
+)
 def test_a_comparison_gives_what_it_would_in_float64(term, number, sign):
     for text in (f"{term} {sign} {number}", f"{number} {sign} {term}"):
-        exact = eval(text, {"h": DEPTHS, "min": np.minimum, "max": np.maximum, "where": np.where})
+        exact = eval(text, {"h": DEPTHS, "wide": DEPTHS, "min": np.minimum, "max": np.maximum, "where": np.where})
         assert values(text).tolist() == exact.tolist()
 
 

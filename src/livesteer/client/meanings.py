@@ -105,6 +105,16 @@ def is_in(unit: str, *spellings: str) -> bool:
     return unit in spellings or any(_same_unit(unit, it) for it in spellings)
 
 
+def are_convertible(one: str, other: str) -> bool | None:
+    """None if either unit is unknown."""
+    units = library("cf_units", "xarray")
+    try:
+        with units.suppress_errors():
+            return bool(units.Unit(one).is_convertible(other))
+    except ValueError:
+        return None
+
+
 def check_height_unit(name: str, metres: float, unit: str) -> None:
     """Numbers that give no unit are in that of their vertical system, which is so many metres, if they are lengths."""
     units = library("cf_units", "xarray")

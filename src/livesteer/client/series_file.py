@@ -105,9 +105,8 @@ def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> li
     numbers = numbers_of(cells, decimal, cures.decimal, is_continental=delimiter not in ", ")
     time, value = [f"{''.join(names[at : at + 1])} [{''.join(units[at : at + 1])}]" for at in places]
     notes = [it.text for at, it in enumerate(lines) if it.is_comment or at < (start if names else first)]
-    others = [it for at, it in enumerate(names) if at not in places]
     headed = headings.of_time(time).unit, headings.of_value(value, wanted.parameter).unit
-    stated = series_notes.units([*notes, *_columns_of_units(names, rows, places)], wanted.parameter, headed, others)
+    stated = series_notes.units([*notes, *_columns_of_units(names, rows, places)], wanted.parameter, headed)
     times, values = Column(numbers[::2], stated[0]), Column(numbers[1::2], stated[1])
     if not times.unit:
         check_no_dates(cells[::2], times.numbers)

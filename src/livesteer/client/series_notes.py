@@ -15,30 +15,37 @@ def announces_unit(heading: str) -> bool:
     return bool(_KEY.search(f"{heading[:_CHARS_MAX]}:"))
 
 
-def units(notes: list[str], parameter: str, headed: tuple[str, str], others: list[str]) -> tuple[str, str]:
+def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[str, str]:
     """Of the times and of the values, from notes such as `Units: cfs`, `Time units: h` or `time (h), inflow (cfs)`.
 
-    `headed` are the units in those two headings, and `others` the other headings. A statement that may be of another
-    column is passed over only by one whose unit is stated elsewhere.
+    `headed` are the units in those two headings. Beside one, only another unit for the same kind of thing counts.
     """
     times, values = [headed[0]], [headed[1]]
-    unread, either = {headings.of_value(it).name for it in others} - {""}, []
     for note in dict.fromkeys(it[:_CHARS_MAX] for it in notes):
         if _KEY.search(note):
-            for subject, unit in _statements(note):
-                stated = times if headings.names_time(subject) else values
-                if not (subject or headings.of_time(unit).name):
-                    either.append(unit)
-                elif not (stated[0] and headings.spelled(subject) in unread):
-                    stated.append(unit)
+            for subject, text in _statements(note):
+                if headings.names_time(subject):
+                    times.append(headings.of_time(text).unit if headed[0] else text)
+                elif unit := _rival(text, headed[1]) if headed[1] else text:
+                    values.append(unit)
+                elif not subject:
+                    times.append(headings.of_time(text).unit)
             continue
         for part in re.split(r'[,;|\t"]|(?<=[)\]])', re.sub(r"[:=]\s*", " ", note)):
             if headings.names_value(part, parameter):
                 values.append(headings.of_value(part, parameter).unit)
             elif headings.names_time(part) and (time := headings.of_time(part)).name:
                 times.append(time.unit)
-    (times if any(values) else values).extend(either)
     return _joined(times), _joined(values)
+
+
+def _rival(text: str, headed: str) -> str:
+    """The unit in some words, unless it is known to measure something else than a heading's does."""
+    if not (unit := headings.of_value(text).unit or headings.of_time(text).unit) or unit == headed:
+        return unit
+    if meanings.are_convertible(text, headed):
+        return text
+    return "" if meanings.are_convertible(unit, headed) is False else unit
 
 
 def _joined(stated: list[str]) -> str:
@@ -57,7 +64,7 @@ def _statements(note: str) -> list[tuple[str, str]]:
     for at in range(0, len(rest), 2):
         subject, parts = rest[at] or parts[-1], _parts(rest[at + 1])
         stated = parts if at + 2 == len(rest) else parts[:-1] or parts
-        found += [(subject, it) for it in stated if it and not it.isdecimal()]
+        found += [(subject, it) for it in stated if it.strip("-") and not it.isdecimal()]
     return found
 
 

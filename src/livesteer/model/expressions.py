@@ -12,7 +12,7 @@ from __future__ import annotations
 import operator
 import re
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cache, partial, reduce
 from typing import Any
 
@@ -197,7 +197,8 @@ class _Builder:
         self._terms: list[tuple[Any, ...]] = []
         self._places: dict[tuple[Any, ...], int] = {}
         self._fixed: set[int] = set()  # the terms that read no field
-        self._singles: set[int] = set()  # those that only choose among such terms and at least one float32 field
+        self._choices: set[int] = set()  # those, float32 fields, and the terms that only choose among these
+        self._singles: set[int] = set()  # the choices that may give a float32 field's value
 
     def parse(self, text: str) -> int:
         if text in self._spec.fields:
@@ -265,7 +266,7 @@ class _Builder:
         return term, number
 
     def _rounded(self, root: int) -> int:
-        """What to compare in place of a term that is fixed or single: the same, with each number as a float32."""
+        """What to compare in place of a choice: the same, with each number as a float32."""
         terms = self._terms
 
         @cache
@@ -285,17 +286,20 @@ class _Builder:
         """Empty unless the term is a stored field."""
         return self._spec.fields[term[1]].dtype if term[0] == "field" and not self._spec.fields[term[1]].derive else ""
 
-    def _are_single(self, places: Iterable[int]) -> bool:
-        return bool(read := set(places) - self._fixed) and read <= self._singles
+    def _are_single(self, places: Sequence[int]) -> bool:
+        return self._choices.issuperset(places) and not self._singles.isdisjoint(places)
 
     def _place(self, *term: Any) -> int:
         if term not in self._places:
-            self._places[term] = len(self._terms)
+            place = self._places[term] = len(self._terms)
             self._terms.append(term)
             if term[0] == "number" or (term[0] != "field" and self._fixed.issuperset(term[1:])):
-                self._fixed.add(self._places[term])
-            elif self._are_single(term[1:][-2:]) if term[0] in _CHOOSING else self._stored_type(term) == "float32":
-                self._singles.add(self._places[term])
+                self._fixed.add(place)
+            among = term[1:][-2:] if term[0] in _CHOOSING else ()
+            if self._stored_type(term) == "float32" or self._are_single(among):
+                self._singles.add(place)
+            if place in self._fixed or place in self._singles or (among and self._choices.issuperset(among)):
+                self._choices.add(place)
         return self._places[term]
 
     def _needed(self, root: int) -> set[int]:

@@ -226,12 +226,6 @@ class Stack:
             for axis, lows in enumerate(self.lo.T.tolist())
         )
 
-    def only(self, chosen: np.ndarray) -> Stack:
-        """The patches for which `chosen` is true."""
-        stack = Stack(self._spec, self._part, self._patches[chosen], self._region)
-        stack.mask = self.mask[chosen]
-        return stack
-
     def __getitem__(self, field: Source) -> np.ndarray:
         spec = self._spec
         return read_field(spec, field, lambda name: self.read(self._part.fields[name], stagger_of(spec, name)))

@@ -12,10 +12,11 @@ from livesteer.model import params
 from livesteer.model.pieces import make_pieces
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.rank.objects.likeness import Likeness
-from livesteer.rank.objects.parameters import UNLIKE, Parameters
+from livesteer.rank.objects.parameters import Parameters
 from livesteer.views.parameters import Values
 from tests.support import unmet
 
+UNLIKE = pytest.approx(np.nan, nan_ok=True)  # A series can hold it.
 DECLARED = {"power": params.typed(Param(5.0)), "weights": params.typed(Param(np.ones(3)))}
 
 

@@ -22,7 +22,6 @@ from livesteer.wire import codec
 
 _SHOWN_BYTES_MAX = 16 << 20  # of a parameters object's arrays, which every frame copies
 _NUMBERS: dict[Any, type] = {"float": float, "int": int, "bool": bool}
-UNLIKE = "not the same on all ranks"
 TYPED = "#typed"  # among saved values, the names of the arrays with no default whose types the solver has chosen
 
 
@@ -111,14 +110,17 @@ class Parameters(Steerable):
         self._unlike, self.encoded = dict.fromkeys(names, True), None
 
     def shown(self) -> dict[str, Any]:
-        """The values for a query, with a few words in place of each that differs, or that there is no room for."""
+        """The values for a query, with a few words in place of each array that there is no room for."""
         values, room = self.values, _SHOWN_BYTES_MAX
         for name in self._array_names:
             if (array := values[name]) is not None and array.nbytes > room:
                 values = values | {name: f"an array of {array.dtype} of shape {array.shape}, too large to show"}
             elif array is not None:
                 room -= array.nbytes
-        return values | {name: UNLIKE for name, it in self._unlike.items() if it} if self._unlike else values
+        for name, may_differ in self._unlike.items():
+            if may_differ:
+                values = values | {name: np.nan if isinstance(values[name], int | float) else None}
+        return values
 
     def part(self) -> ParametersPart:
         return ParametersPart(self._rank, self.shown())
