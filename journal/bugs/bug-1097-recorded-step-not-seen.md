@@ -6,7 +6,7 @@ Found by a model, testing this release's first fixes; release cdf9a99a has it to
 
 **Cause.** A client counted only the replies of queries as seen.
 
-**Fix.** It counts a recorded reply, and the newest row of a series.
+**Fix.** It counts a recorded reply, the newest row of a series, and the newest step in a list of alarms.
 
 **Test.** `test_a_step_that_was_read_from_a_record_has_been_seen`, in `tests/races/test_fences.py`.
 

@@ -50,13 +50,16 @@ def test_the_step_to_follow_outlasts_a_second_resume(boot):
     assert outcome(world, sent).step > seen
 
 
-@pytest.mark.parametrize("read", ["series", "recorded"])
+@pytest.mark.parametrize("read", ["series", "recorded", "alarms"])
 def test_a_step_that_was_read_from_a_record_has_been_seen(boot, read):
     world = boot()
-    done(world.user("bob").ready(), lambda run: run.record("gauge", "row", "probe", {"field": "level", "at": (1, 0.5)}))
+    other, question = world.user("bob").ready(), ("row", "probe", {"field": "level", "at": (1, 0.5)})
+    done(other, lambda run: run.record("gauge", *question))
+    run_to(world, 300)
+    done(other, lambda run: run.alarm("flood", *question, above=-1))
     user = world.user("ann").ready()
     run_to(world, 400)
-    user.call(lambda run: getattr(run, read)("gauge"))
+    user.call(lambda run: run.alarms() if read == "alarms" else getattr(run, read)("gauge"))
     world.job.kill()
     resume(world)
     with pytest.raises(Resumed):
