@@ -18,6 +18,9 @@ The first version took a firing that its checkpoint already held for a new one, 
 
 **Tested anew.** A branch skips every firing from the first step that a skipped command had changed. The log lists those as `retested`.
 A firing that is skipped alone is not among them, and stays fired with no action. Otherwise nobody could ask what the action was worth, or get past one that crashes the solver.
-A resume with `skip` adds no skips of its own, since a replay must equal it and has no gateway to test alarms. It tests one anew if its firing and its cause are both named.
+A resume with `skip` [does the same](bugs/bug-761-resume-repeats-a-firing-with-no-cause.md).
 
 **People's commands** can be of any kind, and actions can't. So a branch refuses them while it is over 32 steps behind, and says until when. A resume holds them back, as before.
+
+**What running ahead cost.** Bugs [1060](bugs/bug-1060-skipped-firing-stays-in-the-state.md) to [1065](bugs/bug-1065-failed-start-saves-its-skips.md) all came from it. Each was a place that took an index to stand for all that had applied.
+They were mended one by one. The first option above would remove the kind: a branch would log each of its parent's commands anew as it came to it, so that no index is ever ahead. It needs a gateway to be up at each of those steps, or schedules of every kind of command, and it changes every index. Build it if a seventh turns up.

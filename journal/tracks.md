@@ -13,7 +13,7 @@ The price is that each change sends the whole registry up from every node.
 
 - A gateway counts orders that are still in the pipe. Otherwise `forget("a")` and then `track("a")`, with no wait, would be refused though a client's commands apply in order.
 - I first refused the name of any object's field. Saltmarsh's gauges have a field `peak`, so the most natural name for a track was refused. Only the order's own object counts now.
-- Orders may take half of the budget by estimate. The ranks thin them only once they have run 4 s of the budget into debt, so that a hiccup costs no step.
+- Orders may take half of the budget by estimate. The ranks thin them only once they have run 4 s of the budget into debt, so that a hiccup costs no step. [Tracks and alarms are no longer thinned](firm-orders.md).
 
 ## Where a track lives
 

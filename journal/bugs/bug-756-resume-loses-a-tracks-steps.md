@@ -11,6 +11,16 @@ The project's own records listed it at release cdf9a99a.
 **Fix.** Gateways keep their last copy from before such a resume, and mend replies with it (`tracks/mending.py`). Simply merging it once the run has passed its step would be wrong after a skip, or for a solver that isn't exact to the bit. So each sample is judged by the time of its extreme.
 Three cases still raise `Incomplete`: the steps between an earlier copy and the checkpoint; a `duration` whose copy is later; and extremes that the new attempt never equals. Keeping every share would cure the last two, with no bound on the disk.
 
+The shares of up to 4,096 checkpoints are now kept, where it was 256, within the same 2 GiB and 65,536 files. That makes the first case above whole for a `duration` too.
+
+**Why the rest can't be cured,** short of an unbounded disk or a checkpoint that waits:
+
+- The library can't know which checkpoints the solver still has. Shares differ at each, so any bound on the disk drops one that may be wanted.
+- A `duration` at a later step is a sum. Two runs can have the same sum and different parts of it before the checkpoint, so no later copy can tell. Nor can the new attempt, unless the solver is exact to the bit, which nothing shows.
+- A rank that doesn't call `checkpoint()` isn't told of it, and has folded further steps by the time that it could be.
+
+`checkpoint(together=True)`, a last checkpoint and a run of one rank put the tracks in the checkpoint itself, and have none of these.
+
 **Test.** `tests/tracks/test_mending.py`. The expected failures are `test_a_duration_survives_a_resume_from_an_old_checkpoint` there, and `test_a_checkpoint_on_one_rank_keeps_a_track`.
 
 **Cost.** Up to four stored copies of such a track. Each read of it unpacks one.

@@ -1,6 +1,6 @@
 # Bug 757: at the default budget, tracks miss peaks and alarms miss steps
 
-State: open
+State: fixed
 
 The project's own records listed it at release cdf9a99a.
 
@@ -8,8 +8,8 @@ The project's own records listed it at release cdf9a99a.
 
 **Cause.** Orders that prove dearer than was guessed are thinned. Alarms share one duty with all records, so dear records blind them.
 
-**Fix.** None has been tried. Alarms need a duty of their own, requests and records should yield first, and a track that still doesn't fit should end at a named step.
+**Fix.** [They are never thinned](../firm-orders.md). Records, frames and requests yield, and what still doesn't fit is stopped at a named step.
 
-**Test.** The last two expected failures in `tests/tracks/test_mending.py`.
+**Test.** `tests/past/test_firm_orders.py`, and the harder days of `tests/past/test_days.py`.
 
-**Cost.** Not known. It must be measured under the standard load.
+**Cost.** An alarm or track that can't fit must be ordered anew, and those that only just fit leave requests a twentieth of the budget.

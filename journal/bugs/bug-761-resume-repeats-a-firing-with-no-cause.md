@@ -1,6 +1,6 @@
 # Bug 761: a resume that skips an alarm's cause repeats its action
 
-State: open
+State: fixed
 
 A model found it, testing the fix of [bug 749](bug-749-alarms-in-a-branch.md). The same code is in release cdf9a99a.
 
@@ -8,6 +8,9 @@ A model found it, testing the fix of [bug 749](bug-749-alarms-in-a-branch.md). T
 
 **Cause.** Only a branch adds skips of its own. A replay with `skip` must equal the resume, and has no gateway to test an alarm anew.
 
-**Fix.** None has been tried. A resume could be refused until each later firing is skipped or expressly kept.
+**Fix.** A resume skips those firings too, as a branch does, and tests their alarms anew. They become history together with the first of its skips, so that a death between the two can't part them. A replay is refused until each is named in `skip` or `revise`.
+Refusing the resume as well was weighed. But a range in `revise`, which messages advise, would then have kept a firing unseen.
 
-**Test.** `test_a_resume_that_skips_a_cause_does_not_repeat_the_action`, in `tests/past/test_what_ifs.py`, is an expected failure.
+**Test.** `test_a_resume_that_skips_a_cause_does_not_repeat_the_action` and the next, in `tests/past/test_what_ifs.py`.
+
+**Cost.** The library can't tell which commands are causes. So after an unrelated skip, an action is logged anew, and can apply a step or two from where it had.

@@ -111,8 +111,10 @@ def test_a_listing_that_is_cut_short_is_refused_and_a_whole_one_is_tested_in_its
         do(user, "record", "some", *asked, {"field": "h", "limit": 5})
         do(user, "alarm", "few", *asked, {"field": "h", "limit": 5}, above=1)  # Its view has just been tried.
         do(user, "alarm", "film", *asked, {"field": "h", "limit": 12}, above=0.001)
+        do(user, "alarm", "wet", *asked, {"field": "h", "limit": 5}, above=0)
         world.run(1)
-        few, film = alarms(user)
+        few, film, wet = alarms(user)
+        assert wet.fired
         assert few.steps_missed and "only 5 of the 12" in few.problem
         assert not (film.fired or film.steps_missed or read(user, "some").gaps)
 

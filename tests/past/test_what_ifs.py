@@ -150,6 +150,26 @@ def test_a_firing_is_skipped_with_its_cause_though_the_attempt_dies_between_them
         assert world.job.ranks[0].pond["gate"] == 1 and not alarms(user)[0].fired
 
 
+def test_an_alarm_that_is_tested_anew_acts_though_no_gateway_is_up_until_after_its_logged_forget():
+    with World(POND) as world:
+        user = start(world)
+        unrelated = pour(user, gate=1)
+        do(user, "alarm", "high", *DEPTH, above=50, then=SHUT)
+        reach(world, (opened := pour(user, inflow=1)).step + 60)
+        forgotten = do(user, "forget", "high")
+        do(user, "alarm", "high", *DEPTH, above=999)
+        world.job.kill()
+        user = resume(world, None, skip=(unrelated.index,))
+        reach(world, opened.step + 30)
+        world.kill("gateway0")
+        world.until(lambda: world.job.step > forgotten.step + 10, "the run has stopped")
+        world.start("gateway0")
+        reach(world, last := forgotten.step + 120)
+        assert (depth := water(world.job)) < 130 and not alarms(user)[0].fired
+        world.job.kill()
+        assert water(world.replay(last)) == depth
+
+
 def branch_that_has_acted_ahead(world):
     opened, later = parent_that_shuts_by_hand(world)
     user = resume(world, None)

@@ -61,6 +61,13 @@ def test_an_earlier_copy_leaves_only_the_steps_since_it_lacking(monkeypatch):
         check(read(user, "wet", allow_partial=True), range(kept + 1, saved.step + 1))
 
 
+def test_small_shares_are_kept_for_a_solver_that_saves_at_every_step(monkeypatch, tmp_path):
+    monkeypatch.undo()
+    shelf = shares.Shelf(tmp_path, "run", 1, 0, 4)
+    places = [shelf.leave(step, step, b"share", 1000) for step in range(300)]
+    assert shares.read(places[0] / "0") == b"share"
+
+
 @pytest.mark.xfail(strict=True, raises=Incomplete, reason="a later copy of a sum can't be taken back to the checkpoint")
 def test_a_duration_survives_a_resume_from_an_old_checkpoint():
     with World(Shape(toy=Sea)) as world:

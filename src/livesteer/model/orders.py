@@ -31,7 +31,7 @@ class Order(Struct, frozen=True, omit_defaults=True):
     born: int = 0  # what `Orders.published` is while that step is published
     size: int = 0  # of its command, in bytes
     ended_step: int | None = None  # the first that no longer counts
-    state: dict[str, Any] = {}  # see `Orders.amend`
+    state: dict[str, Any] = {}  # what an alarm saw, once it has fired
     stopped_step: int | None = None  # the first that it lacks, if the ranks have found it too dear for the budget
 
     @property
@@ -97,10 +97,16 @@ class Orders(Struct, omit_defaults=True):
     def begin_attempt(self, attempt: int, parent: int, step: int) -> None:
         self.origins = (*self.origins, (attempt, parent, step))[-_ORIGINS_MAX:]
 
-    def armed(self, firing: Command) -> Order | None:
-        """The alarm that has caused this group, unless it has fired before or has been forgotten."""
-        alarm = self.live.get(firing.args["alarm"])
-        return alarm if alarm and alarm.index == firing.args["order"] and not alarm.state else None
+    def fire(self, index: int, firing: Command) -> bool:
+        """End the alarm that has caused this group. False if the group is not to run, since that has ended already."""
+        outlives = "outlives" in firing.args  # its `forget`
+        for listed in (self.live, self.ended) if outlives else (self.live,):
+            for key, alarm in [it for it in listed.items() if it[1].index == firing.args["order"]]:
+                if not alarm.state:
+                    self.revision += 1
+                    listed[key] = replace(alarm, state=firing.args | {"index": index})
+                return not alarm.state
+        return outlives
 
     def copy(self) -> Orders:
         return replace(self, live=dict(self.live), ended=dict(self.ended))
@@ -137,11 +143,6 @@ class Orders(Struct, omit_defaults=True):
         for name in names:
             self.revision += 1
             del self.ended[name]
-
-    def amend(self, name: str, state: dict[str, Any]) -> None:
-        """Note what has become of an order, for checkpoints and gateways. Call it alike on all ranks, and seldom."""
-        self.revision += 1
-        self.live[name] = replace(self.live[name], state=state)
 
     def stop(self, name: str, step: int) -> None:
         """It stays listed until it is forgotten. This is not logged, so a resume from before here undoes it."""

@@ -89,9 +89,10 @@ class Alarms:
         self._is_wanted = asyncio.Event()
         self._lock = asyncio.Lock()
 
-    def notice(self, command: Command, value: Any) -> None:
-        if isinstance(value, float | int | np.ndarray) and beyond(command.args, value).any():
+    def notice(self, command: Command, value: Any) -> bool:
+        if is_beyond := isinstance(value, float | int | np.ndarray) and bool(beyond(command.args, value).any()):
             self._is_wanted.set()
+        return is_beyond
 
     def armed(self) -> list[Placed]:
         return [it for it in self._book.in_force(ALARM) if not self.firing(it)]
@@ -151,10 +152,20 @@ class Alarms:
             return api.Alarm(*asked, True, watch.missed, watch.tested_step, watch.value, **told)
         return api.Alarm(*asked, False, watch.missed, **told)
 
+    def _to_test(self) -> list[Placed]:
+        logged = self._book.by_name.values() if self._log.retested else ()
+        ended = [it for named in logged for it in named if self._outlives(it)]
+        return [*self.armed(), *[it for it in ended if self._book.has_ended(it) and not self.firing(it)]]
+
+    def _outlives(self, alarm: Placed) -> bool:
+        """Whether it is tested anew, and may act after its logged `forget`. Ranks don't wait for a gateway there."""
+        is_retested = not self._log.retested.isdisjoint(self._book.firings.get(alarm.index, ()))
+        return is_retested and self._book.was_forgotten_earlier(alarm)
+
     async def _test(self) -> None:
         async with self._lock:
             log, run_state = self._log, self._run_state
-            if not (armed := self.armed()):
+            if not (armed := self._to_test()):
                 return
             is_over = log.sealed and run_state.settled and not run_state.attempt
             is_over |= self._bearings.attempt < log.attempt
@@ -197,6 +208,8 @@ class Alarms:
         is_what_if = log.branch or log.skipped or log.skipping
         if alarm.command.parts and is_what_if and await self._recorder.repeats_until() > self._run_state.reached:
             seen["ahead"] = True
+        if self._outlives(alarm):
+            seen["outlives"] = True
         command = Command("", GROUP, seen | {"steps_missed": watch.missed}, alarm.command.user, client)
         command = replace(command, parts=alarm.command.parts, format=FORMAT, logged_at=time.time())
         for seq in range(1, api.PIPELINE_MAX):

@@ -38,9 +38,9 @@ class _Planned(NamedTuple):
 
 
 class Finisher:
-    """`on_alarm` is given each alarm's command and value."""
+    """`on_alarm` is given each alarm's command and value, and says whether that is beyond its limit."""
 
-    def __init__(self, book: Book, run_state: RunState, on_alarm: Callable[[Command, Any], None]) -> None:
+    def __init__(self, book: Book, run_state: RunState, on_alarm: Callable[[Command, Any], bool]) -> None:
         self.lacks: dict[int, str] = {}  # by order: why it had no reply when it was last due, or just before
         self.specs: dict[str, ObjectSpec] = {}  # of the objects that have been asked about
         self._book, self._run_state, self._on_alarm = book, run_state, on_alarm
@@ -83,12 +83,12 @@ class Finisher:
             command = self._book.commands[order]
             own, *witnesses = parts_of(order, command.args)
             result = self._finish(*own, answers)
-            check_all_listed(command.name, command.args, result)
             if command.name == ALARM:
                 is_empty = result.get("count") == 0 or result.get("value") is None
                 if is_empty and any([not self._finish(*it, answers)["count"] for it in witnesses]):
                     return NO_CELL
-                self._on_alarm(command, result.get("value"))
+            if not (command.name == ALARM and self._on_alarm(command, result.get("value"))):
+                check_all_listed(command.name, command.args, result)
             data = codec.encode(result)
             return data if len(data) <= RESULT_BYTES_MAX else batches.too_large(len(data), RESULT_BYTES_MAX)
         except VIEW_ERRORS as error:

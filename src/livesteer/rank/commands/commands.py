@@ -738,20 +738,19 @@ class Commands:
         """End the alarm that has caused this group. None if its commands are to run."""
         if self.orders.ahead.pop(index, None) == group.args["order"]:
             return Result("applied", True)
-        if not (alarm := self.orders.armed(group)):
+        if not self.orders.fire(index, group):
             return refusal(Cause.ORDER, "the alarm had been forgotten")
-        self.orders.amend(alarm.name, group.args | {"index": index})
         return None if group.parts else Result("applied", True)
 
     def _run_firings(self) -> None:
         for index, group in self._firings.take(self.step):
             if self.orders.ahead.get(index) == group.args["order"]:
                 continue
-            if not self.orders.armed(group):
+            if not self.orders.fire(index, group):
                 if saved := self._repeats.actions.get(index):
                     self._repeats.note_run(index)
                     self._outcomes.note_action(index, refusal(Cause.ORDER, "the alarm had been forgotten"), saved)
-            elif self._fire(index, group) is None:
+            elif group.parts:
                 self.orders.ahead[index] = group.args["order"]
                 self._run_action(index, replace(group, parts=(group,)))
 

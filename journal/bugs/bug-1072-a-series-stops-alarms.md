@@ -1,0 +1,15 @@
+# Bug 1072: following a series stopped alarms and tracks
+
+State: fixed
+
+A model found it, testing the fix of [bug 757](bug-757-orders-are-thinned.md), which had caused it.
+
+**How.** At 10 ms steps, a small alarm and a track took 1.8%. One `follow` added 3% of upkeep, and both were stopped after 17 s.
+
+**Cause.** All upkeep came off their room, as if no client could cause any.
+
+**Fix.** They keep half of the budget, unless the upkeep of periods with no commands leaves less.
+
+**Test.** `test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_orders`, in `tests/past/test_firm_orders.py`.
+
+**Cost.** Beside such a series, the total can pass 5%. An acked series can't be refused either.
