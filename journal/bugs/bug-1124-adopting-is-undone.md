@@ -8,6 +8,6 @@ Found by a model, testing the fixes of bugs 780 to 808 as an operator. The folde
 
 **Fix.** `adopt` names it.
 
-**Test.** The last in `tests/system/test_revoking_for_good.py`.
+**Test.** `test_adopting_lasts_in_a_folder_that_is_too_old_to_know_its_home`, in `tests/system/test_revoking_for_good.py`.
 
 **Cost.** None.

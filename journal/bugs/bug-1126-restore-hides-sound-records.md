@@ -1,13 +1,16 @@
 # Bug 1126: a restore hid sound records in silence
 
-State: fixed
+State: partly fixed
 
 Found by a model, testing the fixes of bugs 780 to 808 as an operator. Only the log's file was lost, and the backup had every command. Yet 170 of 198 recorded steps could no longer be read. Release cdf9a99a has it too.
 
 **Cause.** A restored log has a new store, which began as the backup's.
 
-**Fix.** If the marks show that no command is dropped, `init` adds what the old stores hold. Otherwise those may show commands that are no longer the run's, so it says where they are left.
+**Fix.** `init` says where they are left. A resume from an earlier checkpoint records them again.
 
-**Test.** The last in `tests/launch/test_restored_past.py`.
+**Tried and undone.** `init` added the old stores to the seed if the marks showed that no command was dropped. A model, testing that, got two wrong answers. The store had the values of a later attempt whose skip the backup lacked. And one bad byte in it gave a false row, or stopped the restore of a sound backup.
+A disk that has lost its log can't vouch for its store, so a sound fix needs a checksum on each row, and the log's later attempts.
 
-**Cost.** `init` copies those records.
+**Test.** The last in `tests/launch/test_restored_past.py`, of which one case is expected to fail.
+
+**Cost.** None.

@@ -69,9 +69,8 @@ async def test_no_station_hears_of_a_lone_gateways_replacement_before_the_folder
     assert load_cluster(site.folder).layout.hosts["gateway"] == [NEW]
 
 
-@pytest.mark.parametrize("is_alive", [True, False])
-def test_a_gateway_leaves_only_once_both_others_have_the_arrays_and_records(site, monkeypatch, is_alive):
-    site.init("--gateway-hosts", "127.0.0.[2-4]", "--etcd", site.etcd()[1])
+def give_the_first_gateway_data(site, hosts):
+    site.init("--gateway-hosts", hosts, "--etcd", site.etcd()[1])
     cluster = load_cluster(site.folder)
     with Log(site.folder) as log:
         log.ack(body=codec.encode(Command("plate", "scatter", {}, blob=BLOB)))
@@ -80,7 +79,25 @@ def test_a_gateway_leaves_only_once_both_others_have_the_arrays_and_records(site
     (homes[0] / blobs.FOLDER / BLOB.digest).write_bytes(DATA)
     with closing(Store.open(path_of(homes[0], cluster.log_id, 0), 1 << 30)) as store:
         store.take(Parcel(notes=[Note("peak", (1, 1), b"map")]))
-    jobs = [gateway(site, f"gateway{it}", "--index", it) for it in range(2)]
+    return [gateway(site, f"gateway{it}", "--index", it) for it in range(2)]
+
+
+def has_the_data(site, index):
+    run_id = load_cluster(site.folder).run_id
+    with reading_store(path_of(home := site.folder / "runs" / run_id / f"gateway{index}", run_id, index)) as store:
+        return store.note("peak").data == b"map" and (home / blobs.FOLDER / BLOB.digest).exists()
+
+
+def test_one_of_two_gateways_hands_its_data_to_the_other(site):
+    jobs = give_the_first_gateway_data(site, "127.0.0.[2-3]")
+    tool(site, "replace", "127.0.0.2", NEW)
+    site.kill(jobs[1])
+    assert has_the_data(site, 1)
+
+
+@pytest.mark.parametrize("is_alive", [True, False])
+def test_a_gateway_leaves_only_once_both_others_have_the_arrays_and_records(site, monkeypatch, is_alive):
+    jobs = give_the_first_gateway_data(site, "127.0.0.[2-4]")
     with monkeypatch.context() as patch:
         patch.setattr(topology, "LOGGING_S", 3.0)
         assert "too few gateways" in tool(site, "replace", "127.0.0.3", NEW, code=1)
@@ -89,6 +106,4 @@ def test_a_gateway_leaves_only_once_both_others_have_the_arrays_and_records(site
         site.kill(jobs[1])
     tool(site, "replace", "127.0.0.3", NEW)
     site.kill(*jobs[::2])
-    for index in (0, 2):
-        with reading_store(path_of(homes[index], cluster.log_id, index)) as store:
-            assert store.note("peak").data == b"map" and (homes[index] / blobs.FOLDER / BLOB.digest).exists()
+    assert has_the_data(site, 0) and has_the_data(site, 2)

@@ -49,7 +49,10 @@ def test_the_tracks_files_and_the_checkpoint_are_synced(site, backup, kind, monk
     assert sum(it.is_file() for it in made) == 1 + (kind == "branch") and made <= synced
 
 
-@pytest.mark.parametrize("drops_commands", [False, True])
+LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1126: nothing vouches for the old store")
+
+
+@pytest.mark.parametrize("drops_commands", [pytest.param(False, marks=LEFT), True])
 def test_what_was_recorded_after_the_backup_is_kept_unless_its_commands_are_dropped(site, backup, drops_commands):
     run_id = load_cluster(site.folder).run_id
     if not drops_commands:
@@ -57,6 +60,6 @@ def test_what_was_recorded_after_the_backup_is_kept_unless_its_commands_are_drop
     with closing(Store.open(path_of(data := site.folder / "runs" / run_id / "gateway0", run_id, 0), 1 << 30)) as store:
         store.take(Parcel(notes=[Note("peak", (1, 2), b"final")]))
     next(data.glob("log-*.sqlite")).unlink()
-    assert ("may be left in" in tool(site, "init", "--resume", "--from", backup)) == drops_commands
+    assert "stay behind" in tool(site, "init", "--resume", "--from", backup)
     with reading_store(next(site.folder.glob("restored-*"))) as seed:
         assert seed.note("peak").data == (b"map" if drops_commands else b"final")

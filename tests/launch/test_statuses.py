@@ -7,9 +7,8 @@ import sys
 import psutil
 import pytest
 
-from livesteer.launch import family
+from livesteer.launch import LocalCluster, family
 from livesteer.model.cluster import split_address
-from tests.support import SOLVERS
 from tests.support.deployment import deployment, until
 
 ABORTS_ONCE = """
@@ -82,7 +81,8 @@ def test_a_port_that_init_has_chosen_cannot_be_taken(tmp_path):
         socket.create_server(split_address(site.init()["gateways"][0]["public"])).close()
 
 
-def test_revoking_the_owners_token_spoils_no_clean_end(tmp_path):
-    with deployment(tmp_path) as site:
-        solver = f"import os, runpy; os.system('livesteer token revoke owner'); runpy.run_path('{SOLVERS}/brief.py')"
-        assert "Revoked" in site.must("livesteer", "run", "--shm-dir", site.shm, "--", sys.executable, "-c", solver)
+def test_revoking_the_owners_token_does_not_blind_a_local_run(tmp_path):
+    with deployment(tmp_path) as site, LocalCluster(site.folder, nodes=1, ranks=1, saltmarsh=None) as cluster:
+        site.must("livesteer", "token", "revoke", "owner")
+        with cluster.connect(timeout=60) as run:
+            assert run.status().state == "waiting"

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import json
+import os
 import shutil
 import sys
 
 import pytest
 
 import livesteer
+from livesteer.front import tokens
 from tests.support.deployment import deployment, free_ports, until
 
 
@@ -132,3 +134,11 @@ def test_adopting_lasts_in_a_folder_that_is_too_old_to_know_its_home(site):
     site.init("--resume")
     serve(site, "gateway", "gateway")
     assert not refusal(site, "ada", site.folder)
+
+
+def test_a_hard_link_brings_no_token_back(tmp_path):
+    token = tokens.issue(tmp_path / "run", "ada", True)
+    shutil.copytree(tmp_path / "run", tmp_path / "linked", copy_function=os.link)
+    tokens.revoke(tmp_path / "run", "ada")
+    with pytest.raises(livesteer.Unauthorized):
+        tokens.Keyring(tmp_path / "linked").check(token)

@@ -100,40 +100,13 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
         new = replace(new, **{name: it for name, it in settings_in(source).items() if not options.is_given(name)})
     if seed.origin != seed.run_id:
         kept["branch"] = old.branch if old else Branch(seed.origin, seed.revisable)
-    new = replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
-    if old:
-        _keep_later_records(source, folder, old, new)
-    return new
-
-
-def _keep_later_records(source: Path, folder: Path, old: Cluster, new: Cluster) -> None:
-    """Adds to the seed what the old gateways' stores have gained since the backup."""
-    import sqlite3
-
-    from livesteer.log import carrying, marks, restoring
-    from livesteer.past import backups, store
-    from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
-
-    roots = {it.data_root for it in marks.read_marks(marks.marks_in(folder, old)).values()}
-    homes = [it / old.run_id for it in (*roots - {folder / "runs"}, folder / "runs")]
-    places = [(home / f"gateway{index}", index) for home in homes for index in range(len(old.gateways))]
-    if not (files := [it for data, index in places if (it := store.path_of(data, old.log_id, index)).exists()]):
-        return
-    seed, why = restoring.seed_path(folder, new), "they may show commands that are dropped"
-    if carrying.holds_all_of(folder, old, new):
-        try:
-            why = asyncio.run(backups.add_past(old, homes, seed, [])) and "some gateways' can't be read here"
-        except (sqlite3.Error, OSError) as error:
-            why = str(error)
-        attempts = attempt_in(started_file(folder, old.run_id)), backups.last_attempt_in(seed)
-        note_attempt(folder, old.run_id, max(attempts))
-    if why:
-        click.echo(f"Records and tracks that {source} lacks may be left in {files[0].parent}: {why}.", err=True)
+    return replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
 
 
 def name_dropped_commands(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> None:
     """Once cluster.json is written, after which the earlier logs' marks show all that they will ever ack."""
     from livesteer.log import dropped, marks, restoring
+    from livesteer.past.store import path_of
 
     assert new.restore
     for other, indices in dropped.commands_dropped(folder, new, old):
@@ -150,6 +123,10 @@ def name_dropped_commands(source: Path, folder: Path, old: Cluster | None, new: 
             f"{when and f'{when} an earlier restore'}. {cure}",
             err=True,
         )
+    for index, path in enumerate(marks.marks_in(folder, old)) if old else ():
+        for mark in marks.read_marks([path]).values():
+            if old and (left := path_of(mark.data_root / old.run_id / f"gateway{index}", old.log_id, index)).exists():
+                click.echo(f"Any records and tracks that {source} doesn't hold stay behind, in {left}.", err=True)
     if not (old and marks.are_current(folder, old)):
         click.echo(
             f"{source} ends with command {new.restore.head}. Any that were acked later are dropped, and can't all be "

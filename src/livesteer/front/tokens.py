@@ -157,10 +157,19 @@ def revoke_digests(folder: str | Path, digests: Iterable[str]) -> list[str]:
     for digest in set(filter(str.isalnum, digests)) - _digests(home, REVOKED):
         try:
             os.rename(home / f"{digest}.json", home / f"{digest}{REVOKED}")  # which works on a full disk
+            _spoil_links(home, digest)
         except FileNotFoundError:
             (home / f"{digest}{REVOKED}").touch(0o600)
         sync_folder(home)
     return revoked_digests(folder)
+
+
+def _spoil_links(home: Path, digest: str) -> None:
+    """A copy that `cp -l` made shares the file, and so its birth. Writing in place puts that in doubt."""
+    with suppress(OSError), open(home / f"{digest}{REVOKED}", "r+b") as file:
+        if permit := _read(home, digest, REVOKED):
+            file.write(msgspec.json.encode(msgspec.structs.replace(permit, adopted=False, in_doubt=True)))
+            file.truncate()
 
 
 def revoked_digests(folder: str | Path) -> list[str]:

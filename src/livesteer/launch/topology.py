@@ -180,8 +180,8 @@ async def spread_data(cluster: Cluster, planned: Topology, say: Callable[[str], 
                     raise Unavailable(str(error) or f"the gateway at {address} took too long") from None
             await asyncio.sleep(0.1)
 
-    if leaving:
-        await asyncio.gather(*map(spread_from, staying))
+    if leaving:  # Of two, the one that stays may itself be new.
+        await asyncio.gather(*map(spread_from, leaving if len(staying) == 1 else staying))
 
 
 async def catch_up(folder: Path, cluster: Cluster) -> None:

@@ -10,7 +10,7 @@ import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
 
-from livesteer.log import dropped, marks
+from livesteer.log import marks
 from livesteer.log.exporting import export_run
 from livesteer.log.records import decode_record
 from livesteer.log.restoring import seed_path
@@ -36,12 +36,6 @@ async def carry_waiting(folder: Path, old: Cluster, copy: Path) -> range:
         if whole.exists():
             return _extend(copy, whole)
     return _extend(copy, seed) if (seed := seed_path(folder, old)).exists() else range(0)
-
-
-def holds_all_of(folder: Path, old: Cluster, new: Cluster) -> bool:
-    """Whether the new log is known to be the old one, with every command. What that recorded then still holds."""
-    has_all = all(it.log_id != old.log_id for it, _ in dropped.commands_dropped(folder, new, old))
-    return has_all and marks.are_current(folder, old) and dropped.follows(folder, new, old)
 
 
 def _extend(copy: Path, whole: Path) -> range:

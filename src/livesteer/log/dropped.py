@@ -32,12 +32,6 @@ def commands_dropped(folder: Path, new: Cluster, old: Cluster | None) -> Iterato
                     yield other, indices
 
 
-def follows(folder: Path, new: Cluster, old: Cluster) -> bool:
-    """Whether the new log began as a copy of that one."""
-    with reading(seed_path(folder, new)) as seed:
-        return _first_control(seed, new).epochs[-2] == _epoch(old)
-
-
 def _first_control(seed: sqlite3.Connection, cluster: Cluster) -> Control:
     assert cluster.restore
     control = decode_record(record_in(seed, cluster.restore.position) or b"", cluster.restore.position).control
