@@ -53,3 +53,15 @@ def test_an_older_backup_still_goes_back_from_commands_that_have_applied(site):
     ack(site.folder, 1)
     assert "lacks commands 2 to 3" in tool(site, "init", "--resume", "--from", site.home / "backup")
     assert ack(site.folder, 1) == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 809: a new folder can't reach the old log")
+def test_a_move_to_a_new_folder_keeps_them_too(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    tool(site, "backup", site.home / "backup")
+    ack(site.folder, 1)
+    site.folder = site.home / "elsewhere"
+    assert "Any that were acked later are dropped" in tool(site, "init", "--resume", "--from", site.home / "backup")
+    if ack(site.folder, 1) != [3]:
+        pytest.fail("command 2 is dropped")
