@@ -21,6 +21,8 @@ Writes through a first `edit` vanished after a second. All were `applied`.
 **A second fix.** A model, testing the first, had a handler call `edit`, replace the array, and then give a cell of the copy the value that it already had. That write was lost, since the copy's bytes were those of a handler that wrote nothing.
 The copy and its views now note each assignment and `fill`, and those cells count as edited. So that handler fails, with the cure.
 
+**That fix caused a bug.** A model, testing it, stored `np.zeros_like` of an edit as a field. NumPy gave that the noting class, which a setter's field refused. Such an array now counts as plain, and is pickled as one.
+
 Failing every handler that changes its array after `edit` would have been simpler. But one that calls `edit` only to announce a change of a static field, and then replaces the array, is sound, and release cdf9a99a served it.
 
 **What no rule closes.** A write of the old value through the bare memory, as by `np.copyto` or compiled code, makes no call and changes no byte. That handler can't be told from the sound one above. It is an expected failure in the same file.

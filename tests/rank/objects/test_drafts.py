@@ -1,8 +1,11 @@
 """With a setter, each write of a handler reaches the solver, or the command fails."""
 
+import pickle
+
 import numpy as np
 import pytest
 
+from livesteer import Field
 from tests.commands.ranks import Ranks
 
 
@@ -116,6 +119,26 @@ def test_a_handler_may_make_its_own_array_from_an_edit_that_it_leaves_alone():
 
     result, found = run(renew)
     assert (result.fate, found) == ("applied", [1, 5, 5])
+
+
+@pytest.mark.parametrize("has_setter", [True, False])
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_an_array_that_is_made_from_an_edit_is_a_field_like_any_other(has_setter, is_listed):
+    q = {"h": np.ones((1, 1, 2)), "rain": np.ones((1, 1, 2))}
+
+    def declare(steering, rank):
+        sea = steering.mesh("sea", domain=(0, 0, 2, 1), cells=(2, 1), fields={"h": "m", "rain": Field(writable=True)})
+        sea.set_layout(0, (0, 0), (2, 1))
+        rain = lambda: list(q["rain"]) if is_listed else q["rain"], lambda new: q.update(rain=new)
+        sea["h"] = lambda: q["h"], lambda new: q.update(h=new)
+        sea["rain"] = rain if has_setter else rain[0]
+        sea.command(lambda target: q.update(rain=np.zeros_like(target.edit("h"))), name="dry")
+        return sea
+
+    ranks = Ranks(declare)
+    ranks.run("dry")
+    assert b"livesteer" not in pickle.dumps(q)
+    assert ranks.run("add", field="rain", value=3).fate == "applied" and np.ravel(q["rain"]).tolist() == [3, 3]
 
 
 def test_a_rank_with_no_patches_may_edit_its_empty_list():

@@ -15,13 +15,14 @@ import numpy as np
 
 from livesteer.rank.bindings.binding import Unusable
 from livesteer.rank.bindings.device.arrays import DeviceArrays
+from livesteer.rank.bindings.storage import Plain
 
 _CURE = "Make your own changes first, and call edit last"
 _SAME_CELLS = f"has a setter, so edit gave a copy, and the handler then changed the same cells itself. {_CURE}"
 _OTHER_ROWS = f"has a setter, so edit gave a copy, and the handler then changed both the array and its rows. {_CURE}"
 
 
-class _Noting(np.ndarray):
+class _Noting(Plain):
     """A draft's cells, or a view of them. `marks` are as wide as the cells, so the same strides suit both."""
 
     marks: np.ndarray | None = None

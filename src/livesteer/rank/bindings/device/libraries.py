@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from livesteer.rank.bindings.binding import Unusable
+from livesteer.rank.bindings.storage import Plain
 
 _DLPACK_CPU = 1
 Address = tuple[int, tuple[int, ...]]  # of the first cell, and the strides
@@ -213,6 +214,8 @@ def adopt(array: Any) -> tuple[Library, Any]:
             return _loaded(kind), array
     if type(array) is np.ndarray:
         return _loaded(Library), array
+    if isinstance(array, Plain):
+        return _loaded(Library), array.view(np.ndarray)
     if not is_foreign(array):
         raise Unusable(f"must be a plain array or a list of them, not {type(array).__name__}")
     has_cuda_interface = hasattr(array, "__cuda_array_interface__")
