@@ -6,8 +6,10 @@ Found by a model, testing the fix of bug 709, which caused it. Release cdf9a99a 
 
 **Cause.** `reach._places_of` votes the float32 bits of each position, and the outcome keeps a hash of the votes. Any coarser rounding changes it.
 
-**Fix.** If a command or group names 16 ids at most, its outcome keeps their positions too. A repeat passes if each of those points is still the nearest of its set to where it was. That needs no tolerance: rounding passes until it makes another point the nearer, and renumbering doesn't.
+**Fix.** If a command or group names 16 ids at most, its outcome keeps their positions too. A repeat passes if each position is the other with fewer decimal digits, is within 0.5% of the domain of it, and has no other point as near.
 Coarser bins would still have parted the points near their edges, and merged close neighbours.
+
+**The fix caused a bug.** It first asked only that each point be the nearest. A model, testing that, took one pump off a numbered list, and the write went to another 3 km away.
 
 **Cost.** 27 bytes in the outcome and three more words in the vote, for each of those ids. A repeat whose positions differ takes one more reduction.
 

@@ -40,3 +40,32 @@ def test_a_write_by_id_is_repeated_after_a_text_checkpoint(boot, monkeypatch, de
     world.until(lambda: world.job.ended or world.job.step > last, "the attempt has not caught up")
     assert not world.job.refusal
     assert flowing(world.job) == flowing(first) == [1, 4]
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "stops"),
+    [
+        ([5000, 8000], [8000], True),
+        ([5400, 5000], [5000], True),
+        ([5003.25, 5004.75], [5004.75], True),
+        ([5000.5, 9000], [5000, 5001], True),
+        ([5000.123456, 5000.2], [5000.12, 5000.2], False),
+        ([5000.12, 5000.2], [5000.123456, 5000.2], False),
+    ],
+)
+def test_the_nearest_point_is_the_same_only_if_rounding_explains_its_place(boot, before, after, stops):
+    class Listed(Toy):
+        may_stop = True
+
+        def declare(self):
+            super().declare()
+            xs = (before if self.steering.attempt == 1 else after) * (self.rank == 1)
+            pumps = self.steering.points("pumps", domain=(0, 0, 10_000, 1), fields={"rate": Field(writable=True)})
+            pumps.set_rows(np.arange(len(xs)), np.reshape([(x, 0.5) for x in xs], (-1, 2)))
+            pumps["rate"] = lambda rate=np.zeros(len(xs)): rate
+
+    world = boot(toy=Listed)
+    last = steer(world.user("ann").ready(), "pumps", "set", field="rate", value=7, ids=[0]).step
+    restart_ranks(world, None)
+    world.until(lambda: world.job.ended or world.job.step > last, "the attempt has not caught up")
+    assert ("its ids at other places" in world.job.refusal) == stops

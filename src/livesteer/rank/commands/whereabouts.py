@@ -1,7 +1,8 @@
 """Where the points were that a command chose by id, so that a repeat which reaches others is found.
 
 An outcome keeps a digest of their positions, which allows for no rounding. If the points are few it keeps the positions
-too. A repeat has then reached the same ones if each is still the nearest of its set to where it was.
+too. A repeat has then reached the same ones if each position has only been rounded, by little, and no other point
+is as near to where it was.
 """
 
 from __future__ import annotations
@@ -17,6 +18,9 @@ from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.commands.verdicts import Result
 from livesteer.rank.objects.objects import Points
 from livesteer.wire import codec
+
+_ROUNDING_MAX = 5e-3  # A position may be rounded by this share of the domain's longest side.
+_UNITS = 10.0 ** np.arange(-20, 21)  # It may be rounded to a multiple of any of these.
 
 
 class Whereabouts:
@@ -37,7 +41,7 @@ class Whereabouts:
         before = np.reshape(self._saved.positions if self._saved else (), (-1, 3))[start : start + len(positions)]
         is_comparable = 0 < len(before) == len(positions)
         self._is_same[part] = not digest or (
-            is_comparable and (np.array_equal(before, positions) or self._are_nearest(points, before, positions))
+            is_comparable and (np.array_equal(before, positions) or self._are_rounded(points, before, positions))
         )
 
     def add_to(self, result: Result) -> Result:
@@ -49,13 +53,29 @@ class Whereabouts:
         kept = tuple(positions.ravel().tolist()) if len(positions) <= POSITIONS_MAX else ()
         return replace(result, reached=zlib.crc32(codec.encode(digests)) or 1, positions=kept)
 
-    def _are_nearest(self, points: object, before: np.ndarray, now: np.ndarray) -> bool:
-        least = np.full(len(before), np.inf)
-        if isinstance(points, Points) and not points.is_empty:
+    def _are_rounded(self, points: object, before: np.ndarray, now: np.ndarray) -> bool:
+        if not (_is_rounding(now, before) | _is_rounding(before, now)).all():
+            return False
+        is_clear = True
+        if isinstance(points, Points):
+            moved = _squared(now, before)
+            is_clear = bool(
+                moved.max() <= (_ROUNDING_MAX * np.ptp(np.reshape(points.spec.domain, (2, -1)), 0).max()) ** 2
+            )
             own = points.rows.positions[~points.rows.ghost]
-            least[:] = [_squared(own, it[: own.shape[1]]).min(initial=np.inf) for it in before]
-        self._comm.minimum(least)
-        return bool((_squared(now, before) <= least).all())
+            for was, at, squared in zip(before[:, : own.shape[1]], now[:, : own.shape[1]], moved, strict=True):
+                is_clear &= bool((own[_squared(own, was) <= squared] == at).all())
+        self._comm.minimum(votes := np.array([float(is_clear)]))
+        return bool(votes[0])
+
+
+def _is_rounding(rough: np.ndarray, fine: np.ndarray) -> np.ndarray:
+    """For each coordinate: whether it is the other with fewer decimal digits, as nearly as float32 can tell."""
+    with np.errstate(all="ignore"):
+        rough, fine = rough[..., None], fine[..., None]
+        slack = np.finfo(np.float32).eps * np.abs(fine)
+        is_multiple = np.abs(np.rint(rough / _UNITS) * _UNITS - rough) <= slack
+        return (is_multiple & (np.abs(rough - fine) <= _UNITS / 2 + slack)).any(-1)
 
 
 def _squared(some: np.ndarray, others: np.ndarray) -> np.ndarray:
