@@ -297,7 +297,7 @@ def test_ballots_are_skipped_where_they_would_take_over_their_share(step_s, skip
     assert run.rhythm.skipped_steps == skipped
 
 
-@pytest.mark.parametrize(("fetch_s", "answer_steps"), [(0.001, 1), (0.0055, 3), (10.0, 20)])
+@pytest.mark.parametrize(("fetch_s", "answer_steps"), [(0.001, 1), (0.0055, 3), (0.06, 20), (10.0, 2841)])
 def test_a_dear_fetch_is_shared_by_the_queries_of_several_steps(fetch_s, answer_steps):
     run = Run()
     run.run(10, 0.001, fetch_s=fetch_s)

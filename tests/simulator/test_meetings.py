@@ -18,12 +18,23 @@ class Tidal(cores.Costly):
     def declare(self):
         super().declare()
         self.steering.parameters("sea", tide=livesteer.Param(0.0))
+        self.steering.parameters("bed", depth=livesteer.Param(0.0), effects=("reshape",))
+        self.steering.react("reshape", lambda: None)
+
+
+class Pausing(Tidal):
+    """It has a barrier of its own at every fortieth step, where its ranks are level unless steering has held some."""
+
+    def _advance(self):
+        while self.step % 40 == 0 and min([it.step for it in self.job.ranks]) < self.step:
+            self.process.compute(2e-4)
+        super()._advance()
 
 
 @contextmanager
-def uneven(step_s=0.04, **costs):
+def uneven(step_s=0.04, toy=Tidal, **costs):
     costs = cores.Costs(step_s=step_s, reduces=False, **costs or {"sway": 0.4})
-    with patch.object(cores, "Costly", Tidal), cores.CoreWorld(costs, "", True, ranks_per_core=1) as world:
+    with patch.object(cores, "Costly", toy), cores.CoreWorld(costs, "", True, ranks_per_core=1) as world:
         world.boot()
         world.run(5)
         yield world
@@ -46,6 +57,14 @@ def test_a_stream_of_commands_shares_meetings_and_is_all_served(rate):
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
 
 
+def test_a_loss_that_shows_only_in_the_solvers_own_barriers_is_allowed_for():
+    with uneven(toy=Pausing) as world:
+        commands = Stream(Team(world, "team", 4), confirmed_churn, 4)
+        world.run(10)
+        assert measure(world, 60).added < BUDGET
+    assert commands.served == 1
+
+
 def test_commands_are_refused_where_sharing_would_keep_acked_ones_waiting():
     with uneven(step_s=0.4) as world:
         commands = Stream(Team(world, "team", 4), confirmed_churn, 2)
@@ -62,22 +81,39 @@ def test_a_few_commands_in_a_row_wait_for_nothing():
 
 
 @contextmanager
-def following():
+def following(name, parameter):
     with uneven() as world:
         user = world.user("ann").ready()
-        user.call(lambda run: done(run.follow("sea", "tide", [0, 1e6], [1, 2])))
+        user.call(lambda run: done(run.follow(name, parameter, [0, 1e6], [1, 2])))
         yield world, user
 
 
 def test_meetings_for_a_series_are_shown_and_do_not_lengthen_the_ballots():
-    with following() as (world, user):
+    with following("bed", "depth") as (world, user):
         world.run(20)
         stretch = measure(world, 30)
         assert wait_for_a_command(world, user) < 0.5
     assert stretch.shown == pytest.approx(stretch.added, rel=0.2)
 
 
-@unmet("bug 1001: ranks read a series at the least of their times, so they meet at every step")
-def test_a_series_fits_the_budget():
-    with following() as (world, _):
+REACTING = unmet("bug 1001: ranks meet after each reaction, to learn whether it has raised")
+
+
+@pytest.mark.parametrize("place", [("sea", "tide"), pytest.param(("bed", "depth"), marks=REACTING)])
+def test_a_series_fits_the_budget(place):
+    with following(*place) as (world, _):
+        world.run(3)
         assert measure(world, 10).added < BUDGET
+
+
+@pytest.mark.parametrize("fetch_s", [0.2, 0.6])
+def test_looks_that_take_long_are_spaced_as_far_as_the_budget_needs(fetch_s):
+    def ask(run, _):
+        return run["row"].sum("level", timeout=10)
+
+    with cores.CoreWorld(cores.Costs(step_s=0.1, fetch_s=fetch_s), "", True, ranks_per_core=1) as world:
+        world.boot()
+        queries = Stream(Team(world, "team", 2), ask, 0.5)
+        assert measure(world, 30).added < 12 * fetch_s / (30 - 12 * fetch_s)  # The first looks are not timed yet.
+        assert measure(world, 90).added < BUDGET
+    assert queries.served > 0.4

@@ -7,7 +7,7 @@ It is pure, and every rank holds an equal copy. See journal/frames-every-step.md
 
 from __future__ import annotations
 
-from livesteer.budget.controller import Controller
+from livesteer.budget.controller import RECENT_S, Controller
 from livesteer.budget.reading import Reading
 
 # Shares of the budget.
@@ -28,12 +28,14 @@ class LaneChoice:
         self._too_dear_s = 0.0  # For how long frames have been.
         self._rest_s = 0.0  # Until they may be tried again.
         self._next_rest_s = _REST_S_MIN
+        self._acted_s = RECENT_S  # Since scheduled actions, which can't wait, last took more than the frames.
 
     def settle(self, reading: Reading, controller: Controller, frames_apart_s: float) -> None:
         """End a period, after the controller has."""
         signals, budget = reading.signals, controller.allowance.budget
         share = reading.frame_s / frames_apart_s / budget
         self._rest_s -= reading.elapsed_s
+        self._acted_s = 0.0 if reading.actions_s > reading.spent.frames else self._acted_s + reading.elapsed_s
         self._crowded &= controller.recent.quick > _LIGHT_SHARE * budget
         if signals.frameless:
             self.keeps_frames = False
@@ -51,7 +53,8 @@ class LaneChoice:
         share = min(share, max(felt, share / 2))
         in_lane = (recent.frames + recent.agents + recent.reports) / budget
         crowded = reading.signals.sharing and controller.pressure > 1 and in_lane > FRAMES_SHARE
-        if share <= _HYSTERESIS * FRAMES_SHARE and not (crowded or controller.orders.needs_frames_time):
+        is_needed = controller.orders.needs_frames_time or (self._acted_s < RECENT_S and sum(recent) > budget)
+        if share <= _HYSTERESIS * FRAMES_SHARE and not (crowded or is_needed):
             self._too_dear_s = max(self._too_dear_s - reading.elapsed_s / 4, 0.0)
             self._next_rest_s = max(self._next_rest_s - reading.elapsed_s / 4, _REST_S_MIN)
             return

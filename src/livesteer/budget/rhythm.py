@@ -21,7 +21,7 @@ FRESH_S = 0.05  # frames are this far apart where steps are too short to have on
 BALLOTS_SHARE = 0.1
 DRIFT_SHARE = 0.6  # for the waits of ranks that drift apart, before ballots grow longer than a few seconds
 FETCHING_SHARE = 0.4  # for getting at the solver's arrays, when the ranks answer
-FOLLOWED_SHARE = 0.7  # in place of that, while somebody subscribes
+FOLLOWED_SHARE = 0.7  # in place of that, while somebody subscribes, or if answers would be seconds apart
 STARTING_PERIODS = 4  # are one ballot each, and not charged, since they compile code and fault pages in
 
 _FRAME_GAP_S = 0.015  # frames that came faster would be gone before a query reached them
@@ -121,6 +121,7 @@ class Rhythm:
         """Fetching the solver's arrays costs the same for one query as for a hundred, so it has a share of its own."""
         share = FOLLOWED_SHARE if reading.signals.followed else FETCHING_SHARE
         fetching_s = min(reading.fetch_s / (share * budget), _SPAN_S_MAX)
+        fetching_s = max(fetching_s, reading.fetch_s / (FOLLOWED_SHARE * budget))
         self.answer_steps = max(math.ceil(fetching_s / step_s), self._sharing.steps)
 
     def _plan_commands(self, reading: Reading, allowance: Allowance, step_s: float) -> None:

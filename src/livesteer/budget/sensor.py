@@ -44,6 +44,8 @@ from livesteer.budget.reading import Reading, Signals, Spent
 UPKEEP, COMMANDS, FRAMES, COPIES, ANSWERS, ORDERS = _OWN_KINDS = range(6)
 # Short calls are timed by the wall clock alone. One that seems to take longer than this has lost its core.
 QUICK_S_MAX = 3e-4
+DEAR_FETCH_S = 0.02  # A longer one is not learned bit by bit.
+_LAST_IN_TURNS = 2.0  # Ranks that are last in turn may wait so many times as long in all as any one of them does.
 # A solver's own exchanges would hold a rank that got further ahead than this, and no lead is kept for ever.
 _LEAD_S_MAX, _LEAD_STEPS_MAX = 1.0, 16
 _LEAD_KEPT_S, _LEAD_KEPT_STEPS = 60.0, 1000
@@ -64,11 +66,11 @@ class Sensor(Sums):
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 10 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 13 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
-        *("_drift_lost", "_longest_s", "_was_commanded"),
+        *("_drift_lost", "_fetched_s", "_longest_s", "_was_commanded"),
         *("copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
@@ -115,7 +117,7 @@ class Sensor(Sums):
         self._drift_lost = 0.0  # the share of its time that the run has lately lost in waits for ballots
         self.frame_s = 0.0
         self.copy_s = 0.0
-        self.fetch_s = 0.0
+        self.fetch_s = self._fetched_s = 0.0
         self.steps = 0
         self._step_s = self._step_slack_s = 0.0  # this rank's means, in the last period
 
@@ -185,8 +187,11 @@ class Sensor(Sums):
         self.frame_s = frame_s if afresh or not usual_s else usual_s + (min(frame_s, 3 * usual_s) - usual_s) / 6
 
     def note_fetch(self, fetch_s: float) -> None:
-        """What it has taken to get at the solver's arrays for one boundary's answers."""
+        """What getting at the solver's arrays has taken for one boundary's answers. A leap counts if it comes twice."""
+        before_s, self._fetched_s = self._fetched_s, fetch_s
         self.fetch_s += (min(fetch_s, 3 * self.fetch_s + QUICK_S_MAX) - self.fetch_s) / 2
+        if min(before_s, fetch_s) > DEAR_FETCH_S:
+            self.fetch_s = max(self.fetch_s, min(before_s, fetch_s))
 
     def forget_drift(self) -> None:
         """The waits for ballots that blocked say nothing about those that have a span."""
@@ -220,7 +225,8 @@ class Sensor(Sums):
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
-        most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, *spent_s, *signals]
+        most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, self._commanded_s]
+        most += [self._slack_s, *spent_s, *signals]
         if self.steps:
             self._step_s = (self._period_s - self._drift_s) / self.steps
             self._step_slack_s = self._slack_s / min(self._ballots + 1, self.steps)
@@ -232,24 +238,32 @@ class Sensor(Sums):
 
         They then show its ranks' slack, unless they were `skipping` steps.
         """
-        by_drift_s, with_timing_s, with_orders_s, lost_s, drift, ballot_s = votes[:6]
+        by_drift_s, with_timing_s, with_orders_s, lost_s, usable_s, drift, ballot_s = votes[:7]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
-        frame_s, copy_s, fetch_s, drift_s_max, *most = [-it for it in votes[6:]]
+        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[7:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         added_s = self._delay_s if in_step and not skipping else self.most_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
         # Where ranks must meet, the run loses the time of the one that is held for least.
         met_s = max(lost_s - with_orders_s - spent_s[COMMANDS], 0.0)
+        if not in_step:
+            met_s = min(met_s, usable_s)
+        met_s_max = max(min(commanded_s_max - spent_s[COMMANDS], 2 * usable_s), met_s)
         spent_s[COMMANDS] += met_s
-        spent_s[ORDERS] += with_orders_s - with_timing_s
+        # Ranks that meet at every step anyway lose only what the last at a meeting goes on to wait in the reduction.
+        lost_s_max = _LAST_IN_TURNS * slack_s * max(self.steps / (self._ballots or 1), 1.0) if in_step else math.inf
+        spent_s[ORDERS] += min(with_orders_s - with_timing_s, lost_s_max)
+        spent_s[UPKEEP] += min(with_timing_s - by_drift_s, lost_s_max)
         over_s = max(_DRIFT_OVER_S, _DRIFT_OVER_PERIODS * self.elapsed_s)
         self._drift_lost += (by_drift_s * (not in_step) - self._drift_lost * self.elapsed_s) / over_s
-        spent_s[UPKEEP] += with_timing_s - by_drift_s + (by_drift_s if in_step else self._drift_lost * self.elapsed_s)
+        spent_s[UPKEEP] += by_drift_s if in_step else self._drift_lost * self.elapsed_s
         spent = Spent._make(spent_s)
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
         reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
         if not in_step:
-            reading = reading._replace(met_s=met_s, drift_lost=self._drift_lost)
+            reading = reading._replace(
+                met_s=met_s, met_s_max=met_s_max, timing_s=with_timing_s - by_drift_s, drift_lost=self._drift_lost
+            )
         self.steps = self._ballots = 0
         self.elapsed_s = self._delay_s = self.most_s = 0.0
         return reading
@@ -261,14 +275,14 @@ class Sensor(Sums):
         return spent_s
 
     def _cast_held(self) -> list[float]:
-        """How long this rank has been held, as each cause is added. The least of each shows what that has lost."""
+        """How long this rank has been held, as each cause is added, and then the most that a period can use of a lead."""
         waits_s = list(accumulate([self._drift_s, self._timed_s, self._ordered_s, self._commanded_s]))
         usable_s = max(_USED_S_MAX, max(_USED_STEPS_MAX, _USED_PART_MAX * self.steps) * self._step_s)
         lead_s = min(self._held_s, usable_s)
         self._held_s += waits_s[-1]
         self._longest_s = max(self._longest_s, waits_s[-1])
         self._was_commanded = self._commanded_s > 0
-        return [lead_s + it for it in waits_s]
+        return [lead_s + it for it in waits_s] + [usable_s]
 
     def _lead_kept_s(self, lead_s: float) -> float:
         """Between meetings, halo exchanges may have taken a lead anyway. No clock shows that, so only some is kept."""

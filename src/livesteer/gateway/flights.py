@@ -27,7 +27,7 @@ from livesteer.gateway.lanes import Lanes
 from livesteer.gateway.run_state import RunState
 from livesteer.gateway.tallies import Tallies, Tally
 from livesteer.model import bits
-from livesteer.model.errors import BadRequest, Unavailable
+from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unavailable
 from livesteer.model.view import VIEW_ERRORS, Again, TooSoon
 from livesteer.views import batch as batches
 from livesteer.wire import api, codec, tree
@@ -288,7 +288,8 @@ class Flights:
         late_at = max(tally.sent_at, tally.heard_at, self._stuck_at) + _UNANSWERED_S
         if (flight.slow and tally.serial > 0) or now < late_at:
             return False
-        if tally.serial < 0 and run_state.stepped_at > late_at + _UNANSWERED_STEPS * run_state.vitals.step_s:
+        steps = _UNANSWERED_STEPS + 2 * (run_state.allowance.answer_steps - 1)
+        if tally.serial < 0 and run_state.stepped_at > late_at + steps * run_state.vitals.step_s:
             return True
         return tally.mark is not None and self._finished_sent_at > tally.sent_at
 
@@ -370,6 +371,16 @@ class Flights:
         for it in patient:
             self._owner.readmit(it)
 
+    def _why_unanswered(self, flight: Flight, tally: Tally) -> SteeringError:
+        run_state = self._run_state
+        apart_s = (run_state.allowance.answer_steps - 1) * run_state.vitals.step_s
+        is_stepping = run_state.is_current and not (run_state.stuck or run_state.vitals.ended)
+        if is_stepping and tally.serial < 0 and 2 * apart_s > max(flight.deadline - tally.sent_at, _UNANSWERED_S):
+            return Overloaded(
+                f"the budget lets the ranks answer only once in {apart_s:.0f} s; wait longer", apart_s / 2
+            )
+        return Unavailable(run_state.why_no_step())
+
     def _reply_in_part(self, flight: Flight, tally: Tally, to: list[Flight]) -> None:
         run_state = self._run_state
         flight.followers = [it for it in flight.followers if it not in to]
@@ -377,7 +388,7 @@ class Flights:
             if not run_state.heard:
                 raise Unavailable(CUT_OFF)
             if not tally.mark:
-                raise Unavailable(run_state.why_no_step())
+                raise self._why_unanswered(flight, tally)
             results = [{"value": None} if type(it) is Again else it for it in self._results_so_far(flight, tally)]
         except VIEW_ERRORS as error:
             for it in to:

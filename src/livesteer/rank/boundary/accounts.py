@@ -13,7 +13,7 @@ from livesteer.budget import clock
 from livesteer.budget.controller import TARGET, Controller
 from livesteer.budget.laps import Laps
 from livesteer.budget.reading import Signals, Spent
-from livesteer.budget.rhythm import PERIOD_S, STARTING_PERIODS, Rhythm
+from livesteer.budget.rhythm import BALLOTS_SHARE, PERIOD_S, STARTING_PERIODS, Rhythm
 from livesteer.budget.sensor import Sensor
 from livesteer.frames import board, outbox
 from livesteer.rank.commands.schedules import Pace
@@ -111,7 +111,8 @@ class Accounts:
         )
         budget, clock_s = controller.allowance.budget, controller.allowance.clock_s
         spare = max(TARGET * budget - controller.recent.upkeep, _ACTIONS_FLOOR * budget)
-        self.pace = Pace(budget, rhythm.step_s, spare, clock_s, self.pace.met_s + reading.met_s)
+        drifts = self.pace.drifts or reading.timing_s > 2 * BALLOTS_SHARE * budget * reading.elapsed_s
+        self.pace = Pace(budget, rhythm.step_s, spare, clock_s, self.pace.met_s + reading.met_s, drifts)
         # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
         period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
         period_s = period_s if reading.signals.watched else PERIOD_S

@@ -28,7 +28,7 @@ import numpy as np
 from livesteer.budget import clock
 from livesteer.budget.orders import OrdersPace
 from livesteer.budget.rhythm import STARTING_PERIODS
-from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, FRAMES, ORDERS, UPKEEP, Sensor
+from livesteer.budget.sensor import ANSWERS, COMMANDS, COPIES, DEAR_FETCH_S, FRAMES, ORDERS, UPKEEP, Sensor
 from livesteer.frames.board import PASSED
 from livesteer.frames.control import ANSWERING, APPLIED, BALLOTS, ENDED, PAUSED, PROVED, SAFE, UNTIMED
 from livesteer.frames.fence import fence
@@ -714,15 +714,22 @@ class Boundary:
     def _note_frame(self, spent_s: float, aside_s: float) -> None:
         """Learn what frames take. The first ones, and rare ones, find everything changed and cold, so are no guide."""
         sensor = self._sensor
-        objects = self._objects.own.values()
         early = self._voter.published <= _FIRST_FRAMES or self._bindings.withheld
         if early or (self._keeping is _LASTING and not self._rhythm.regular):
             bound_s = self._bound_s * (self._voter.published > 1)  # Before the first, the solver was setting up.
-            sensor.note_frame(self._publisher.estimate_s(objects) + bound_s, afresh=early)
+            sensor.note_frame(self._estimate_s(False, spent_s) + bound_s, afresh=early)
         elif self._keeping is _FRESH:
             sensor.note_frame(spent_s - aside_s + self._bound_s)
         if self._keeping is _LASTING:
-            sensor.copy_s = self._publisher.estimate_s(objects, lasting=True) if early else spent_s + self._bound_s
+            sensor.copy_s = self._estimate_s(True, spent_s) if early else spent_s + self._bound_s
+
+    def _estimate_s(self, lasting: bool, spent_s: float) -> float:
+        """What a frame would take, with the solver's functions. They are asked again, as a first call may compile."""
+        publisher = self._publisher
+        publisher.fetching_s = 0.0
+        cost_s = publisher.estimate_s(self._objects.own.values(), lasting)
+        fetch_s = min(publisher.fetching_s, self._sensor.end(COPIES), spent_s)
+        return cost_s + fetch_s * (fetch_s > DEAR_FETCH_S)
 
     def _join_node(self) -> None:
         writer = self._writer

@@ -359,6 +359,7 @@ class Commands:
         steps = self._repeats.steps
         self._revise_actions(self.timeline.step + 1)
         self.timeline.finish()
+        self._plans.clock.finish()
         self._fates.write(self.timeline.time)
         if (steps or (self._sealer.sealed and ledger.pending)) and self._comm.rank == 0:
             logger.warning(
@@ -667,7 +668,8 @@ class Commands:
 
     def _time_plans(self) -> bool:
         self._plans_step = self.timeline.step
-        self._plans_time, is_assigned = self._plans.compare(None if self.timeline.untimed_call else self.timeline.time)
+        time = None if self.timeline.untimed_call else self.timeline.time
+        self._plans_time, is_assigned = self._plans.compare(time, self.pace.drifts)
         return is_assigned
 
     def _follow_plans(self) -> None:

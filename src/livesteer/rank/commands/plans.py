@@ -1,8 +1,4 @@
-"""The series that parameters follow. All ranks hold the same plans, and read them at the least of their model times.
-
-Ranks' clocks may round apart, and a parameter and its effects must not. So a boundary takes one more reduction for as
-long as some series has yet to end.
-"""
+"""The series that parameters follow. All ranks hold the same plans, and read them by one `SeriesClock`."""
 
 from __future__ import annotations
 
@@ -16,12 +12,14 @@ from msgspec.structs import replace
 from livesteer.model.entries import PLAN_POINTS_MAX, RAN, Cause, Command, Plan
 from livesteer.model.spec import name_in
 from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.commands.series_clock import SeriesClock
 from livesteer.rank.commands.verdicts import Result
 from livesteer.rank.objects.parameters import Parameters
 from livesteer.rank.objects.steerable import Steerable
 
 POINTS_MAX = 4 * PLAN_POINTS_MAX  # in all, since every rank and checkpoint holds them
 RUNNING_MAX = 256
+_POINTS_AHEAD = 256  # A turn is looked for among so many.
 
 
 def value_at(plan: Plan, time: float) -> float:
@@ -33,6 +31,18 @@ def value_at(plan: Plan, time: float) -> float:
     start, end = values[after - 1], values[after]
     value = (end - start) / (times[after] - times[after - 1]) * (time - times[after - 1]) + start
     return min(value, end) if start < end else max(value, end)
+
+
+def stretch_at(plan: Plan, time: float) -> tuple[bool, float]:
+    """Whether the series is rising or falling just after this time, and a time until which it goes on as it does."""
+    times, values = np.frombuffer(plan.times), np.frombuffer(plan.values)
+    after = int(times.searchsorted(time, "right"))
+    if not 0 < after < len(times):
+        return False, math.inf if after else float(times[0])
+    ahead = values[after - 1 : after + _POINTS_AHEAD]
+    ways = (ahead[1:] > ahead[:-1]).astype(int) - (ahead[1:] < ahead[:-1])
+    alike = int(np.argmax(ways != ways[0])) or len(ways)
+    return bool(ways[0]), float(times[after - 1 + alike])
 
 
 class Plans:
@@ -47,7 +57,8 @@ class Plans:
     ) -> None:
         self.held = dict(sorted(saved.items()))  # by index
         self.running = {index: it for index, it in self.held.items() if it.times}
-        self._comm = comm
+        self.clock = SeriesClock(comm, self._next_turn)
+        self._changing: set[int] = set()  # those whose values change at every step until that turn
         self._targets = targets
         self._incarnations = incarnations
 
@@ -66,6 +77,7 @@ class Plans:
             if it.command.key != f"{(name := name_in(it.command.key))}#{self._incarnations.get(name, 0)}":
                 self.remove(at)  # Its object has been deleted.
         self.held[index] = self.running[index] = plan
+        self.clock.meet_next()
 
     def remove(self, index: int) -> bool:
         self.running.pop(index, None)
@@ -80,13 +92,9 @@ class Plans:
             if part.stock:
                 self._end_those_of(part)
 
-    def compare(self, time: float | None) -> tuple[float | None, bool]:
+    def compare(self, time: float | None, may_part: bool) -> tuple[float | None, bool]:
         """The time to go by, and whether the solver has assigned to a parameter that follows a series. Collective."""
-        is_assigned = any([self._is_assigned(it) for it in self.running.values()])
-        votes = np.array([time if time is not None and time == time else -math.inf, -is_assigned])
-        self._comm.minimum(votes)
-        least, assigned = votes.tolist()
-        return None if least == -math.inf else least, bool(assigned)
+        return self.clock.read(time, any([self._is_assigned(it) for it in self.running.values()]), may_part)
 
     def move(self, index: int, time: float, anyway: bool) -> Command | None:
         """The `set` that brings a plan's parameter to this time, if its value changes."""
@@ -96,10 +104,16 @@ class Plans:
         if time >= memoryview(plan.times).cast("d")[-1]:
             plan.times = plan.values = b""
             del self.running[index]
-        if value == before and not anyway:
+        # Ranks must have the same effects even if their clocks have just parted.
+        if value == before and not (anyway or (self.clock.has_gone_on_alone and index in self._changing)):
             return None
         plan.command = replace(plan.command, args={name: value})
         return plan.command
+
+    def _next_turn(self, time: float) -> float:
+        stretches = {index: stretch_at(plan, time) for index, plan in self.running.items()}
+        self._changing = {index for index, (changes, _) in stretches.items() if changes}
+        return min([until for _, until in stretches.values()], default=math.inf)
 
     def _is_assigned(self, plan: Plan) -> bool:
         key, name = plan.place

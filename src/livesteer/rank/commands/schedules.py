@@ -55,6 +55,7 @@ class Pace(NamedTuple):
     # Totals for the attempt: the time that has passed, and the lead that ranks have lost by meeting for commands.
     clock_s: float = 0.0
     met_s: float = 0.0
+    drifts: bool = False  # True once ranks have lost much by meeting to compare their model times.
 
     @property
     def ahead_s(self) -> float:
