@@ -1,12 +1,15 @@
 # Bug 943: the time for which a node is stopped is charged to steering
 
-State: open
+State: fixed
 
 A model found it, testing release cdf9a99a. One node of two was stopped for half of the time, in spells of about 15 ms. Only 11 to 54% of everybody's queries were served. A process that took its cores in the same spells starved nobody.
 
 **Cause.** `held_s` is wall time, less waits for a core and stolen time. A stop is neither, so it counts as a call that blocks. The leaps recur, so the controller excuses only the first, and takes the rest for the price of queries.
 
 **Tried.** The finder put CPU time in place of `held_s`, and all queries were served. But a field whose function sleeps for 2 ms then added 35%, with a status of 2.7.
-Not tried: counting blocked time only inside the solver's own functions.
 
-**Test.** `tests/budget/test_stops.py` stops a process for 0.5 s inside a timed call, and all of that is charged. It uses the real clocks, since the simulator replaces the one at fault. It shows the charge, and not the refusals.
+**Fix.** A call is charged its CPU time, and blocked time only up to the wall time that it spent in the solver's own functions, handlers and reactions. Once a field is on a device, any call may block, so all of it counts.
+
+**Cost.** Two readings of the clock for each call of a solver's function. A stop inside such a function is still charged, since it can't be told from a fetch that blocks. The library's own waits for a page of a mapped file, or for Python's lock, no longer are.
+
+**Test.** `tests/budget/test_stops.py` stops a process for 0.5 s inside a timed call. It uses the real clocks, since the simulator replaces the one at fault.

@@ -1,6 +1,7 @@
 """Ranks with no reduction lose their lead when steering makes them meet. That is charged, and held to the budget."""
 
 from contextlib import contextmanager
+from functools import cache
 from unittest.mock import patch
 
 import pytest
@@ -57,12 +58,23 @@ def test_a_stream_of_commands_shares_meetings_and_is_all_served(rate):
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
 
 
-def test_a_loss_that_shows_only_in_the_solvers_own_barriers_is_allowed_for():
+@cache
+def beside_barriers():
     with uneven(toy=Pausing) as world:
         commands = Stream(Team(world, "team", 4), confirmed_churn, 4)
         world.run(10)
-        assert measure(world, 60).added < BUDGET
-    assert commands.served == 1
+        return measure(world, 60), commands.served
+
+
+def test_a_loss_that_shows_only_in_the_solvers_own_barriers_is_allowed_for():
+    stretch, served = beside_barriers()
+    assert stretch.added < BUDGET and served == 1
+
+
+@unmet("bug 940: no clock of the library's sees a wait in the solver's own barrier")
+def test_the_status_shows_that_loss():
+    stretch, _ = beside_barriers()
+    assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
 
 
 def test_commands_are_refused_where_sharing_would_keep_acked_ones_waiting():
