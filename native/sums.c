@@ -117,11 +117,6 @@ static PyObject *spend(Sums *it, long kind, double cpu_s, double held_s) {
 }
 
 static int restart(Sums *it) {
-    PyObject *name = NAME("solver_s");
-    PyObject *total = name && it->solver ? PyObject_GetAttr(it->solver, name) : (malformed(), NULL);
-    it->began_solver_s = total ? PyFloat_AsDouble(total) : -1;
-    Py_XDECREF(total);
-    if (it->began_solver_s == -1 && PyErr_Occurred()) return -1;
     it->waited_s = it->spun_s = 0;
     return read_clock(it, NAME("held_s"), &it->began_s) || read_clock(it, NAME("cpu_s"), &it->began_cpu_s);
 }
@@ -130,17 +125,15 @@ static PyObject *begin(Sums *it, PyObject *unused) { return restart(it) ? NULL :
 
 static PyObject *end(Sums *it, PyObject *given) {
     double began_s = it->began_s, began_cpu_s = it->began_cpu_s, waited_s = it->waited_s, spun_s = it->spun_s;
-    double began_solver_s = it->began_solver_s;
     long kind = PyLong_AsLong(given);
     if (kind < 0) return malformed(), NULL;
     if (restart(it)) return NULL;
-    double cpu_s = excess(it->began_cpu_s - began_cpu_s, spun_s), held_s = it->began_s - began_s - waited_s;
-    if (it->began_solver_s < INFINITY) held_s = fmin(held_s, cpu_s + it->began_solver_s - began_solver_s);
+    double held_s = it->began_s - began_s;
     if (kind == COMMANDS)
-        it->commanded_s += held_s + waited_s;
+        it->commanded_s += held_s;
     else
         it->drift_s += waited_s;
-    return spend(it, kind, cpu_s, held_s);
+    return spend(it, kind, excess(it->began_cpu_s - began_cpu_s, spun_s), held_s - waited_s);
 }
 
 static PyObject *add(Sums *it, PyObject *args) {
@@ -171,7 +164,6 @@ static void release(Sums *it) {
     Py_XDECREF(it->clocks);
     Py_XDECREF(it->table);
     Py_XDECREF(it->spent);
-    Py_XDECREF(it->solver);
     Py_TYPE(it)->tp_free(it);
 }
 
@@ -193,10 +185,10 @@ static PyMethodDef methods[] = {
 static PyMemberDef members[] = {
     {"_clocks", T_OBJECT_EX, offsetof(Sums, clocks)}, {"table", T_OBJECT_EX, offsetof(Sums, table)},
     {"_spent_s", T_OBJECT_EX, offsetof(Sums, spent)}, {"_core", T_LONG, offsetof(Sums, core)},
-    {"_ballots", T_LONG, offsetof(Sums, ballots)}, {"solver", T_OBJECT_EX, offsetof(Sums, solver)},
+    {"_ballots", T_LONG, offsetof(Sums, ballots)},
     OWN(first), OWN(felt), OWN(began_s), OWN(began_cpu_s), OWN(waited_s), OWN(spun_s), OWN(aside_until),
     OWN(period_s), OWN(upkeep_s), OWN(mates_s), OWN(agent_s), OWN(elsewhere_s), OWN(slack_s), OWN(commanded_s),
-    OWN(began_solver_s), OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
+    OWN(drift_s), OWN(delay_s), OPEN(cast_at), OPEN(left_at), OPEN(elapsed_s), OPEN(most_s),
     OPEN(busy_from), OPEN(lead_s), SEEN(ranks_s), SEEN(agent_s), SEEN(elsewhere_s), {NULL},
 };
 /* clang-format on */

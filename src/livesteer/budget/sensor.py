@@ -31,11 +31,11 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import accumulate
-from types import SimpleNamespace
-from typing import Any, Protocol
+from typing import Any
 
 from livesteer._native import Sums
 from livesteer.budget import clock, cores
+from livesteer.budget.call_clock import CallClock
 from livesteer.budget.controller import RECENT_S
 from livesteer.budget.cores import AGENT, ELSEWHERE, QUERIES, RANKS, REPORTS
 from livesteer.budget.reading import Reading, Signals, Spent
@@ -55,11 +55,6 @@ _USED_S_MAX, _USED_STEPS_MAX, _USED_PART_MAX = 0.2, 2, 0.1
 _DRIFT_OVER_S, _DRIFT_OVER_PERIODS = 20.0, 8  # Ballots lose time in bursts, so they are charged its mean over so long.
 
 
-class SolversCode(Protocol):
-    # A running total of the wall time in the solver's functions and handlers. It is infinite if any call may block.
-    solver_s: float
-
-
 class Sensor(Sums):
     """A call with work is timed from `begin` to `end`. A quick one is given to `add_quick`.
 
@@ -71,13 +66,12 @@ class Sensor(Sums):
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
         *("_drift_lost", "_fetched_s", "_longest_s", "_was_commanded"),
-        *("copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
+        *("calls", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
     _began_s: float
     _began_cpu_s: float
-    _began_solver_s: float
     _waited_s: float
     _spun_s: float
     # This rank's, in this period.
@@ -97,8 +91,8 @@ class Sensor(Sums):
 
     def __init__(self, rank: int) -> None:
         self.table = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
-        self._clocks = vars(clock)
-        self.solver: SolversCode = SimpleNamespace(solver_s=0.0)
+        self.calls = CallClock()
+        self._clocks = vars(clock) | {"held_s": self.calls.held_s, "cpu_s": self.calls.cpu_s}
         self._first = float(rank == 0)
         self._stopped: tuple[float, tuple[float, ...]] | None = None  # when, and the table's words then
         self.cast_at = self.left_at = clock.now_s()  # when it entered its last ballot's reduction, and left it
@@ -140,14 +134,14 @@ class Sensor(Sums):
     @contextmanager
     def aside(self, kind: int) -> Iterator[None]:
         """Time some work by itself, and leave it out of any call that it is in."""
-        outer = self._began_s, self._began_cpu_s, self._began_solver_s, self._waited_s, self._spun_s
+        outer = self._began_s, self._began_cpu_s, self._waited_s, self._spun_s
         self.begin()
         from_s, from_cpu_s = self._began_s, self._began_cpu_s
         try:
             yield
         finally:
             self.end(kind)
-            began_s, began_cpu_s, self._began_solver_s, self._waited_s, self._spun_s = outer
+            began_s, began_cpu_s, self._waited_s, self._spun_s = outer
             self._began_s += began_s - from_s
             self._began_cpu_s += began_cpu_s - from_cpu_s
             self._aside_until = clock.now_s()
@@ -176,6 +170,7 @@ class Sensor(Sums):
         """For a collective. MPI spins while it waits."""
         self._waited_s += held_s
         self._spun_s += cpu_s
+        self.calls.waited_s += held_s - cpu_s
 
     def worked_s(self) -> float:
         """A CPU clock for part of a timed call. It stands still while MPI spins."""

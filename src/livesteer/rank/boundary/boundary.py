@@ -94,7 +94,7 @@ class Boundary:
         self._passed_word: Any = [0]  # This is the board's word PASSED.
 
         self._sensor: Sensor = comm.sensor
-        self._sensor.solver = self._bindings
+        self._sensor.calls.solver = self._bindings
         self.accounts = Accounts(opening.budget, self._sensor)
         self._rhythm = self.accounts.rhythm
         self._effects = Effects(self._sensor)
