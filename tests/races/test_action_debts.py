@@ -59,6 +59,18 @@ def test_one_slow_call_rejects_nothing(boot):
     assert ended(user, plans) == {"applied": list(steps)}
 
 
+@pytest.mark.parametrize("slow_calls", [1, 2])
+def test_anothers_slow_calls_leave_a_modest_user_every_action(boot, slow_calls):
+    world = boot(toy=type("Modest", (Toiling,), {"cost_s": 0.02}), **SMALL)
+    world.run(1)
+    ann, bo = world.user("ann").ready(), other_user(world, "bo")
+    schedule(ann, "sweep", range(150, 150 + slow_calls), times=200)
+    schedule(ann, "sweep", [160], times=0)
+    plans = schedule(bo, "compute", steps := range(200, 3000, 40))
+    world.run(80)
+    assert ended(bo, plans) == {"applied": list(steps)}
+
+
 def test_a_resume_runs_the_same_actions_whatever_they_cost_then(boot, monkeypatch):
     world = boot(toy=Dear, **SMALL | {"checkpoint_every": 100})
     world.run(1)

@@ -270,7 +270,7 @@ class Sensor(Sums):
         return spent_s
 
     def _cast_held(self) -> list[float]:
-        """How long this rank has been held, as each cause is added, and then the most that a period can use of a lead."""
+        """How long this rank has been held, as each cause is added, and the most that a period can use of a lead."""
         waits_s = list(accumulate([self._drift_s, self._timed_s, self._ordered_s, self._commanded_s]))
         usable_s = max(_USED_S_MAX, max(_USED_STEPS_MAX, _USED_PART_MAX * self.steps) * self._step_s)
         lead_s = min(self._held_s, usable_s)

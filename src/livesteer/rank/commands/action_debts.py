@@ -10,6 +10,7 @@ All ranks hold the same numbers.
 from __future__ import annotations
 
 import logging
+from collections import Counter
 from collections.abc import Hashable
 from operator import sub
 
@@ -31,11 +32,26 @@ _BATCHES = 16  # The lead that a meeting loses is a mean over about so many.
 
 
 class _Debt(Struct, gc=False):
-    owed_s: float = 0.0
+    user: str
     dearest_s: float = 0.0
-    excess_s: float = 0.0  # by which its last action was dearer than its price
-    is_as_priced: bool = True
+    owed_s: float = 0.0  # for the other calls
+    excess_s: float = 0.0  # by which those have cost more than their prices, with slack
     warned: bool = False
+
+    @property
+    def is_as_priced(self) -> bool:
+        return self.excess_s <= 0
+
+
+def _pay(debts: list[_Debt], left_s: float) -> float:
+    """In equal parts for their users. Returns what is left."""
+    kinds = Counter([it.user for it in debts])
+    parts = float(len(kinds))
+    for debt in sorted(debts, key=lambda it: it.owed_s * kinds[it.user]):
+        part = 1 / kinds[debt.user]
+        debt.owed_s -= (paid_s := min(debt.owed_s, left_s * part / max(parts, part), left_s))
+        left_s, parts = left_s - paid_s, parts - part
+    return left_s
 
 
 def _kind_of(schedule: Command) -> Hashable:
@@ -62,18 +78,19 @@ class ActionDebts:
         self._unpaid_s = self._meeting_s
 
     def _follow(self, pace: Pace) -> None:
-        """Pay debts off. Kinds that keep to their price come first, since there was room for them."""
+        """Pay debts off. Kinds that keep to their price come first, and the calls that are left out last."""
         before, self._pace = self._pace, pace
         if more := self._batches:
             self._meeting_s += ((pace.met_s - before.met_s) / more - self._meeting_s) * min(more / _BATCHES, 1.0)
         self._batches = 0
         left_s = pace.spare * (pace.clock_s - before.clock_s)
-        for kind, debt in sorted(self._debts.items(), key=lambda it: it[1].excess_s):
-            if debt.owed_s > left_s:
-                debt.owed_s -= left_s
-                debt.dearest_s = min(debt.dearest_s, debt.owed_s)
-                return
-            left_s -= self._debts.pop(kind).owed_s
+        for is_as_priced in (True, False):
+            left_s = _pay([it for it in self._debts.values() if it.is_as_priced == is_as_priced], left_s)
+        for kind, debt in list(self._debts.items()):
+            debt.dearest_s -= (paid_s := min(debt.dearest_s, left_s))
+            left_s -= paid_s
+            if not (debt.owed_s or debt.dearest_s):
+                del self._debts[kind]
         self._saved_s = min(self._saved_s + _SAVED_PART * left_s, _SAVED_S_MAX * pace.budget)
 
     def objection(self, schedule: Command) -> str:
@@ -81,10 +98,10 @@ class ActionDebts:
         debt = self._debts.get(_kind_of(schedule)) if self._debts else None
         if not debt:
             return ""
-        if debt.owed_s - debt.dearest_s <= self._saved_s + self._pace.ahead_s * (_SLACK if debt.is_as_priced else 1):
+        if debt.owed_s <= self._saved_s + self._pace.ahead_s * (_SLACK if debt.is_as_priced else 1):
             return ""
         reason = (
-            f"scheduled actions like this one have taken {debt.owed_s:.2g} s more than the budget allows; "
+            f"scheduled actions like this one have taken {debt.owed_s + debt.dearest_s:.2g} s beyond the budget; "
             "space them out, or raise the budget"
         )
         if not debt.warned and self._comm.rank == 0:
@@ -113,12 +130,11 @@ class ActionDebts:
         for (schedule, _, _), (took_s, work_s) in zip(ran, votes.reshape(-1, 2).tolist(), strict=True):
             cost_s = max(took_s, -work_s) + self._unpaid_s
             self._unpaid_s = 0.0
-            debt = self._debts.setdefault(_kind_of(schedule), _Debt())
-            debt.owed_s += cost_s
+            debt = self._debts.setdefault(_kind_of(schedule), _Debt(schedule.user))
+            debt.owed_s += (counted_s := min(cost_s, debt.dearest_s))
             self.spent_s += cost_s
             debt.dearest_s = max(debt.dearest_s, cost_s)
-            price_s = schedule.parts[0].cost_us / 1e6
-            debt.excess_s, debt.is_as_priced = cost_s - price_s, cost_s <= _SLACK * price_s
+            debt.excess_s += counted_s - _SLACK * schedule.parts[0].cost_us / 1e6
 
     def _clocks(self) -> tuple[float, float]:
         """The second leaves out waits for other ranks, and for a core."""
