@@ -33,4 +33,4 @@ While a schedule for a field waits, `looking` stays true, which is [bug 265](bug
 
 The testers' figures above are from when binding also counted towards the choice of lane, which it [no longer does](bug-281-tuned-case-loses-its-frames.md).
 
-**Since [the budget is measured](../measured-budget.md#stated-limits),** what is left is a stated limit.
+**Only speed work can help** with what is left. It is charged and shown, but no client causes it, and to refuse a solver's layout would give wrong answers.

@@ -54,6 +54,6 @@ And a last boundary with no sample leaves `close` unable to tell whether the sol
 
 So further objects now cost about 1 µs each, but a few gain little, and other fixes added calls meanwhile. **The limit is now about 0.2 ms a step.** What is left is the samples, which are still taken from Python.
 
-**Test.** None. The simulator doesn't show this cost.
+**Test.** `tests/budget/test_idle_calls.py` counts the library's Python calls in an idle step, at the least that one takes. It is expected to fail for steps of 25 µs.
 
-**Since [the budget is measured](../measured-budget.md#stated-limits),** what is left is a stated limit.
+**Only speed work can help.** No client causes these calls, so there is nothing to delay or refuse.

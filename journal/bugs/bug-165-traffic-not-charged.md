@@ -34,3 +34,6 @@ so small suggests that packets are not the whole cause. Cold caches and a virtua
 
 **Test.** `tests/core/test_traffic.py`. `tests/races/test_beyond_the_budget.py` shows, as an expected failure, that a cost which
 no clock sees is not limited.
+
+**Why no charge is left to make.** Cold caches and the kernel's work on packets lengthen the solver's own steps. A run that is always steered has no bare step to compare with, and a solver whose work has grown looks the same.
+So only a price could stand for them, and [prices served a fifth of the load](../measured-budget.md). What can help is speed work: fewer wakes and bytes for each query.

@@ -25,3 +25,6 @@ The second row's turns served 2.6 times as much as a real run would, since a bar
 step time was not tried, since two minutes of turns on this machine are good to only 2 to 5 points.
 
 **Tests.** `tests/races/test_drift.py`. In `tests/races/test_beyond_the_budget.py`, the case with short steps, and an expected failure.
+
+**Ranks' waits are now [carried from period to period](../meetings.md),** so ballots grow until they fit. The limit on their length is 512 steps.
+What is left at high rates is the cost that no clock shows. Only speed work can help there, for [bug 165](bug-165-traffic-not-charged.md)'s reason.

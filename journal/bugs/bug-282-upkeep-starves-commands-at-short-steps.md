@@ -43,4 +43,4 @@ The test's assertions and load are as they were.
 
 **Tests.** `tests/budget/test_upkeep.py` has one for each change, and each failed before. What is left is in `tests/budget/test_controller.py`, expected to fail.
 
-**Since [the budget is measured](../measured-budget.md#stated-limits),** what is left is a stated limit.
+**Only speed work can help.** Requests get what upkeep leaves of the 5%. To serve more, upkeep must cost less.

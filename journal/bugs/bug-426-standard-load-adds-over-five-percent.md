@@ -64,3 +64,5 @@ Added times are good to 2 to 8 points, and direct ones mostly to 1, so a gain of
 Of a charge of about 4%, upkeep takes 1.3, frames 1.6, commands 0.6 and agents 0.5. So refusing queries saves little, and the direct figure is only about 0.4 above the charge. No cost was found that could be measured and charged.
 
 **Timed a last time** at c588195: [Performance](../../docs/performance.md) has the figures. Four of the six new runs were over 5%, and one of the release's six.
+
+**Only speed work can help** with what is left, for [bug 165](bug-165-traffic-not-charged.md)'s reason. A wider margin cost service, as the table shows.

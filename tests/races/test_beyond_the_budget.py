@@ -140,3 +140,10 @@ def test_a_burst_is_spread_after_its_handler_has_grown_dear(boot):
     world.run(3)
     assert max(world.job.ranks[0].spent.values()) < 0.25
     assert world.job.ranks[0].spent.total() < 1.5  # the rest wait, once the accounts have shown the debt
+
+
+@unmet("bug 1004: a command applies whole at one step")
+def test_no_single_step_is_longer_by_more_than_the_budget(boot):
+    world = boot(toy=Toiling, **SMALL)
+    applied(world.user("ann").ready(), "wait")
+    assert max(world.job.ranks[0].spent.values()) < 0.05 * SMALL["step_s"]
