@@ -74,11 +74,15 @@ def test_clusters_with_no_station_keep_every_promise():
 
 
 def test_closes_resumes_and_skips_leave_a_history_that_the_solver_and_a_replay_agree_with():
-    marks = set()
-    for result in map(trial, range(DIRECT_SEEDS, DIRECT_SEEDS + FORKING_EVERY * SEEDS_OF_A_KIND, FORKING_EVERY)):
+    """One seed in 15 has a checkpoint refused, and any change of timing picks others. So it goes on until one has."""
+    marks, rare = set(), {"revision", "skip", "checkpoint refused"}
+    seeds = range(DIRECT_SEEDS, DIRECT_SEEDS + FORKING_EVERY * 6 * SEEDS_OF_A_KIND, FORKING_EVERY)
+    for count, result in enumerate(map(trial, seeds), 1):
         assert not result.kind, f"see `python -m tests.simulator --tell {result.seed}`\n{result.detail}"
         marks |= result.marks
-    assert marks >= {"revision", "skip", "checkpoint refused"}
+        if count >= SEEDS_OF_A_KIND and marks >= rare:
+            break
+    assert marks >= rare
 
 
 def test_damaged_logs_and_five_gateways_keep_every_promise():
