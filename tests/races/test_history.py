@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -225,6 +227,39 @@ def test_it_stops_too_if_no_command_names_the_next_object(boot, monkeypatch, opt
     job = resume(world, next(it for it in world.job.checkpoints if it.step == 20), **options)
     assert ("has left out a delete of 'dye'" in job.refusal) == (fate is None)
     assert fate is None or outcomes(world.user("bob").ready())[-1].status == fate
+
+
+def test_it_stops_again_from_a_checkpoint_that_the_stopped_attempt_took_first(boot, monkeypatch):
+    class Saving(Cycling):
+        def declare(self):
+            super().declare()
+            if self.step >= 0:
+                self.job.checkpoints.append(dataclasses.replace(self.job.resume, steering=self.steering.checkpoint()))
+
+    world = boot(toy=Saving)
+    done(world.user("ann").ready(), lambda run: run.schedule("dye", "set", {"mass": 4}, at_step=38))
+    run_to(world, 22)
+    monkeypatch.setattr(Cycling, "cure", "keep it")
+    for _ in range(2):
+        job = resume(world, next(it for it in world.job.checkpoints if it.step == 20))
+        assert "has left out a delete of 'dye'" in job.refusal
+
+
+def test_a_delete_that_only_tidies_up_at_the_jobs_end_stops_no_resume(boot):
+    class Tidy(Timed):
+        may_stop = True
+
+        def declare(self):
+            super().declare()
+            self.dye, close = self.steering.parameters("dye", mass=Param(0)), self.steering.close
+            self.steering.close = lambda: self.steering.delete("dye") or close()
+
+    world = boot(toy=Tidy)
+    done(world.user("ann").ready(), lambda run: run.schedule("dye", "set", {"mass": 4}, at_step=38))
+    world.job.last_step = 20
+    world.until(lambda: world.job.ended, "the job has not ended")
+    job = resume(world, world.job.checkpoints[-1])
+    assert job.resume.step == 20 and not job.refusal and job.ranks[0].dye["mass"] == 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 717: no attempt has come to the deletion")

@@ -140,7 +140,7 @@ class Commands:
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
         self._plans_time: float | None = None  # This was the least of the ranks' times at `_plans_step`.
         self._plans_step = -math.inf
-        self.deletions = Deletions(comm, source.lookout, self._attempt, resumed)
+        self.deletions = Deletions(comm, source.lookout, resumed)
         # These of the checkpoint's have yet to be held against what was deleted after it.
         self._inherited = self._waiting(but={*script.skipped, *opening.revise})
 
@@ -222,6 +222,8 @@ class Commands:
         """
         if self._outcomes.astray or self.timeline.step > self._repeats.closing_step:
             self._outcomes.go_astray(self._outcomes.astray or cannot_pass(self._repeats.next_closing()))
+        if self.deletions.unwritten:
+            self.deletions.write()
         if self._inherited:
             inherited, self._inherited = self._inherited, {}
             if why := self.deletions.objection(inherited, self.incarnations):
@@ -311,7 +313,7 @@ class Commands:
                 "another job has taken the run over, and their commands may differ, so this one's checkpoint "
                 "must not replace the other's; end this job"
             )
-        self.deletions.note_checkpoint(self.step, self._waiting().values())
+        self.deletions.note_checkpoint(self.step, ledger.applied, self._waiting().values())
         return codec.encode(
             Progress(
                 self.resumed.run_id,

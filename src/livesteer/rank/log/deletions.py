@@ -1,10 +1,10 @@
 """Keeps a waiting command from reaching the next object of its name, across a resume.
 
 A resumed solver never repeats a `delete` that came between its checkpoint and the next step. What it then declares
-looks just like the checkpoint's object. So if such a deletion leaves a schedule or series without its object, rank 0
-notes that in the run's folder, and an attempt from that checkpoint in which the object is still there stops.
+looks just like the checkpoint's object. So if such a deletion leaves a schedule or series without its object, and the
+run goes on, rank 0 notes that in the run's folder. An attempt from there in which the object is still there stops.
 
-    runs/RUN_ID/deletions/ATTEMPT-STEP    the keys of the deleted objects, as JSON
+    runs/RUN_ID/deletions/STEP-INDEX    the keys of the deleted objects, as JSON
 """
 
 from __future__ import annotations
@@ -22,38 +22,41 @@ _WRITE_S, _READ_S = 0.25, 10.0
 
 
 class Deletions:
-    def __init__(self, comm: Communicator, lookout: Lookout | None, attempt: int, resumed: Progress) -> None:
+    def __init__(self, comm: Communicator, lookout: Lookout | None, resumed: Progress) -> None:
         self._comm = comm
         self._lookout = lookout if comm.rank == 0 else None
-        self._attempt = attempt
         self._resumed = resumed
-        self._saved_step: int | None = None
+        self._saved_step = self._saved_index = -2  # No checkpoint has this step.
         self._awaited: set[str] = set()  # The last checkpoint has commands waiting for the objects with these keys.
-        self._deleted: list[str] = []
+        self.unwritten: list[str] = []  # The objects with these keys have been deleted since.
 
-    def note_checkpoint(self, step: int, waiting: Iterable[Command]) -> None:
+    def note_checkpoint(self, step: int, index: int, waiting: Iterable[Command]) -> None:
         if step != self._saved_step:
             self._saved_step = step
+            self._saved_index = index
             self._awaited = {it.key for command in waiting for it in command.of_objects}
-            self._deleted = []
 
     def note_deletion(self, step: int, key: str) -> None:
         if self._lookout and step == self._saved_step and key in self._awaited:
-            self._deleted.append(key)
-            path = self._path(self._lookout, self._attempt, step)
-            text = json.dumps(self._deleted)
+            self.unwritten.append(key)
 
-            def write() -> None:
-                path.parent.mkdir(parents=True, exist_ok=True)
-                path.write_text(text)
+    def write(self) -> None:
+        """Call it at the next boundary. A solver that has none may only have tidied up."""
+        assert self._lookout
+        path = self._path(self._lookout, self._saved_step, self._saved_index)
+        text, self.unwritten = json.dumps(self.unwritten), []
 
-            self._lookout.within(_WRITE_S, write)
+        def write() -> None:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(text)
+
+        self._lookout.within(_WRITE_S, write)
 
     def objection(self, waiting: Mapping[int, Command], incarnations: Mapping[str, int]) -> str:
         """Why a resumed attempt can't pass its first boundary, with these commands by index. Collective."""
         keys = None
         if self._lookout:
-            path = self._path(self._lookout, max(self._resumed.attempt, 1), self._resumed.step)
+            path = self._path(self._lookout, self._resumed.step, self._resumed.index)
             keys = self._lookout.within(_READ_S, lambda: json.loads(path.read_bytes()), ValueError)
         for key in json.loads(self._comm.broadcast(json.dumps(keys or []).encode(), 0)):
             name = name_in(key)
@@ -67,5 +70,5 @@ class Deletions:
                 )
         return ""
 
-    def _path(self, lookout: Lookout, attempt: int, step: int) -> Path:
-        return lookout.folder / "runs" / self._resumed.run_id / "deletions" / f"{attempt}-{step}"
+    def _path(self, lookout: Lookout, step: int, index: int) -> Path:
+        return lookout.folder / "runs" / self._resumed.run_id / "deletions" / f"{step}-{index}"
