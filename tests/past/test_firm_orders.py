@@ -207,6 +207,20 @@ def test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_or
         assert bool(alarms(user)[0].stopped_step) != by_a_client
 
 
+def test_a_wait_that_only_moves_from_the_solvers_reduction_to_a_meeting_stops_nothing(monkeypatch):
+    def work(toy):
+        toy.process.sleep(STEP_S / 2 * ((toy.step + toy.rank) % 2))
+        Pond.between_steps(toy)
+
+    monkeypatch.setattr(DearPond, "between_steps", work)  # It comes between `agree` and `apply`.
+    monkeypatch.setattr(DearPond, "nested", True)
+    with day() as (world, user):
+        do(user, "alarm", "high", "sea", "max", {"field": "h"}, above=99)
+        order(user, "record", "quay", every_time=1.0)
+        world.run(30)
+        assert not (alarms(user)[0].steps_missed or read(user).gaps)
+
+
 def test_a_record_by_time_is_stopped_if_the_ranks_cannot_afford_to_meet():
     with day(reduces=False, unevenness=0.5) as (world, user):
         world.run(10)

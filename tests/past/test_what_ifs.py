@@ -170,6 +170,20 @@ def test_an_alarm_that_is_tested_anew_acts_though_no_gateway_is_up_until_after_i
         assert water(world.replay(last)) == depth
 
 
+@pytest.mark.parametrize("look", [alarms, read, lambda user: user.call(lambda run: run.recorded("quay"))])
+def test_reading_the_past_after_a_resume_does_not_make_a_client_forget_the_step_that_it_saw(look):
+    with World(POND) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *DEPTH).step
+        reach(world, first + 150)
+        seen = user.call(lambda run: run["pond"].query("depth")).step
+        world.job.kill()
+        resume(world, None)
+        reach(world, first + 10)
+        look(user)
+        assert user.run.session.seen.step == seen
+
+
 def branch_that_has_acted_ahead(world):
     opened, later = parent_that_shuts_by_hand(world)
     user = resume(world, None)

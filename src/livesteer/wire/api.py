@@ -80,15 +80,20 @@ class Seen(Struct, frozen=True, array_like=True):
             step = self.step
         return Seen(attempt, step, index if index > self.index else self.index)
 
+    def _raised_to(self, attempt: int, step: int) -> Seen:
+        """A step of the past doesn't tell its reader that the run has gone back, so it never lowers what was seen."""
+        return self.then(attempt, step, 0) if step > self.step else self
+
     def after(self, response: Any) -> Seen:
         kind = type(response)
         if kind is Reply or kind is Replies:
             reply = response if kind is Reply else response.replies[0]
             return self.then(reply.attempt, reply.step, 0)
         if kind is Recorded or (kind is Series and response.newest):
-            return self.after(response.reply if kind is Recorded else response.newest)
+            reply = (response if kind is Recorded else response.newest).reply
+            return self._raised_to(reply.attempt, reply.step)
         if kind is AlarmList:
-            return self.then(response.seen.attempt, response.seen.step, 0)
+            return self._raised_to(response.seen.attempt, response.seen.step)
         if kind is Done and response.outcome.step is not None and response.outcome.status != "skipped":
             if response.is_ahead:
                 return self.then(response.attempt, response.outcome.step, 0)
