@@ -2,7 +2,8 @@
 
 Steering aims at a target a little under the budget. Upkeep and fresh frames come off that first, since no request can
 be refused to save them. What is left goes to quick queries, then commands, then background work, but the last two each
-have a floor. So a dear command or a slow view takes no more than its floor from other people's queries.
+have a floor. So a dear command or a slow view takes no more than its floor from other people's queries. Only
+scheduled actions take more, since they can't wait.
 
 A gateway knows what it admits only in the seconds that answers report, and one of those can cost the step nothing, or
 four seconds. So the rate of queries is found by feedback: it falls in proportion while their share is over its aim, and
@@ -106,6 +107,7 @@ class Controller:
         self._recent_spent = self._shown_spent = Spent()  # The second has the hiccups too.
         self._leaps = [_Leaps() for _ in Spent._fields]
         self._recent_s = 0.0
+        self._actions_s = 0.0  # that scheduled actions have lately taken
 
     def settle(self, reading: Reading, budget: float, step_s: float = 0.0) -> None:
         """End a period. `step_s` is the usual step time."""
@@ -115,6 +117,7 @@ class Controller:
         self._shown_spent = _faded(self._shown_spent, kept, reading.spent)
         lasting = self._without_hiccups(reading, budget, stretch)
         self._recent_s = kept * self._recent_s + elapsed_s
+        self._actions_s = kept * self._actions_s + reading.actions_s
         self._recent_spent = _faded(self._recent_spent, kept, lasting)
         self.recent = recent = shares_of(self._recent_spent, self._recent_s)
 
@@ -129,6 +132,8 @@ class Controller:
             spared = self.orders.settle(now, recent, budget, target, elapsed_s, reading.steps, least) / least
             commands_floor, commanded, least = spared * commands_floor, spared * commanded, spared * least
         left = max(target - fixed, least)
+        if acted := min(self._actions_s / (self._recent_s or 1.0) * (1 + sum(recent)), recent.commands):
+            commanded = max(commanded, min(acted, left - _BESIDE_COMMANDS_MIN * target))
         background_floor = min(BACKGROUND_FLOOR * left, (left - commanded) / 2)
         for_background = min(recent.background + recent.copies, background_floor)
         quick_aim = left - commanded - for_background
