@@ -169,6 +169,13 @@ def test_modest_commands_fit_beside_orders_at_their_most_and_a_flood_of_queries(
     assert run.heard.command_rate > 0.007 and added < 0.92 * BUDGET
 
 
+@pytest.mark.parametrize("share", [0.02, 0.035])
+def test_a_flood_of_queries_yields_to_scheduled_actions_which_cannot_wait(share):
+    run = Run()
+    added, _ = run.run(80, 10.0, commands=share * PERIOD_S, actions_s=share * PERIOD_S)[-1]
+    assert 0.8 * BUDGET < added < 0.92 * BUDGET
+
+
 def test_floods_of_all_three_kinds_fit_the_budget_together_and_each_is_served():
     run, added = Run(), 0.0
     for _ in range(100):
@@ -317,12 +324,26 @@ def test_a_copy_is_made_at_once_on_request_and_the_next_when_that_is_paid_for():
     assert copies[0] == 1 and 3 < len(copies) < 1 + BUDGET * 100 * PERIOD_S / 0.4
 
 
-def test_a_backlog_of_dear_commands_is_slowed_before_it_is_stopped():
+def test_a_backlog_of_dear_commands_is_slowed_until_each_batch_is_paid_for():
     run, gaps = Run(), []
     for _ in range(8):
         run.period(0.0, commands=0.1)
         gaps.append(run.rhythm.backlog_steps)
-    assert gaps[0] == 1 and 3 < gaps[4] < 6 and gaps[-1] == math.inf
+    assert gaps[0] == 1 and 3 < gaps[4] < gaps[-1] and 0.1 / (gaps[-1] * run.step_s) < 0.9 * BUDGET
+
+
+@pytest.mark.parametrize("batch_s", [0.06, 0.26, 2.0])
+@pytest.mark.parametrize("stall_s", [0.0, 10.0])
+def test_a_backlog_keeps_to_the_budget_and_waits_for_no_older_debt(batch_s, stall_s):
+    run, waits_s, waited_s = Run(), [], 0.0
+    run.period(0.0, commands=stall_s)
+    run.period(0.0, commands=batch_s)
+    while len(waits_s) < 40:
+        waited_s += PERIOD_S
+        if is_due := waited_s >= run.rhythm.backlog_steps * run.step_s:
+            waits_s, waited_s = [*waits_s, waited_s], 0.0
+        run.period(0.0, commands=batch_s * is_due)
+    assert batch_s / min(waits_s[10:]) < BUDGET and max(waits_s) < batch_s / (2 / 3 * BUDGET) + PERIOD_S
 
 
 def test_a_loads_partial_first_period_does_not_put_off_shared_boundaries():

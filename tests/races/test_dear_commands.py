@@ -241,6 +241,37 @@ def test_an_acked_cancellation_does_not_wait_behind_commands_in_debt(boot):
     assert user.call(lambda run: ticket.wait(15)).status == "applied"
 
 
+def behind_a_backlog(boot):
+    """Ann has had 3 s of handlers acked while a rank was frozen, before any had been timed. It still is frozen."""
+    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.15}), **SMALL)
+    ann, bob = world.user("ann").ready(), other_user(world, "bob")
+    world.run(2)
+    thaw = world.freeze("rank0")
+    ann.call(lambda run: asyncio.gather(*[run["knobs"].compute() for _ in range(20)]))
+    return world, bob, thaw
+
+
+def test_a_slowed_backlog_keeps_moving_and_nothing_more_is_acked_to_wait_behind_it(boot):
+    world, bob, thaw = behind_a_backlog(boot)
+    thaw()
+    world.run(4)
+    with pytest.raises(Overloaded, match="earlier commands have proved slow"):
+        applied(bob, "set", timeout_s=3, gain=2)
+    spent = world.job.ranks[0].spent
+    while (done := len(spent)) < 20:
+        world.until(lambda done=done: len(spent) > done, "the backlog has stopped", 5)
+    assert applied(bob, "set", timeout_s=2, gain=3)
+
+
+@unmet("bug 167: the log has one order, and nothing said at the ack that the commands before it were slow")
+def test_a_command_that_is_acked_behind_untimed_slow_ones_applies_within_ten_seconds(boot):
+    world, bob, thaw = behind_a_backlog(boot)
+    ticket = bob.call(lambda run: run["knobs"].set(gain=2))
+    thaw()
+    world.run(10)
+    assert world.roles["gateway0"].run_state.applied >= ticket.index
+
+
 def test_a_slow_first_call_does_not_price_later_schedules(boot):
     world = boot(toy=Toiling, **SMALL)
     user = world.user("ann").ready()

@@ -37,6 +37,8 @@ class Allowance(Struct, frozen=True, array_like=True, gc=False):
     lag_steps: int = 0
     # True while the ranks lose so much by meeting for commands that every command counts as dear.
     dear_meetings: bool = False
+    # True while the ranks are slowing a backlog of acked commands, behind which any further one would have to wait.
+    backlogged: bool = False
 
     @property
     def share(self) -> float:

@@ -31,7 +31,7 @@ _SPARE_COPY_GAP_S = 0.5
 _FIRST_COPIES = 2  # are made at the start, since getting pages for one takes ten times as long as filling them
 _HYSTERESIS = 1.25
 # Seconds of the budget. Gateways let users run a few ahead, and holding acked commands delays everybody.
-_OVERDRAWN_S = 10.0
+_OVERDRAWN_S = 5.0
 _SKIPPED_MAX = 200
 _SPAN_STEPS_MAX = 512
 _SPAN_S_MAX = 2.0
@@ -49,6 +49,7 @@ class Rhythm:
         self.command_steps = 1  # the same for batches of commands
         self.copy_due = True  # the next boundary keeps a lasting frame
         self.backlog_steps = 1.0  # and for those of a backlog of dear ones
+        self.slows_backlog = False
         self.meetings = Meetings()
         self._lane = LaneChoice()
         self._sharing = Sharing()
@@ -61,6 +62,7 @@ class Rhythm:
         self._copy_credit_s = 0.0
         self._copy_was_wanted = False
         self._commands_debt_s = 0.0
+        self._batches_s = 0.0  # that commands took in the last period that had any
 
     def note_copy(self) -> None:
         self.copy_due = False
@@ -132,9 +134,18 @@ class Rhythm:
         self._commands_debt_s = max(self._commands_debt_s + reading.spent.commands - earned_s, 0.0)
         is_over = self._commands_debt_s and reading.spent.commands
         self.command_steps = math.ceil(max(_BATCH_GAP_S if is_over else 0.0, meetings.gap_s) / step_s) or 1
-        # A backlog that went at full speed for a period would then stand still for ten.
-        overdrawn = self._commands_debt_s / (_OVERDRAWN_S * allowance.budget)
-        self.backlog_steps = math.inf if overdrawn > 1 else PERIOD_S / step_s if overdrawn > 0.5 else 1.0
+        self._batches_s = reading.spent.commands or self._batches_s
+        gap_s = self._backlog_gap_s(allowance)
+        self.slows_backlog, self.backlog_steps = gap_s > 0, max(gap_s / step_s, 1.0)
+
+    def _backlog_gap_s(self, allowance: Allowance) -> float:
+        """A backlog slows down as its debt grows, but never waits longer than it takes to pay for its last batches.
+
+        So the debt is bounded, and an old one, such as that of a rank's stall, stops no acked command.
+        """
+        if (overdrawn_s := self._commands_debt_s / allowance.budget - _OVERDRAWN_S) <= 0:
+            return 0.0
+        return max(min(overdrawn_s / 2, self._batches_s / allowance.command_rate), PERIOD_S)
 
     def _plan_frames(self, reading: Reading, controller: Controller, step_s: float) -> None:
         """After a request has had to wait for a frame they are far apart, so that each outlasts a slow network."""

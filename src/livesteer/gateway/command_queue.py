@@ -7,6 +7,9 @@ The simulation's own code may cost anything, and may run only so often in a step
 themselves: a user may have a few of a kind open, or as many as would apply in eight steps at their latest pace.
 Schedules and cancellations come a thousand at a time, so they are spread over steps too.
 
+Commands may still prove far slower than was known at their acks. The ranks then slow that backlog, and until it is gone
+no more are acked, since they could only wait behind it.
+
 Large arrays must reach every node before any later command can apply. So only as many are open as agents fetch ahead.
 
 Other commands wait here for a moment. One that has waited too long is refused, with those behind it, and nothing is
@@ -57,6 +60,10 @@ _TURNED_AWAY_MAX = 1 << 14
 _TICK_S = 0.01
 _RETRY_AFTER_S = 0.05
 _TOO_FAST = "commands are coming faster than the budget lets them apply, and many are waiting"
+_BACKLOGGED = (
+    "earlier commands have proved slow, and are being applied as the budget pays for them; "
+    "try again when they are done, or raise the budget"
+)
 
 
 class Request(NamedTuple):
@@ -179,7 +186,11 @@ class CommandQueue:
         if job.kind == FORGET or (request.cancels in self._log.scheduled and request.cancels not in self._cancelling):
             job.tier = Tier.DEAR
             return True
-        return self._run_state.paused or self._bills.has_room(job)
+        return self._run_state.paused or (self._bills.has_room(job) and not self._is_backlogged())
+
+    def _is_backlogged(self) -> bool:
+        run_state = self._run_state
+        return run_state.allowance.backlogged and self._applied < self._log.head and not run_state.dead
 
     def _is_within_bounds(self, caller: Caller, request: Request, job: Job | None) -> bool:
         log = self._log
@@ -262,7 +273,7 @@ class CommandQueue:
         self._refused_until[caller] = self._loop.time() + _RETRY_AFTER_S
         if not (refused := [*self._lines.take_line(caller.user, caller), *also]):
             return
-        error = Overloaded(_TOO_FAST, _RETRY_AFTER_S)
+        error = Overloaded(_BACKLOGGED if self._is_backlogged() else _TOO_FAST, _RETRY_AFTER_S)
         if (guess := refused[0].request.guess) and (wait_s := self._dear_wait_s(*refused[0])) > _RETRY_AFTER_S:
             error = refusal_for_debt(self._bills.job(caller, guess), wait_s)
         for _, request in refused:

@@ -38,6 +38,7 @@ class Accounts:
         self.due_s = 0.0  # how long the sensor's period is to be
         self.sharers = 1.0  # how many ranks take turns on this one's core
         self.calls = 0  # the board's CALLS, as last seen
+        self.has_backlog = False  # of commands that have proved too slow for their batches
         self._node: Node | None = None
         self._served = 0  # the agent's count of requests for a lasting frame, when the last one had been kept
         self._admitted_s: list[float] = []  # the board's totals, as last seen
@@ -108,6 +109,7 @@ class Accounts:
             answer_steps=math.ceil(rhythm.answer_steps / ballot_steps) * ballot_steps,
             lag_steps=lag_steps,
             dear_meetings=rhythm.meetings.are_dear,
+            backlogged=self.has_backlog and rhythm.slows_backlog,
         )
         budget, clock_s = controller.allowance.budget, controller.allowance.clock_s
         spare = max(TARGET * budget - controller.recent.upkeep, _ACTIONS_FLOOR * budget)

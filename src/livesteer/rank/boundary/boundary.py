@@ -527,6 +527,7 @@ class Boundary:
         if due:
             self._commanded_at = self._steps
             self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied and not commands.batch_full)
+            self.accounts.has_backlog = self._unfinished > 1
         self._commanding = self._has_commands()
         self.accounts.commands_step = commands.step  # With no `agree`, the next ballot is cast before `publish`.
         self.accounts.actions_s = commands.debts.spent_s
