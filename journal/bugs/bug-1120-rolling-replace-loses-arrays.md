@@ -9,7 +9,7 @@ Found by a model, testing the fixes of bugs 780 to 808 as an operator. Each had 
 **Fix.** The gateways that stay first give each other all that they hold, and `replace` waits for that. A live run's `backup` asks for every array.
 
 My first fix had the leaving gateway hand its data over. A model, testing that, couldn't replace one whose disk had failed, and it did nothing for one that had been ended first. Whatever was on a majority is on one that stays, so the leaving one isn't needed.
-That model then showed the exception: of only two gateways, the one that stays may be new. There the leaving one hands over.
+That model then showed the exception: of only two gateways, the one that stays may be new. So it takes what it lacks, and if it can't, `replace` needs `--gone`.
 
 **Test.** `test_a_gateway_leaves_only_once_both_others_have_the_arrays_and_records`, in `tests/launch/test_replacing.py`.
 

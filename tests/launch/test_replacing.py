@@ -69,7 +69,7 @@ async def test_no_station_hears_of_a_lone_gateways_replacement_before_the_folder
     assert load_cluster(site.folder).layout.hosts["gateway"] == [NEW]
 
 
-def give_the_first_gateway_data(site, hosts):
+def give_the_first_gateway_data(site, hosts, started=(0, 1)):
     site.init("--gateway-hosts", hosts, "--etcd", site.etcd()[1])
     cluster = load_cluster(site.folder)
     with Log(site.folder) as log:
@@ -79,7 +79,7 @@ def give_the_first_gateway_data(site, hosts):
     (homes[0] / blobs.FOLDER / BLOB.digest).write_bytes(DATA)
     with closing(Store.open(path_of(homes[0], cluster.log_id, 0), 1 << 30)) as store:
         store.take(Parcel(notes=[Note("peak", (1, 1), b"map")]))
-    return [gateway(site, f"gateway{it}", "--index", it) for it in range(2)]
+    return [gateway(site, f"gateway{it}", "--index", it) for it in started]
 
 
 def has_the_data(site, index):
@@ -93,6 +93,14 @@ def test_one_of_two_gateways_hands_its_data_to_the_other(site):
     tool(site, "replace", "127.0.0.2", NEW)
     site.kill(jobs[1])
     assert has_the_data(site, 1)
+
+
+def test_a_silent_one_of_two_that_has_the_only_copy_is_replaced_only_by_the_operators_word(site, monkeypatch):
+    give_the_first_gateway_data(site, "127.0.0.[2-3]", started=[1])
+    with monkeypatch.context() as patch:
+        patch.setattr(topology, "LOGGING_S", 3.0)
+        assert "add --gone" in tool(site, "replace", "127.0.0.2", NEW, code=1)
+    tool(site, "replace", "127.0.0.2", NEW, "--gone")
 
 
 @pytest.mark.parametrize("is_alive", [True, False])

@@ -27,7 +27,7 @@ from livesteer.model.errors import SteeringError, UsageError
 _LOOK_S = 0.1
 _HEARING_S, _STATUS_S = 2.0, 8.0  # for a gateway that has just come back to hear an agent, and to give any status
 
-_gone = click.option("--gone", is_flag=True, help="OLD_HOST is a node, and is lost, though no gateway can tell.")
+_gone = click.option("--gone", is_flag=True, help="OLD_HOST is lost for good, though no gateway can tell.")
 
 
 @click.command()
@@ -68,7 +68,7 @@ def _replace(folder: Path, old: str, new: str, address: str | None, gone: bool) 
         return done
     with_node = _loses_node(folder, cluster, old, new, gone)
     planned = topology.plan_replacement(cluster, old, new, with_node, address)
-    asyncio.run(topology.spread_data(cluster, planned, partial(click.echo, err=True)))
+    asyncio.run(topology.spread_data(cluster, planned, gone, partial(click.echo, err=True)))
     with Claims() as claims:
         claims.folder(folder)
         return asyncio.run(topology.replace_host(folder, old, new, with_node, address, by_hand=True))

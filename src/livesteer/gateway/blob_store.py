@@ -155,13 +155,21 @@ class BlobStore:
 
     async def hand_to(self, peer: int) -> None:
         """Returns once that gateway has each logged array that this one has."""
+        for blob in filter(self.has, await self._in_log()):
+            if trouble := await self._copy_to(peer, blob):
+                raise Unavailable(trouble)
+
+    async def hold_all(self) -> None:
+        for blob in await self._in_log():
+            await self.hold(blob)
+
+    async def _in_log(self) -> list[Blob]:
+        """Those that a replay would need."""
+        log = self._log
         with contextlib.suppress(Unavailable):  # A log that is closed has taken nothing new.
-            await self._log.refresh(reserved=True)
-        for index in list(self._log.with_arrays):
-            for _, uploads in blobs.blobs_in(await self._log.entries(index - 1, 1)):
-                for blob in filter(self.has, uploads):
-                    if trouble := await self._copy_to(peer, blob):
-                        raise Unavailable(trouble)
+            await log.refresh(reserved=True)
+        entries = [it for index in {*log.with_arrays} - {*log.skipped} for it in await log.entries(index - 1, 1)]
+        return [blob for _, uploads in blobs.blobs_in(entries) for blob in uploads]
 
     def heal(self, blob: Blob) -> asyncio.Task[None]:
         if blob.digest not in self._pulls:

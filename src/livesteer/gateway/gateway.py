@@ -102,7 +102,7 @@ class Gateway:
         self.services[tree.Who] = self.presence.serve
         self.services[tree.Trade] = self.past.copies.serve
         self._log_server = LogServer(cluster, log, self.recorder, self.tallies, self._collect_last)
-        mover = Mover(cluster, log, self.children, self.index, [self.blobs, self.past.copies])
+        mover = Mover(cluster, log, self.children, self.index, (self.blobs, self.past.copies))
         self.services |= {tree.Move: mover.serve, tree.Moved: mover.serve}
         self.spawn(mover.keep_up())
         log.courier = self._errands = Errands(cluster, self.index, self.spawn)

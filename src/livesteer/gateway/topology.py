@@ -3,9 +3,8 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Sequence
 from contextlib import suppress
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING
 
 from livesteer.model.cluster import Cluster, Topology
 from livesteer.model.errors import SteeringError, Unavailable
@@ -15,19 +14,16 @@ from livesteer.wire import tree
 from livesteer.wire.link import Link
 
 if TYPE_CHECKING:
+    from livesteer.gateway.blob_store import BlobStore
     from livesteer.log import CommandLog
+    from livesteer.past.peers import Copies
 
 _HANDING_S = 2.0
 
 
-class Handing(Protocol):
-    async def hand_to(self, index: int, /) -> None:
-        """Gives that gateway all that this store has."""
-
-
 class Mover:
     def __init__(
-        self, cluster: Cluster, log: CommandLog, children: Children, index: int, stores: Sequence[Handing]
+        self, cluster: Cluster, log: CommandLog, children: Children, index: int, stores: tuple[BlobStore, Copies]
     ) -> None:
         self._index, self._stores = index, stores
         self._handing: asyncio.Task[None] | None = None
@@ -66,11 +62,26 @@ class Mover:
         """Gives its arrays and records to the other gateways that stay. That may take many calls."""
         if not self._handing or self._handing.done():
             staying = [at for at, it in enumerate(self._cluster.gateways) if it == wanted.gateways[at]]
-            self._handing = asyncio.create_task(self._fill(staying))
+            self._handing = asyncio.create_task(self._fill(staying) if len(staying) > 1 else self._take_all())
             self._handing.add_done_callback(lambda it: it.cancelled() or it.exception())
         if not (await asyncio.wait([self._handing], timeout=_HANDING_S))[0]:
             raise Unavailable(topology.HANDING_OVER)
         self._handing.result()
+
+    async def _take_all(self) -> None:
+        """The only one to stay may itself be new."""
+        arrays, records = self._stores
+        try:
+            await arrays.hold_all()
+            with suppress(Unavailable):
+                await records.catch_up()
+            if not records.holdings.counts:
+                raise Unavailable("it has yet to copy the records")
+        except SteeringError as error:
+            raise Unavailable(
+                f"the gateway that stays may lack large arrays or records ({error}); start the old one again, or if "
+                "its disk is lost, add --gone"
+            ) from error
 
     async def _fill(self, staying: list[int]) -> None:
         troubles = []

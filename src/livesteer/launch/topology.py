@@ -156,10 +156,11 @@ async def replace_host(
     return [slot for slot in slots_on(cluster, new) if slot not in before]
 
 
-async def spread_data(cluster: Cluster, planned: Topology, say: Callable[[str], None]) -> None:
+async def spread_data(cluster: Cluster, planned: Topology, is_gone: bool, say: Callable[[str], None]) -> None:
     """Each array and record is on a majority of the gateways, and must stay so without the one that is to leave.
 
-    If that is silent, it may be lost, so its replacement goes ahead with as many copies as could be made.
+    If that is silent, it may be lost, so its replacement goes ahead with as many copies as could be made. But if only
+    one stays and lacks something, that takes the operator's word.
     """
     now, staying = asyncio.get_running_loop().time, [it.tree for it in cluster.gateways if it in planned.gateways]
     leaving = [it.tree for it in cluster.gateways if it not in planned.gateways]
@@ -174,14 +175,14 @@ async def spread_data(cluster: Cluster, planned: Topology, say: Callable[[str], 
                     if not has_said:
                         say(f"Waiting for the gateway at {address}, since {error}.")
                     deadline, has_said = now() + LOGGING_S, True
-                elif not await calls.swap(cluster, leaving[0]):
+                elif is_gone or (len(staying) > 1 and not await calls.swap(cluster, leaving[0])):
                     return
                 elif has_said or now() > deadline:
                     raise Unavailable(str(error) or f"the gateway at {address} took too long") from None
             await asyncio.sleep(0.1)
 
-    if leaving:  # Of two, the one that stays may itself be new.
-        await asyncio.gather(*map(spread_from, leaving if len(staying) == 1 else staying))
+    if leaving:
+        await asyncio.gather(*map(spread_from, staying))
 
 
 async def catch_up(folder: Path, cluster: Cluster) -> None:
