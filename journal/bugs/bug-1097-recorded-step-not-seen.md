@@ -8,6 +8,8 @@ Found by a model, testing this release's first fixes; release cdf9a99a has it to
 
 **Fix.** It counts a recorded reply, the newest row of a series, and the newest step in a list of alarms.
 
+**The fix caused a bug.** A model, testing it, read the past after a resume. The new attempt's lower step replaced the one that had been seen, and the next command was taken. The past now only raises that step, as `tests/past/test_what_ifs.py` shows.
+
 **Test.** `test_a_step_that_was_read_from_a_record_has_been_seen`, in `tests/races/test_fences.py`.
 
 **Cost.** That client's next query waits for a step that is no older.
