@@ -12,13 +12,13 @@ A model found it, testing release cdf9a99a and later fixes, in three runs of thr
 | Each rank always reads by its own clock | Clocks that round apart would give unlike parameters and effects, so ranks could hang |
 | Use the least time of some steps before | The value would depend on the ballot's length, and a replay would differ |
 
-**Fix.** Once those meetings have lost a fifth of the budget, and the clocks have had the same bits at every one of at least 32, each rank goes by its own. The values and effects are then just those that meeting would give.
+**Fix.** Once those meetings have lost a fifth of the budget, and the clocks have had the same bits at every one of at least 32, each rank goes by its own while all series are rising or falling. The values and effects are then just those that meeting would give.
 Ranks still meet where a series turns, levels off or ends, and at every 256th step. They agree on those places as on a schedule's moment, without waiting. Once clocks have differed, they meet at every step again.
 Solvers that call `agree`, and replays, always meet.
 
 **Cost.** If clocks first part while the ranks aren't meeting, the parameter follows each rank's own time until the next meeting. The effects stay alike. No rule avoids that: to know that another's clock has parted at this step, a rank must wait for it.
-Likewise, a solver that first assigns to the parameter then, on only some ranks and while the series is level, gets effects on only those. Parameters must be alike on all ranks.
+And a step whose time stands still or is lacking then has the series' effects, with an unchanged value, where a replay has none.
 
-**Left.** Ranks meet after each reaction, to learn whether it has raised. So a series whose parameter has one still makes them meet while it changes. So do clocks that differ, a series that turns at every step, and [a communicator that can't overlap](bug-244-timed-schedule-makes-ranks-meet.md).
+**Left.** Ranks meet after each reaction, to learn whether it has raised. So a series whose parameter has one still makes them meet while it changes. So do [a series that is level](bug-1005-one-ranks-assignment-hangs-a-series.md), clocks that differ, a series that turns at every step, and [a communicator that can't overlap](bug-244-timed-schedule-makes-ranks-meet.md).
 
-**Tests.** `tests/races/test_series_apart.py`, and `test_a_series_fits_the_budget` in `tests/simulator/test_meetings.py`. Each has an expected failure: for clocks that part, and for a reaction.
+**Tests.** `tests/races/test_series_apart.py`, and `test_a_series_fits_the_budget` in `tests/simulator/test_meetings.py`. Each has an expected failure: for clocks that part, and for a reaction or a level series.

@@ -29,7 +29,7 @@ class Forced(Toy):
         self.sea, self.felt, apply = self.steering.parameters("sea", tide=livesteer.Param(0.0)), {}, self.steering.apply
 
         def timed(step, **last):
-            if step == 250:
+            if step in (250, 350) and self.rank:
                 self.sea["tide"] = -1.0
             effects = apply(step, step / 10 + 1e-12 * self.rank * (step >= self.parted_from), **last)
             self.felt[step] = self.sea["tide"], bool(effects), self.steering._commands._plans.clock.has_gone_on_alone

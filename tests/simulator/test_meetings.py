@@ -93,10 +93,10 @@ def test_a_few_commands_in_a_row_wait_for_nothing():
 
 
 @contextmanager
-def following(name, parameter):
+def following(name, parameter, last=2):
     with uneven() as world:
         user = world.user("ann").ready()
-        user.call(lambda run: done(run.follow(name, parameter, [0, 1e6], [1, 2])))
+        user.call(lambda run: done(run.follow(name, parameter, [0, 1e6], [1, last])))
         yield world, user
 
 
@@ -109,9 +109,13 @@ def test_meetings_for_a_series_are_shown_and_do_not_lengthen_the_ballots():
 
 
 REACTING = unmet("bug 1001: ranks meet after each reaction, to learn whether it has raised")
+LEVEL = unmet("bug 1001: while a series is level, ranks meet to learn whether any has assigned to its parameter")
 
 
-@pytest.mark.parametrize("place", [("sea", "tide"), pytest.param(("bed", "depth"), marks=REACTING)])
+@pytest.mark.parametrize(
+    "place",
+    [("sea", "tide"), pytest.param(("bed", "depth"), marks=REACTING), pytest.param(("sea", "tide", 1), marks=LEVEL)],
+)
 def test_a_series_fits_the_budget(place):
     with following(*place) as (world, _):
         world.run(3)

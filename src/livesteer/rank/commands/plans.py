@@ -58,7 +58,6 @@ class Plans:
         self.held = dict(sorted(saved.items()))  # by index
         self.running = {index: it for index, it in self.held.items() if it.times}
         self.clock = SeriesClock(comm, self._next_turn)
-        self._changing: set[int] = set()  # those whose values change at every step until that turn
         self._targets = targets
         self._incarnations = incarnations
 
@@ -105,15 +104,19 @@ class Plans:
             plan.times = plan.values = b""
             del self.running[index]
         # Ranks must have the same effects even if their clocks have just parted.
-        if value == before and not (anyway or (self.clock.has_gone_on_alone and index in self._changing)):
+        if value == before and not (anyway or self.clock.has_gone_on_alone):
             return None
         plan.command = replace(plan.command, args={name: value})
         return plan.command
 
     def _next_turn(self, time: float) -> float:
-        stretches = {index: stretch_at(plan, time) for index, plan in self.running.items()}
-        self._changing = {index for index, (changes, _) in stretches.items() if changes}
-        return min([until for _, until in stretches.values()], default=math.inf)
+        turn = math.inf
+        for plan in self.running.values():
+            changes, until = stretch_at(plan, time)
+            if not changes:
+                return time
+            turn = min(turn, until)
+        return turn
 
     def _is_assigned(self, plan: Plan) -> bool:
         key, name = plan.place

@@ -4,6 +4,9 @@ Ranks' clocks may round apart, and a parameter must not. So they meet at every s
 cost uneven ranks with no reduction far more than the budget. If their clocks have always had the same bits, each then
 goes by its own, which is the least. They still meet where a series turns or ends, and now and then to compare clocks.
 Once those have differed, they meet at every step again.
+
+They part only while every series is rising or falling. Each then has its effects at every step, so nothing that one
+rank alone knows can make them differ.
 """
 
 from __future__ import annotations
@@ -21,10 +24,10 @@ UNMET_STEPS_MAX = 256
 
 
 class SeriesClock:
-    """`next_turn` gives the first time after another at which some series turns or ends."""
+    """`next_turn` gives the time until which every series goes on rising or falling from another."""
 
     def __init__(self, comm: Communicator, next_turn: Callable[[float], float]) -> None:
-        self.has_gone_on_alone = False  # True if the last time was this rank's own, and later than any before it.
+        self.has_gone_on_alone = False  # True if the last time was this rank's own. It is alike on all ranks.
         self._comm = comm
         self._next_turn = next_turn
         self._times = ModelTimes(comm)
@@ -42,14 +45,17 @@ class SeriesClock:
             self._unmet_steps -= 1
             judged = self._times.compare((before, time), self._turn)[1]
             if judged is None or not judged >= self._turn:
-                self.has_gone_on_alone, self._latest = own > self._latest, max(own, self._latest)
-                return None if own == -math.inf else min(own, math.nextafter(self._turn, -math.inf)), is_assigned
-        self._comm.minimum(votes := np.array([own, -own, is_assigned, -is_assigned]))
-        least, most, on_all, on_any = (votes * (1, -1, 1, -1)).tolist()
-        self._alike_steps += 1 if (least, on_all) == (most, on_any) else -math.inf
+                self.has_gone_on_alone = True
+                if own > -math.inf:
+                    self._latest = min(own, math.nextafter(self._turn, -math.inf))
+                return self._latest, False
+        self._comm.minimum(votes := np.array([own, -own, -is_assigned]))
+        least, most, on_any = (votes * (1, -1, -1)).tolist()
+        self._alike_steps += 1 if least == most else -math.inf
         self._unmet_steps = 0
         if may_part and math.isfinite(least) and self._alike_steps >= _ALIKE_STEPS_MIN:
-            self._unmet_steps, self._turn, self._latest = UNMET_STEPS_MAX, self._next_turn(least), least
+            self._turn, self._latest = self._next_turn(least), least
+            self._unmet_steps = UNMET_STEPS_MAX * (self._turn > least)
         return None if least == -math.inf else least, bool(on_any)
 
     def meet_next(self) -> None:
