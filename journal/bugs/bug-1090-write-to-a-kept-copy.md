@@ -1,6 +1,6 @@
 # Bug 1090: a write to a copy that the solver keeps was `applied`, and lost
 
-State: fixed
+State: partly fixed
 
 [A model found it](../contracts-testing.md), testing an earlier release. With `host = np.array(u)` at each step and `lambda: host`, a `set` changed only `host`. That is how a GPU code most easily attaches, and every field was writable unless it said otherwise.
 
@@ -26,4 +26,4 @@ Writes that are in a log are repeated as they ran, whatever the field now says, 
 **Test.** `tests/rank/objects/test_writable.py`, and the kept copy in `tests/rank/bindings/test_solvers_own_word.py`. `tests/log/test_released.py` repeats old logs' writes to fields that ask for none.
 
 **Cost.** A solver whose clients write to a field that it gives only by its unit must add a word, as about 100 of the project's own files did. No step pays for it.
-A solver that asks for writes to a copy still loses them, like one that [binds the wrong array](bug-836-wrong-array-never-found.md).
+A solver that asks for writes to a copy still loses them, like one that [binds the wrong array](bug-836-wrong-array-never-found.md). That is an expected failure.

@@ -1,6 +1,6 @@
 # Bug 532: after `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message
 
-State: fixed
+State: partly fixed
 
 Expected by the model that built the call, and shown by another under MPI. The job hung, or MPI reported a truncated message.
 
@@ -23,6 +23,6 @@ checkpoint's commands again. Deciding each fate before `apply` returns is the ve
 
 **A wrong turn.** The first fix settled fates in the last step's batch. That comes before the ranks compare `last`, so it brought bug 529 back in five of nine runs under a stream of writes.
 
-**The fix.** [`vouch_for_writes` is gone](../vouching-removed.md), so `checkpoint()` never waits for another rank. The table now holds only for `checkpoint(together=True)`, which says at the call itself that it is collective.
+**The fix.** [`vouch_for_writes` is gone](../vouching-removed.md), so `checkpoint()` never waits for another rank. The table now holds only for `checkpoint(together=True)`, which says at the call itself that it is collective. Its last row is still an expected failure.
 
 **Tests.** `tests/rank/boundary/test_parting.py` and `tests/races/test_batches_of_writes.py`.

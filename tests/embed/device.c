@@ -82,7 +82,7 @@ int main(void) {
     places_there = (int64_t *)allocate(8 * CELLS), values_there = (double *)allocate(8 * CELLS);
     LAUNCH(fill, (size_t)CELLS, heat, bed);
     livesteer_attach(NULL, NULL, 0, NULL);
-    livesteer_mesh("plate", 2, domain, cells, 1, NULL, 1, "heat = 'K', bed = 'm'", NULL);
+    livesteer_mesh("plate", 2, domain, cells, 1, NULL, 1, "heat = 'K', bed = {unit = 'm', writable = false}", NULL);
     livesteer_mesh("rim", 2, domain, cells, 1, NULL, 1, "heat = {writable = true}", NULL);
     livesteer_parameters("counts", "fetched = ''", 1, &fetched, NULL);
     if ((livesteer_bind_device)("rim", "heat", read_cells, NULL, NULL, heat) != LIVESTEER_MISUSE) return 1;

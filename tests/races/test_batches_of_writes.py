@@ -132,8 +132,9 @@ def test_each_write_of_a_batch_is_rejected_whole_if_on_edit_raises(written, monk
 
 @pytest.mark.parametrize("reduces", [True, False])
 @pytest.mark.parametrize("rounds", [1, 32])
-def test_fates_are_right_while_the_node_that_writes_is_silent(written, reduces, rounds):
-    world, user = written(toy=Unhooked, reduces=reduces)
+@pytest.mark.parametrize("toy", [Digging, Unhooked])
+def test_fates_are_right_while_the_node_that_writes_is_silent(written, toy, reduces, rounds):
+    world, user = written(toy=toy, reduces=reduces)
     tickets, thaw = hold_and_send(world, user, [*WRITES] * rounds)
     world.kill("agent2")
     thaw()
@@ -141,8 +142,9 @@ def test_fates_are_right_while_the_node_that_writes_is_silent(written, reduces, 
     assert user.call(lambda run: tickets[0].wait()).pieces is None
 
 
-def test_a_checkpoint_before_the_next_ballot_has_the_fates(written):
-    world, user = written(toy=Unhooked, checkpoint_every=1)
+@pytest.mark.parametrize("toy", [Digging, Unhooked])
+def test_a_checkpoint_before_the_next_ballot_has_the_fates(written, toy):
+    world, user = written(toy=toy, checkpoint_every=1)
     _, thaw = hold_and_send(world, user, WRITES)
     world.kill("gateway0")
     thaw()

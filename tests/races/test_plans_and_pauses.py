@@ -69,6 +69,8 @@ def test_no_command_is_held_up_by_actions_that_take_its_reactions_turns(boot):
     assert steer(user, "sea", "set", tide=1).step in busy
     sent, early = world.job.step, steer(user, "sea", "refine").step
     assert early < sent + 8
+    run_to(world, busy.stop + 2)
+    assert all(it.regrids[1:] == sorted([*busy, early]) for it in world.job.ranks)
 
 
 def test_a_command_waits_a_step_if_an_action_has_taken_its_reactions_turn(boot):

@@ -67,6 +67,13 @@ def test_a_write_to_a_copy_that_the_solver_keeps_is_refused_with_the_cure(start_
         assert not run.history()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1090: a copy that is kept looks like the real array")
+def test_a_write_to_a_copy_that_is_wrongly_said_to_be_writable_is_not_called_applied(start_cluster, tmp_path):
+    with start_file(start_cluster, "kept_copy.py", "writable").connect(timeout=60) as run:
+        outcome = run["water"].set("h", 5.0).wait()
+        assert outcome.status != "applied" or look(run, "h", outcome.step)[2] == 5
+
+
 def test_a_handler_may_change_a_device_whose_function_gives_copies(start_cluster, tmp_path):
     with start_file(start_cluster, "fresh_copies.py").connect(timeout=60) as run:
         outcome = run["water"].command("lift").wait()

@@ -5,7 +5,9 @@ import sys
 
 import pytest
 
+from livesteer.launch import LaunchError
 from tests.examples.support import simulation
+from tests.support import wait_until
 
 
 def run(tmp_path, *program):
@@ -26,6 +28,18 @@ def test_the_job_ends_with_the_cure(tmp_path, others_last_step, patience_s, told
 def test_a_lone_checkpoint_that_is_said_to_be_taken_together_ends_the_job_with_the_cure(tmp_path, solver):
     ended = run(tmp_path, "saving_alone", solver, 20, "together")
     assert ended.returncode and "or leave out together" in ended.stderr and "saved" not in ended.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=LaunchError, reason="bug 532: the others never come to a call of the library's")
+def test_it_also_ends_a_job_whose_other_ranks_wait_in_an_exchange(start_cluster):
+    cluster = start_cluster(nodes=1, ranks=2, saltmarsh=None)
+    cluster.start_command(simulation("saving_alone", "exchanges", 20, "together"), ranks=2)
+    wait_until(lambda: "or leave out together" in cluster.output("simulation"))
+    try:
+        cluster.wait_simulation(3)
+    except LaunchError:
+        if cluster.simulation_running():
+            raise
 
 
 def test_one_rank_may_take_the_checkpoint_of_the_last_step(tmp_path):
