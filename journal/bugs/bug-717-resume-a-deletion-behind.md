@@ -12,7 +12,7 @@ Found by a model, testing release cdf9a99a. Each cycle declared an object, stepp
 
 **Cost.** None.
 
-**A second fix.** If nothing in the log named the later object, nothing showed the mistake. Now, when a deletion follows a checkpoint at the same step, and a schedule or series waits for that object, rank 0 notes it in the run's folder at the next boundary.
+**A second fix.** If nothing in the log named the later object, nothing showed the mistake. Now, when a deletion follows a checkpoint at the same step, and a schedule or series waits for that object, rank 0 notes it in the run's folder at the next boundary or declaration.
 An attempt from that checkpoint stops at its first boundary if the object is still there. `skip` or `revise` of those commands lets it go on.
 The note was first written at once, under the attempt's number. A model, testing that, had a solver refused that deleted its objects only to tidy up, and got another through that saved again before its first step.
 
@@ -23,5 +23,5 @@ The note was first written at once, under the attempt's number. A model, testing
 
 It costs a small file for each such deletion, for which rank 0 waits 0.25 s at most.
 
-**What no rule closes.** A job that ends before that boundary leaves just what one leaves that would never have deleted, or only tidied up. The note is also lacking in a branch or a restored folder, or if rank 0 has moved to a machine with its own copy of the folder.
+**What no rule closes.** A job that ends before either leaves just what one leaves that would never have deleted, or only tidied up. The note is also lacking in a branch or a restored folder, or if rank 0 has moved to a machine with its own copy of the folder.
 The first is an expected failure in the same file.

@@ -245,21 +245,27 @@ def test_it_stops_again_from_a_checkpoint_that_the_stopped_attempt_took_first(bo
         assert "has left out a delete of 'dye'" in job.refusal
 
 
-def test_a_delete_that_only_tidies_up_at_the_jobs_end_stops_no_resume(boot):
+@pytest.mark.parametrize("renews", [False, True])
+def test_a_delete_at_the_jobs_end_stops_a_resume_only_if_another_object_took_the_name(boot, renews):
     class Tidy(Timed):
         may_stop = True
 
         def declare(self):
             super().declare()
             self.dye, close = self.steering.parameters("dye", mass=Param(0)), self.steering.close
-            self.steering.close = lambda: self.steering.delete("dye") or close()
+            self.steering.close = lambda: self.tidy() or close()
+
+        def tidy(self):
+            self.steering.delete("dye")
+            if renews:
+                self.steering.parameters("dye", mass=Param(0))
 
     world = boot(toy=Tidy)
     done(world.user("ann").ready(), lambda run: run.schedule("dye", "set", {"mass": 4}, at_step=38))
     world.job.last_step = 20
     world.until(lambda: world.job.ended, "the job has not ended")
     job = resume(world, world.job.checkpoints[-1])
-    assert job.resume.step == 20 and not job.refusal and job.ranks[0].dye["mass"] == 4
+    assert job.resume.step == 20 and bool(job.refusal) == renews and job.ranks[0].dye["mass"] == 4 * (not renews)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 717: no attempt has come to the deletion")

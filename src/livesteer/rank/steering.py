@@ -424,6 +424,8 @@ class Steering:
     def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
         if spec.name in self._objects.own:
             raise UsageError(f"an object named {spec.name!r} exists already; delete it first")
+        if self._commands.deletions.unwritten:
+            self._commands.deletions.write()
         if not self._begun:
             self._declared.add(spec.name)
         spec = replace(spec, incarnation=self._incarnations.get(spec.name, 0))

@@ -29,11 +29,13 @@ class Deletions:
         self._saved_step = self._saved_index = -2  # No checkpoint has this step.
         self._awaited: set[str] = set()  # The last checkpoint has commands waiting for the objects with these keys.
         self.unwritten: list[str] = []  # The objects with these keys have been deleted since.
+        self._written: list[str] = []
 
     def note_checkpoint(self, step: int, index: int, waiting: Iterable[Command]) -> None:
         if step != self._saved_step:
             self._saved_step = step
             self._saved_index = index
+            self._written = []
             self._awaited = {it.key for command in waiting for it in command.of_objects}
 
     def note_deletion(self, step: int, key: str) -> None:
@@ -41,10 +43,12 @@ class Deletions:
             self.unwritten.append(key)
 
     def write(self) -> None:
-        """Call it at the next boundary. A solver that has none may only have tidied up."""
+        """Call it at the next boundary or declaration. A solver that has neither may only have tidied up."""
         assert self._lookout
         path = self._path(self._lookout, self._saved_step, self._saved_index)
-        text, self.unwritten = json.dumps(self.unwritten), []
+        self._written += self.unwritten
+        self.unwritten = []
+        text = json.dumps(self._written)
 
         def write() -> None:
             path.parent.mkdir(parents=True, exist_ok=True)
