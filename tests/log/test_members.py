@@ -246,9 +246,15 @@ async def test_members_restart_at_their_quota_and_win_back_what_space_they_can(t
     try:
         log = await restart()
         await log.submit(command("a", 1))
-        with pytest.raises(NoSpace):
-            while True:
-                await log.store.etcd.call("kv/put", {"key": b"rewritten", "value": os.urandom(400_000)})
+
+        async def is_full():
+            try:
+                while True:
+                    await log.store.etcd.call("kv/put", {"key": b"rewritten", "value": os.urandom(400_000)})
+            except Unavailable as error:  # A call may give up while members tidy their disks.
+                return isinstance(error, NoSpace)
+
+        await until(is_full, 30)
         await log.close()
 
         log, acked = await restart(), 1
