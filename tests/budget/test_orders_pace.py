@@ -10,14 +10,26 @@ from livesteer.budget.reading import Spent
 BUDGET, TARGET, KEPT = 0.05, 0.045, 0.0125
 
 
-@pytest.mark.parametrize(
-    ("upkeep", "answers", "allowed"),
-    [(0.005, 0.0, 0.04), (0.005, 0.04, 0.025), (0.03, 0.0, 0.015), (0.02, 0.01, 0.02), (0.1, 0.0, 0.005)],
+REPAYING = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="at their floor, repaying the credit takes longer"
 )
-def test_records_that_are_too_dear_settle_at_what_the_budget_has_left(upkeep, answers, allowed):
+
+
+@pytest.mark.parametrize(
+    ("upkeep", "answers", "allowed", "periods"),
+    [
+        (0.005, 0.0, 0.04, 200),
+        (0.005, 0.04, 0.025, 200),
+        (0.03, 0.0, 0.015, 200),
+        (0.02, 0.01, 0.02, 200),
+        pytest.param(0.1, 0.0, 0.005, 200, marks=REPAYING),
+        (0.1, 0.0, 0.005, 400),
+    ],
+)
+def test_records_that_are_too_dear_settle_at_what_the_budget_has_left(upkeep, answers, allowed, periods):
     orders = OrdersPace()
     orders.records_part = 1.0
-    for _ in range(400):
+    for _ in range(periods):
         shares = Spent(upkeep=upkeep, answers=answers, orders=0.08 * orders.pace)
         orders.settle(shares, shares, BUDGET, TARGET, 0.5, 5, KEPT)
     assert shares.orders == pytest.approx(allowed)

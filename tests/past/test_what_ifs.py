@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 from dataclasses import replace
+from unittest.mock import patch
 
 import pytest
 from msgspec import structs
 
 import livesteer
+from livesteer.launch.branching import _first_that_fits
 from livesteer.log.script import WholeLog
 from livesteer.model.entries import Progress
 from livesteer.rank.log import ledger
@@ -140,7 +142,9 @@ def test_a_firing_is_skipped_with_its_cause_though_the_attempt_dies_between_them
         [fired] = alarms(user)
         world.job.kill()
         with pytest.raises(livesteer.UsageError, match=f"command {fired.index} is an alarm's firing"):
-            WholeLog(world.cluster.run_id, world.disk.records).replay(None, [cause.index])
+            WholeLog(world.cluster.run_id, world.disk.records).replay(None, [cause.index], [])
+        with patch.object(WholeLog, "read", lambda _: WholeLog(world.cluster.run_id, world.disk.records)):
+            assert _first_that_fits([], world.folder, [cause.index]) is None  # A branch need not be told.
         assert world.replay(last, skip=(cause.index,), revise=[fired.index]).ranks[0].pond["gate"] == 9
         world.launch(skip=(cause.index,))
         reach(world, cause.step + 30)

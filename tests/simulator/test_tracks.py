@@ -195,10 +195,21 @@ def test_tracks_are_exact_through_deaths_resumes_and_the_end(shape):
         check(read(user, "wet"))
 
 
+def owed_until(job, reply, seen):
+    """The least and the most that the last step can be which the track owes."""
+    least = seen.step if seen.attempt == reply.attempt else 0
+    ends = [
+        it.ended_step - 1 for it in job.ranks[0].steering._commands.orders.ended.values() if it.index == reply.order
+    ]
+    if ends and reply.forgotten:
+        return ends[0], ends[0]
+    return min([least, *ends]), max([it.step for it in job.ranks])
+
+
 class Tracking(Trial):
     def __init__(self, *args):
         super().__init__(*args)
-        self.replies = []
+        self.replies, self.owed = [], {}
 
     def _work(self, user, gap_s):
         super()._work(user, gap_s)
@@ -211,7 +222,10 @@ class Tracking(Trial):
                 await define(run, [name])
             elif self.random.random() < 0.1:
                 await run.forget(name)
+            seen = run.session.seen
             reply = await run.tracked("sea", name, allow_partial=True)
+            (job,) = [it for it in self.world.jobs if it.attempt == reply.attempt]
+            self.owed[id(reply)] = owed_until(job, reply, seen)
             if not any(it.ranks for it in reply.missing):
                 self.replies.append(reply)
         except livesteer.SteeringError:
@@ -244,6 +258,8 @@ def test_every_whole_reply_is_exact_among_random_faults(monkeypatch, fitting):
             else:
                 assert fitting != 1 and reply.problem.startswith(f"it was stopped at step {reply.step + 1},")
                 check(reply, range(reply.step + 1, reply.step + 1 + reply.steps_missed))
+                least, most = trial.owed[id(reply)]
+                assert least <= reply.step + reply.steps_missed <= max(most, reply.step + 1)
                 lacking += 1
         checked += len(trial.replies)
         resumed += any(it.attempt > 1 for it in trial.replies)

@@ -56,8 +56,11 @@ class WholeLog:
                 f"cannot read {path} as a command log: {error}. Give a run's log-RUN_ID.sqlite, or an exported log"
             ) from error
 
-    def replay(self, progress: Progress | None, skip: Sequence[int], revise: Sequence[int] = ()) -> Script:
-        """What a resume from this checkpoint would be given. Raises UsageError if that would be refused."""
+    def replay(self, progress: Progress | None, skip: Sequence[int], revise: Sequence[int] | None = None) -> Script:
+        """What a resume from this checkpoint would be given. Raises UsageError if that would be refused.
+
+        A branch gives no `revise`. It tests its alarms anew, so their firings need not be named.
+        """
         entries, index = self._entries, progress.index if progress else 0
         outcomes = [self._state.amend(it) for it in self._outcomes]
         digest = entries[index - 1].hash if 0 < index <= len(entries) else genesis(self.run_id)
@@ -66,8 +69,9 @@ class WholeLog:
         draft = Draft(self._state)
         try:
             past = resume.Past(self.run_id, digest, outcomes, skipping)
-            resume.check_firings_named(draft, past, entries, [*skip, *revise])
-            resume.fork(draft, past, progress, list(skip), revise)
+            if revise is not None:
+                resume.check_firings_named(draft, past, entries, [*skip, *revise])
+            resume.fork(draft, past, progress, list(skip), revise or ())
         except BadRequest as error:
             raise UsageError(str(error)) from None
         draft.save_skips(draft.head)
