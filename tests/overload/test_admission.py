@@ -9,6 +9,7 @@ import pytest
 
 from livesteer.budget.scheduler import Job
 from tests.overload.model import PATH, SHARE, STEP_S, TICK_S, Model, callers, of
+from tests.support import unmet
 
 COST_S = 2e-3
 PAID = ["shared", "boundary"]
@@ -541,3 +542,22 @@ def test_a_client_of_cheap_queries_is_not_refused_for_its_own_users_crowd_of_dea
     model.run(10, *loads)
     model.run(20, *loads)
     assert len(model.waits[modest]) > 25 and not model.refusals[modest]
+
+
+@unmet("bug 1034: a query waits for the one that an agent is working on")
+def test_anothers_dear_queries_lengthen_no_wait():
+    model, modest = Model(), callers(1, "bo")
+    model.trip_s, load = 0.002, (modest, 50, CHEAP_S)
+    model.run(2, load)
+    calm_s = max(of(model.waits, modest))
+    model.run(3, load, flood := (callers(40, "ann"), 500, 5 * COST_S))
+    model.run(3, load, flood)
+    assert max(of(model.waits, modest)) < 2 * calm_s
+
+
+@pytest.mark.parametrize("lane", PAID)
+def test_a_modest_client_is_served_beside_its_own_users_connections_that_each_ask_once(lane):
+    model, modest = Model(lane), callers(1)
+    for seconds in (5, 10):
+        model.run(seconds, (modest, 2, 2 * CHEAP_S), (callers(50_000), 3 * CHEAP_RATE, CHEAP_S))
+    assert len(of(model.waits, modest)) > 10 and not of(model.refusals, modest)

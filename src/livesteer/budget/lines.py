@@ -4,7 +4,8 @@ beginning with the one that has lately had least work done.
 A burst is only delayed. But waiting doesn't help a backlog that goes on growing, so that loses its oldest requests.
 While it does, a connection may queue only as many as it has lately been served in time, and the rest are refused on
 arrival, since queueing a query costs the gateway half as much as answering it. A connection that has had far less than
-its user's others is not the cause of their backlog, and is spared both.
+its user's others is not the cause of their backlog, and is spared both. Where most connections come only once, as
+those of scripts do, they count as one for that.
 """
 
 from __future__ import annotations
@@ -31,6 +32,7 @@ _TREND_S = 0.1  # Growth is judged over this long, and it is the wait in an over
 _LIMITED_S = 0.5  # An overload is taken to last for this long after it has cost a request.
 _RECENT_S = 5.0  # A connection's turns are forgotten by a factor of e in this long.
 _MODEST = 1 / 4  # of what the middle one of its user's waiting connections has had and asks for
+_MOSTLY_NEW = 0.8  # of a user's waiting connections
 _Item = TypeVar("_Item")
 Line = deque[tuple[float, _Item]]  # with when each was queued
 
@@ -83,6 +85,7 @@ class _User(Generic[_Item]):
         self.lines: dict[Hashable, Line[_Item]] = {}  # by connection
         self.served = Fading(2 * _TREND_S)
         self.latest = _Latest()  # connections
+        self.new: set[Hashable] = set()  # connections that are waiting for the first time
         self.limited_until: dict[Hashable, float] = {}  # by connection, or None for all
         self.modest: set[Hashable] = set()  # connections
 
@@ -99,6 +102,7 @@ class Lines(Generic[_Item]):
         self.count = 0  # of lines
         self._users: dict[Hashable, _User[_Item]] = {}
         self._turns, self._users_turns = _Turns(), _Turns()
+        self._new_turns = _Turns()  # by user, of their new connections
         self._latest = _Latest()  # users
         self._excess = 0  # of those that have come over those that have been served
         self._excesses: deque[tuple[float, int]] = deque()  # lately
@@ -109,6 +113,11 @@ class Lines(Generic[_Item]):
 
     def size_of(self, user: Hashable) -> int:
         return sum(map(len, self._users[user].lines.values())) if user in self._users else 0
+
+    def note_new(self, user: Hashable, connection: Hashable) -> None:
+        """Call it after `put`, for a connection that has never waited before."""
+        if self.line(user, connection):
+            self._users[user].new.add(connection)
 
     def is_modest(self, user: Hashable, connection: Hashable) -> bool:
         return user in self._users and connection in self._users[user].modest
@@ -161,6 +170,8 @@ class Lines(Generic[_Item]):
                     self._excess -= not own.patient
                     self._turns.note(connection, work := self._work_of(item), now)
                     users_had.note(user, work, now)
+                    if connection in own.new:
+                        self._new_turns.note(user, work, now)
                     self._take(user, connection)
                     if connection in own.lines:
                         connections.append(connection)
@@ -184,7 +195,7 @@ class Lines(Generic[_Item]):
                 continue
             crowd_at = max(own.latest.crowd_at, self._latest.crowd_at)
             own.limited_until = {key: until for key, until in own.limited_until.items() if until >= now}
-            own.modest = self._find_modest(own, now)
+            own.modest = self._find_modest(user, own, now)
             for connection, line in list(own.lines.items()):
                 own_at = own.latest.get(connection, line[-1][0])
                 before = max(max(own_at, crowd_at) - PATIENCE_S, now - PATIENCE_S_MAX) - slack_s
@@ -215,11 +226,15 @@ class Lines(Generic[_Item]):
     def take_line(self, user: Hashable, connection: Hashable) -> list[_Item]:
         return [self._take(user, connection) for _ in range(len(self.line(user, connection) or ()))]
 
-    def _find_modest(self, own: _User[_Item], now: float) -> set[Hashable]:
+    def _find_modest(self, user: Hashable, own: _User[_Item], now: float) -> set[Hashable]:
         had, work_of = self._turns.read, self._work_of
         works = {it: had(it, now) + len(line) * work_of(line[0][1]) for it, line in own.lines.items()}
         most = _MODEST * median_high(works.values())
-        return {it for it, work in works.items() if work < most}
+        modest = {it for it, work in works.items() if work < most}
+        if len(own.new) >= _MOSTLY_NEW * len(works):
+            most = _MODEST * self._new_turns.read(user, now)
+            modest |= {it for it in works.keys() - own.new if works[it] < most and len(own.lines[it]) < _CROWD}
+        return modest
 
     def _in_turn(self, own: _User[_Item]) -> deque[Hashable]:
         connections = sorted(own.lines, key=self._turns.__getitem__)
@@ -247,6 +262,7 @@ class Lines(Generic[_Item]):
         if not lines[connection]:
             self.count -= 1
             del lines[connection]
+            self._users[user].new.discard(connection)
             if not lines:
                 del self._users[user]
         return item

@@ -200,6 +200,7 @@ class Admission:
     def queue(self, flight: Flight, user: Hashable, now: float) -> list[Flight]:
         """Returns those that are to be refused: this one, or one that has lost its place to it."""
         job = flight.bill.job
+        is_new, flight.caller.has_waited = not flight.caller.has_waited, True
         if job.tier is PROMPT:
             flight.caller.pressed_at = now
             job.may_borrow = False
@@ -210,6 +211,8 @@ class Admission:
         if in_vain or self.lines.turns_away(user, flight.caller, now):
             return [flight]
         displaced = self.lines.put(user, flight.caller, flight, now, job.tier in (PATIENT, UNTIMED))
+        if is_new and self._refusing_since + _CROWD_KNOWN_S < now < self._refused.added_at + _PRESSING_S:
+            self.lines.note_new(user, flight.caller)
         return [displaced] if displaced else []
 
     def release(self, flight: Flight) -> None:

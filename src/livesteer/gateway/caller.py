@@ -18,6 +18,7 @@ class Caller:
         self.can_steer = can_steer
         self.memory = memory or Allowance(Memory())
         self.gone = False
+        self.has_waited = False  # in a line of queries
         self.pressed_at = -math.inf  # It last asked as one of an overload's crowd then.
         self.is_patient = False  # It asks for subscriptions, which get what other queries leave.
         self.is_revoked: Callable[[], bool] = bool  # A request asks this if it has waited since its token was checked.
