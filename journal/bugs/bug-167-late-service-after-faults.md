@@ -46,7 +46,18 @@ That ends only with [less upkeep](bug-161-pipelining-client-starved.md).
 
 ## Seed 7567
 
-One of 600 fresh seeds leaves an acked command unapplied for over 12 s after its faults have healed. Nothing is lost. Batches of dear commands take up to 0.26 s where 0.05 is allowed,
+One of 600 fresh seeds left an acked command unapplied for over 12 s after its faults have healed. Nothing is lost. Batches of dear commands take up to 0.26 s where 0.05 is allowed,
 seemingly because the stopwatch is read only after handlers, and the debt then stops all commands. Slowing the backlog first made the seed pass with a hold of 11 s, and an unrelated change made it fail again.
-`experiments/periods/moving_backlog.patch` runs a batch every 8 s until the debt is twice as large. It passes that seed and fifty others, but leaves the cause and lets commands take more of the step, so it was not taken.
-The seed is an expected failure.
+A patch ran a batch every 8 s until the debt was twice as large. It passed that seed and fifty others, but left the cause and let commands take more of the step, so it was not taken.
+
+**Cause.** A trace showed that any debt over half a second stopped a backlog outright, even one that a rank's stall had left. And gateways went on acking commands, which could only wait behind it.
+
+**Fix.** A backlog now slows down as its debt grows, but never waits longer than it takes to pay for its last batches. While the ranks slow one, gateways ack nothing more but cancellations, and say why at the timeout.
+In the controller's model, batches of 0.26 s come 7.5 s apart at most, even after a stall of 10 s. That debt had stopped them for four minutes.
+
+**Cost.** Others' commands are refused while the backlog lasts, where they were acked and then held. An old debt is not paid back during a backlog.
+
+**What can't be mended.** A frozen or dead run acks commands before their handler has been timed. If they prove slow, one that was acked behind them must wait: the log has one order, each must apply, and 3 s of handlers take 75 s of the budget.
+Acking only a few untimed commands during a fault would bound that, but would refuse the ordinary burst of cheap ones.
+
+**Tests.** `tests/races/test_dear_commands.py` has both, the last as an expected failure. The pace is in `tests/budget/test_controller.py`.

@@ -44,3 +44,6 @@ The test's assertions and load are as they were.
 **Tests.** `tests/budget/test_upkeep.py` has one for each change, and each failed before. What is left is in `tests/budget/test_controller.py`, expected to fail.
 
 **Only speed work can help.** Requests get what upkeep leaves of the 5%. To serve more, upkeep must cost less.
+
+**Queries at such steps** lost most to a limit of four steps to a boundary, which [is gone](bug-941-more-load-gets-fewer-answers.md): in the simulator at 3 ms, 27% served became 100.
+Commands still get only what upkeep leaves, or their floor. More would pass the 5%, so only cheaper upkeep can help.

@@ -18,3 +18,6 @@ So frames at every step are no cure, probably since a rank that is ahead drops e
 Not tried: spacing frames by the ranks' measured lead, which may be far shorter than the span.
 
 **Test.** `test_replies_are_fresh_while_ranks_drift` in `tests/races/test_drift.py` is expected to fail.
+
+**Admission can't help.** A reply needs one step from all ranks, so it is either as old as the last rank's frame, or waits for that rank. To make drifting ranks meet for it would pass the 5%.
+[On nearly full links](../bursts-after-long-steps.md) a reply ages on its way, and only fewer bytes would help.

@@ -1,12 +1,18 @@
-# Bug 947: one large array holds up everybody's commands while an agent is down
+# Bug 947: one large array holds up everybody's later commands
 
-State: open
+State: partly fixed
 
-[The project's records](../rare-cases.md) admitted it. Commands go on applying while an agent is down, but only up to the first that has a large array.
+[The project's records](../rare-cases.md) admitted it. Commands went on applying while an agent was down, but only up to the first that had a large array.
 
-**Cause.** Ranks pass entries to each other, but only a node's agent fetches arrays. A rank holds an entry only once it holds its arrays (`Payloads.hold`), and the log has one order.
+**Cause.** Ranks passed entries to each other, but only a node's agent fetched arrays. A rank holds an entry only once it holds its arrays, and the log has one order.
 
-**Fix.** None was tried. The ranks could broadcast the array, as in a resume, but that would come out of the step.
+**Fix.** Once some rank has lacked the entry for a second, the ballot's relay passes its arrays on too (`rank/log/array_relay.py`). That covers an agent that is down, cut off, or much slower than the first.
+One broadcast of the whole would stop a step and give every rank a copy. So each ballot passes a slice, and a node's ranks write it to one file with no name.
 
-**Test.** `tests/bulk/test_behind_an_array.py` runs real processes, since the simulator has no large arrays. The agent stays down, so no race decides it. Behind a small scatter, the other user's command applies.
-The records also name full shared memory, agents that share cores, and the loss of every copy. Those have no such test.
+**Cost.** It moves 16 MB a second at most, and less while commands are over their rate, so 256 MB take 16 s or more. That time is charged to commands. We did not time a large one.
+A node whose agent is merely slow holds the array twice until it applies.
+
+**What is left.** A node with no room for the array can't apply it, and nor can any if every copy is lost. The command has been acked, so it may not be passed over, and later ones wait.
+Private memory would serve the first case, but at a copy for each rank it could end the job. Where all agents share cores, the first to fetch it still goes at the budget's pace, which only speed work can help.
+
+**Tests.** `tests/bulk/test_behind_an_array.py` runs real processes, since the simulator has no large arrays. The node with no room is expected to fail. A folder in the file's place stands in for full memory there.

@@ -329,7 +329,14 @@ def test_a_backlog_of_dear_commands_is_slowed_until_each_batch_is_paid_for():
     for _ in range(8):
         run.period(0.0, commands=0.1)
         gaps.append(run.rhythm.backlog_steps)
-    assert gaps[0] == 1 and 3 < gaps[4] < gaps[-1] and 0.1 / (gaps[-1] * run.step_s) < 0.9 * BUDGET
+    assert gaps[0] == 1 and 3 < gaps[4] < gaps[-1] and 2 / 3 * BUDGET < 0.1 / (gaps[-1] * run.step_s) < 0.9 * BUDGET
+
+
+@unmet("bug 167: a backlog now slows down early, so that it never has to stop")
+def test_a_backlog_keeps_a_batch_a_period_until_it_owes_half_a_second():
+    run = Run()
+    run.run(5, 0.0, commands=0.1)
+    assert run.rhythm.backlog_steps < 6
 
 
 @pytest.mark.parametrize("batch_s", [0.06, 0.26, 2.0])

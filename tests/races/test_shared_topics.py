@@ -12,9 +12,14 @@ from tests.races.test_subscriptions import LANES, gaps, watching
 from tests.simulator.seams import watch
 from tests.simulator.traffic import Team
 
+BILLED_TWICE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="bug 1035: a query that went a step early is billed again"
+)
 
-@pytest.mark.parametrize("lane", LANES)
-@pytest.mark.parametrize("anns_every", [1, 10])
+
+@pytest.mark.parametrize(
+    ("lane", "anns_every"), [("", 1), pytest.param("boundary", 1, marks=BILLED_TWICE), *[(it, 10) for it in LANES]]
+)
 def test_a_shared_view_goes_on_at_the_pace_of_whoever_can_pay(boot, monkeypatch, lane, anns_every):
     broke, charged, has_room, admit = set(), [], Scheduler.has_room, Scheduler.admit
     monkeypatch.setattr(
@@ -38,7 +43,10 @@ def test_a_shared_view_goes_on_at_the_pace_of_whoever_can_pay(boot, monkeypatch,
     again = sum([count > 1 for count in tries.values()])
     assert len(bobs) >= due - 2 and charged.count("bob") - again <= due + 1 and "ann" not in charged
     assert again < due / 4
+    bobs_charges = charged.count("bob")
 
     broke.clear()
     world.run(3)
     assert gaps(anns)[-1] == anns_every
+    if bobs_charges > due + 2:
+        pytest.fail(f"Bob was charged {bobs_charges} times for {due} updates")

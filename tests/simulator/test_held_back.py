@@ -7,8 +7,10 @@ import pytest
 
 from livesteer import Overloaded
 from tests.simulator.cores import CoreWorld, Costs
+from tests.simulator.test_beside_orders import FULL, beside_a_record
 from tests.simulator.test_budget import started
 from tests.simulator.traffic import Stream, Team, any_command, measure, probe
+from tests.support import unmet
 
 
 @pytest.mark.parametrize("once_s", [1e-4, 2.0])
@@ -82,3 +84,21 @@ def test_steps_of_a_few_milliseconds_share_a_boundary_by_the_dozen(seed):
         world.run(10)
         queries.forget()
         assert measure(world, 8).added < 0.05 and queries.served == 1
+
+
+TOO_DEAR = unmet("bug 1033: it costs more than the budget has left")
+
+
+@TOO_DEAR
+def test_the_standard_load_is_served_on_a_host_where_it_costs_more():
+    assert answers(400) > 0.95 * 400 * 20
+
+
+@TOO_DEAR
+def test_a_load_that_fits_alone_is_served_beside_a_dear_record():
+    with started("ordinary", FULL) as world:
+        alone = Stream(Team(world, "team", 40), probe, 40, burst=4)
+        world.run(15)
+    with beside_a_record() as (world, _, queries):
+        world.run(15)
+    assert queries.served >= alone.served
