@@ -7,5 +7,6 @@ A model found it, testing the fix of [bug 153](bug-153-schedules-ignore-budget.m
 **Cause.** Debts were paid one after another, in the order of their last calls' excess. So the slow call, which counted against nobody, took all income for 90 s.
 
 **Fix.** Such calls are paid for last. A kind keeps to its price only if its calls do so together, and users share the income equally. It costs nothing.
+A first version still paid kinds that kept to their price first. A user at 1.7% then lost 8 of 27 actions to one at 4.7%.
 
 **Test.** `test_anothers_slow_calls_leave_a_modest_user_every_action` in `tests/races/test_action_debts.py`.

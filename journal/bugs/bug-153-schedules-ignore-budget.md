@@ -38,10 +38,11 @@ Nothing tells it from one of 15 ms before the first action runs, and by then all
 | **A confirmed action, with a stated outcome** | Chosen |
 
 **Fix.** The ranks time each action, and keep a debt for each user and kind of command. An action whose kind is over 4 s of the budget ahead ends as `rejected`, and so does a new schedule of that kind. A resume or replay repeats that.
+At first a `set` with a reaction escaped, and so did one handler on 30 objects, each of which was a kind. A model, testing the fix, added 30% with either.
 Losing an action is worse than losing time, so the rule leans towards running them.
 
-- A kind's dearest call is left out, and a parameter's `set` is never rejected.
-- Debts are paid at nine tenths of the budget less upkeep, up to twice the rate at which schedules are accepted. Kinds that keep to their price are paid first, and may owe three times as much.
+- A kind's dearest call is left out, and a parameter's `set` that causes no reaction is never rejected.
+- Debts are paid at nine tenths of the budget less upkeep, up to twice the rate at which schedules are accepted. Users share that equally. Kinds that keep to their price may owe three times as much.
 - A run that has had few actions lets them owe up to 30 s of the budget more.
 - Fresh frames stop while actions and frames together pass the budget.
 

@@ -1,6 +1,6 @@
 # Bug 943: the time for which a node is stopped is charged to steering
 
-State: fixed
+State: partly fixed
 
 A model found it, testing release cdf9a99a. One node of two was stopped for half of the time, in spells of about 15 ms. Only 11 to 54% of everybody's queries were served. A process that took its cores in the same spells starved nobody.
 
@@ -8,8 +8,12 @@ A model found it, testing release cdf9a99a. One node of two was stopped for half
 
 **Tried.** The finder put CPU time in place of `held_s`, and all queries were served. But a field whose function sleeps for 2 ms then added 35%, with a status of 2.7.
 
-**Fix.** A call is charged its CPU time, and blocked time only up to the wall time that it spent in the solver's own functions, handlers and reactions. Once a field is on a device, any call may block, so all of it counts.
+**Fix.** A call is charged its CPU time, and blocked time only up to the wall time that it spent in the solver's own functions, handlers and reactions. If a field is on a device, or the solver has [other Python threads](bug-1007-waits-for-pythons-lock-are-free.md), any call may block, so all of it counts.
 
-**Cost.** Two readings of the clock for each call of a solver's function. A stop inside such a function is still charged, since it can't be told from a fetch that blocks. The library's own waits for a page of a mapped file, or for Python's lock, no longer are.
+**Cost.** Two readings of the clock for each call of a solver's function. A stop inside such a function is still charged, since it can't be told from a fetch that blocks.
+
+**Left.** The library's own waits for a page of a mapped file are no longer charged, which `tests/budget/test_sensor.py` shows as an expected failure.
+And with `agree`, a stop inside a command's reduction still counts. In the finder's case on six cores, all queries were served in four runs of four, but 1 to 13 commands were refused.
+Leaving out waits of over three times the median was tried in the last two of those runs, with no gain to be seen. The machine's load was over 50 then, so it may be worth another try.
 
 **Test.** `tests/budget/test_stops.py` stops a process for 0.5 s inside a timed call. It uses the real clocks, since the simulator replaces the one at fault.

@@ -13,6 +13,7 @@ import pytest
 from livesteer.budget import clock, cores
 from livesteer.budget.reading import Signals, Spent
 from livesteer.budget.sensor import ANSWERS, COMMANDS, Sensor
+from tests.support import unmet
 
 MS = 1e-3
 
@@ -30,6 +31,7 @@ class Rank:
     queued: float = 0.0  # that it waits for its core, for whatever reason
     kind: int = ANSWERS
     node: int = 0
+    blocks_in_solver: bool = True  # or else in the library's own code
 
 
 @dataclass
@@ -56,7 +58,7 @@ def measure(monkeypatch, ranks: list[Rank], in_step: bool = True) -> Spent:
             for rank, running, sensor in zip(ranks, own, sensors, strict=True):
                 sensor.begin()
                 running.now_s += (rank.cpu + rank.blocked + rank.collective + rank.queued) * MS
-                sensor.calls.solver.solver_s += rank.blocked * MS
+                sensor.calls.solver.solver_s += rank.blocked * MS * rank.blocks_in_solver
                 running.cpu_s += (rank.cpu + rank.collective) * MS
                 running.queued_s += rank.queued * MS
                 sensor.note_wait(rank.collective * MS, rank.collective * MS)
@@ -110,6 +112,18 @@ CASES = {
 def test_the_time_that_a_step_has_lost(monkeypatch, case):
     ranks, lost = CASES[case]
     assert measure(monkeypatch, ranks) == pytest.approx(lost, abs=1e-6)
+
+
+@pytest.mark.parametrize("threads", [True, pytest.param(False, marks=unmet("bug 943: it looks like a stop"))])
+def test_a_wait_in_the_librarys_own_code_is_charged(monkeypatch, threads):
+    monkeypatch.setattr(clock, "shares_python", lambda: threads)
+    assert measure(monkeypatch, [Rank(0, cpu=1, blocked=10, blocks_in_solver=False)]).answers == pytest.approx(11)
+
+
+def test_a_thread_of_the_solvers_is_noticed():
+    (thread := threading.Timer(60, int)).start()
+    assert clock.shares_python()
+    thread.cancel()
 
 
 def test_with_no_reduction_nothing_is_slack(monkeypatch):

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import pytest
 
+import livesteer
 from tests.races.support import restart_ranks
 from tests.races.test_dear_commands import SMALL, Toiling, other_user, schedule
-from tests.races.test_schedules import actions, run_to
+from tests.races.test_schedules import actions, done, run_to
 from tests.support import unmet
 
 
@@ -48,6 +49,24 @@ def test_nobody_loses_an_action_to_another_kind_or_to_another_user(boot):
     assert set(ended(ann, kept)) == {"applied"} and set(ended(ann, dear)) == {"applied", "rejected"}
 
 
+class Pumping(Dear):
+    def declare(self):
+        super().declare()
+        self.steering.parameters("grid", effects=("react",), limit=livesteer.Param(0.0))
+        for number in range(20):
+            self.steering.parameters(f"pump{number}").command(lambda _: self._spend(computing=False), name="start")
+
+
+@pytest.mark.parametrize("call", [("grid", "set", {"limit": 1}), ("pump{}", "start", {})])
+def test_neither_a_parameters_reaction_nor_one_handler_on_many_objects_escapes(boot, call):
+    world = boot(toy=Pumping, **SMALL)
+    user = world.user("ann").ready()
+    for number in range(20):
+        done(user, lambda run, at=number: run.schedule(call[0].format(at), *call[1:], at_step=200 + 40 * at))
+    world.run(30)
+    assert 0 < world.job.ranks[0].spent.total() < 0.05 * 20 + 3 * Dear.cost_s
+
+
 def test_one_slow_call_rejects_nothing(boot):
     class Compiling(Toiling):
         cost_s = property(lambda self: 0.015 if len(self.spent) > 1 else 3.0)
@@ -69,6 +88,16 @@ def test_anothers_slow_calls_leave_a_modest_user_every_action(boot, slow_calls):
     plans = schedule(bo, "compute", steps := range(200, 3000, 40))
     world.run(80)
     assert ended(bo, plans) == {"applied": list(steps)}
+
+
+def test_a_user_who_takes_less_than_an_equal_part_loses_nothing_to_one_who_keeps_nearer_the_price(boot):
+    world = boot(toy=type("Light", (Toiling,), {"cost_s": 0.007}), **SMALL)
+    world.run(1)
+    ann, bo = world.user("ann").ready(), other_user(world, "bo")
+    schedule(bo, "sweep", steps := range(201, 2400, 120), times=7)
+    schedule(ann, "sweep", range(200, 2400, 24), times=4)
+    world.run(65)
+    assert set(steps) <= set(world.job.ranks[0].spent)
 
 
 def test_a_resume_runs_the_same_actions_whatever_they_cost_then(boot, monkeypatch):

@@ -124,7 +124,7 @@ def test_two_actions_of_a_dear_handler_that_has_never_run_both_run_and_are_charg
     schedule(user, "compute", steps := (200, 960))
     world.run(26)
     assert list(world.job.ranks[0].spent) == list(steps)
-    assert user.call(lambda run: run.status()).held_back["user"] > 0.2 * len(steps) / 0.05 / 2
+    assert user.call(lambda run: run.status()).held_back["user"] > 2.0 * len(steps) / 0.05 / 2
     assert applied(user, "set", timeout_s=1, gain=2)
     assert [it.status for it in schedule(user, "set", [10**6], gain=3)] == ["applied"]
 

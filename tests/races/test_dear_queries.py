@@ -126,9 +126,7 @@ def test_a_small_object_does_not_set_the_price_of_a_large_one(dear):
     world.run(1)
     particles = keep_asking(world.user("bob"), "particles")
     world.run(60)
-    assert 1 <= sum(world.ran) <= 0.05 * 60 / 0.5 and len(gauges) > 600
-    ran = sum(world.ran)
-    world.until(lambda: len(particles) == ran, "a query has run and had no reply", 0.6)  # The last may be running.
+    assert 1 <= len(particles) == sum(world.ran) <= 0.05 * 60 / 0.5 and len(gauges) > 600
 
 
 def test_a_long_step_does_not_lift_the_budget_nor_shut_its_inspection_out(boot):

@@ -167,6 +167,7 @@ def installed(world: World) -> Iterator[None]:
         patch("os.sched_setaffinity", lambda pid, cores: here.__setitem__(0, min(cores))),
         patch.multiple("livesteer.budget.clock", core=lambda: here[0], queued_s=lambda: None),
         patch("livesteer.budget.clock.held_s", clocks.perf_counter),
+        patch("livesteer.budget.clock.shares_python", bool),
         patch.object(Cores, "_busy_threads", lambda *_: [frozenset(range(8))]),
         patch.multiple(logger, handlers=[_Logs(world)], propagate=False),
         *(patch(f"livesteer.{name}", _NoBulk) for name in _BULK),

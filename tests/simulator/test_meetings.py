@@ -86,6 +86,20 @@ def test_commands_are_refused_where_sharing_would_keep_acked_ones_waiting():
     assert commands.refusals and len(served) > 30 and max(served) < 10
 
 
+def test_ranks_that_are_stopped_in_turn_make_no_command_dear_and_no_ballot_long():
+    with uneven(0.02, sway=0.0) as world:
+        commands = Stream(Team(world, "team", 1), lambda run, _: run["row"].churn(timeout=10), 1)
+        for turn in range(14):
+            world.run(1.7)
+            thaw = world.freeze(f"rank{turn % 3}")
+            world.run(2)
+            thaw()
+        world.run(3)
+        assert wait_for_a_command(world, world.user("ann").ready()) < 0.3
+        world.run(10)
+    assert commands.served == 1
+
+
 def test_a_few_commands_in_a_row_wait_for_nothing():
     with uneven() as world:
         user = world.user("ann").ready()

@@ -1,5 +1,6 @@
 """Every clock that the budget reads. Callers look each one up here, so that a simulator can replace it."""
 
+import threading
 from time import monotonic, thread_time
 
 from livesteer import _native
@@ -13,3 +14,8 @@ queued_s = _native.queued_s
 held_s = _native.held_s
 # The number of the core on which this thread is running.
 core = _native.core
+
+
+def shares_python() -> bool:
+    """Whether the solver has other Python threads, for whose lock any call may have to wait."""
+    return sum([not it.name.startswith("livesteer") for it in threading.enumerate()]) > 1

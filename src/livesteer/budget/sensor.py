@@ -49,6 +49,8 @@ _LAST_IN_TURNS = 2.0  # Ranks that are last in turn may wait so many times as lo
 # A solver's own exchanges would hold a rank that got further ahead than this, and no lead is kept for ever.
 _LEAD_S_MAX, _LEAD_STEPS_MAX = 1.0, 16
 _LEAD_KEPT_S, _LEAD_KEPT_STEPS = 60.0, 1000
+_STOP_S_MIN, _STOP_STEPS_MIN = 0.5, 8  # A period that takes so much more than twice its usual time has had a stop.
+_USUAL_PERIODS = 5
 _FREE_STEPS = 3  # A rank that has got so far ahead is not being held by its neighbours.
 # A period uses up at most so much of a lead, or this part of its steps. A rank that falls further behind was stopped.
 _USED_S_MAX, _USED_STEPS_MAX, _USED_PART_MAX = 0.2, 2, 0.1
@@ -65,8 +67,8 @@ class Sensor(Sums):
 
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
-        *("_drift_lost", "_fetched_s", "_longest_s", "_was_commanded"),
-        *("calls", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
+        *("_drift_lost", "_effects_s", "_fetched_s", "_paces_s", "_longest_s", "_was_commanded"),
+        *("_cast_steps", "calls", "copy_s", "fetch_s", "frame_s", "steps", "_step_s", "_step_slack_s"),
     )
 
     # The call that is being timed: its start, and its waits in collectives, each by `held_s` and `cpu_s`.
@@ -105,14 +107,17 @@ class Sensor(Sums):
         self._recent = (0.0, 0.0)  # time passed and `_drift_s`, both fading
         self._ordered_s = 0.0  # that this rank has waited for others in this period, for the sake of orders
         self._timed_s = 0.0  # and to compare model times
+        self._effects_s = 0.0  # that the solver has spent on commands' effects in this period
         self._held_s = 0.0  # that it has been held for, beyond what the run has been found to lose
         self._longest_s = 0.0  # that it has lately been held for in one period
+        self._paces_s = [math.inf] * _USUAL_PERIODS  # the last periods' mean steps, unless they had an `agree`
         self._was_commanded = False  # in the last
         self._drift_lost = 0.0  # the share of its time that the run has lately lost in waits for ballots
         self.frame_s = 0.0
         self.copy_s = 0.0
         self.fetch_s = self._fetched_s = 0.0
         self.steps = 0
+        self._cast_steps = 0  # `steps` when this rank last voted on a period, which may be a ballot's span before 0
         self._step_s = self._step_slack_s = 0.0  # this rank's means, in the last period
 
     @property
@@ -164,6 +169,7 @@ class Sensor(Sums):
     def add_effects(self, held_s: float, cpu_s: float) -> None:
         """For the solver's response to commands, in which its collectives can't be told from its work."""
         self._commanded_s += held_s
+        self._effects_s += held_s
         self.add(COMMANDS, cpu_s)
 
     def note_wait(self, held_s: float, cpu_s: float) -> None:
@@ -195,6 +201,7 @@ class Sensor(Sums):
     def forget_leads(self) -> None:
         """Ranks that start up wait for each other in turn, which says nothing about their steps."""
         self._held_s = self._longest_s = self._drift_lost = 0.0
+        self._paces_s = [math.inf] * _USUAL_PERIODS
 
     def stop(self) -> None:
         if not self._stopped:
@@ -217,6 +224,8 @@ class Sensor(Sums):
         self._spent_s[UPKEEP] += self._upkeep_s
         ballot_s = self._spent_s[UPKEEP] / (self._ballots + 1)
         spent_s = self._take_kinds(sharers)
+        self._excuse_a_stop()
+        self.calls.shares_python = clock.shares_python()
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
         least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
@@ -234,6 +243,7 @@ class Sensor(Sums):
         They then show its ranks' slack, unless they were `skipping` steps.
         """
         by_drift_s, with_timing_s, with_orders_s, lost_s, usable_s, drift, ballot_s = votes[:7]
+        self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
         frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[7:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
@@ -259,6 +269,7 @@ class Sensor(Sums):
             reading = reading._replace(
                 met_s=met_s, met_s_max=met_s_max, timing_s=with_timing_s - by_drift_s, drift_lost=self._drift_lost
             )
+        self._cast_steps -= self.steps
         self.steps = self._ballots = 0
         self.elapsed_s = self._delay_s = self.most_s = 0.0
         return reading
@@ -268,6 +279,15 @@ class Sensor(Sums):
         spent_s = self.end(kind)
         self._drift_s = drift_s
         return spent_s
+
+    def _excuse_a_stop(self) -> None:
+        """Waits for a rank that stood still are not steering's, and leave no lead. Commands' work is still charged."""
+        step_s = sorted(self._paces_s)[_USUAL_PERIODS // 2]
+        steps, self._cast_steps = self.steps - self._cast_steps, self.steps
+        if step_s < math.inf and self._period_s > 2 * steps * step_s + max(_STOP_S_MIN, _STOP_STEPS_MIN * step_s):
+            self._held_s = self._drift_s = self._timed_s = self._ordered_s = 0.0
+            self._commanded_s = self._effects_s
+        self._effects_s = 0.0
 
     def _cast_held(self) -> list[float]:
         """How long this rank has been held, as each cause is added, and the most that a period can use of a lead."""

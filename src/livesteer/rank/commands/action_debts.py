@@ -55,7 +55,7 @@ def _pay(debts: list[_Debt], left_s: float) -> float:
 
 
 def _kind_of(schedule: Command) -> Hashable:
-    return schedule.user, frozenset([(it.key, it.name) for it in schedule.of_objects])
+    return schedule.user, frozenset([(it.key if it.stock else "", it.name) for it in schedule.of_objects])
 
 
 class ActionDebts:
@@ -68,6 +68,7 @@ class ActionDebts:
         self._meeting_s = self._saved_s = 0.0
         self._unpaid_s = 0.0  # of this batch's meeting
         self._began = 0.0, 0.0  # by `_clocks`
+        self._reductions = 0  # then
         # Actions that have yet to be compared, with their times by `_clocks`.
         self._ran: list[tuple[Command, float, float]] = []
 
@@ -78,14 +79,13 @@ class ActionDebts:
         self._unpaid_s = self._meeting_s
 
     def _follow(self, pace: Pace) -> None:
-        """Pay debts off. Kinds that keep to their price come first, and the calls that are left out last."""
+        """Pay debts off. The calls that are left out come last."""
         before, self._pace = self._pace, pace
         if more := self._batches:
             self._meeting_s += ((pace.met_s - before.met_s) / more - self._meeting_s) * min(more / _BATCHES, 1.0)
         self._batches = 0
         left_s = pace.spare * (pace.clock_s - before.clock_s)
-        for is_as_priced in (True, False):
-            left_s = _pay([it for it in self._debts.values() if it.is_as_priced == is_as_priced], left_s)
+        left_s = _pay(list(self._debts.values()), left_s)
         for kind, debt in list(self._debts.items()):
             debt.dearest_s -= (paid_s := min(debt.dearest_s, left_s))
             left_s -= paid_s
@@ -110,12 +110,13 @@ class ActionDebts:
         return reason
 
     def begin(self) -> None:
-        self._began = self._clocks()
+        self._began, self._reductions = self._clocks(), self._comm.reductions
 
     def end(self, schedule: Command) -> None:
         """Collective, after its action."""
         (action,) = schedule.parts
-        if self._pace.budget and not sets_parameters(action):
+        has_met = self._comm.reductions > self._reductions  # A parameter's `set` has, if it has caused a reaction.
+        if self._pace.budget and (has_met or not sets_parameters(action)):
             took_s, work_s = map(sub, self._clocks(), self._began)
             self._ran.append((schedule, took_s, work_s))
             if runs_handler(action) or len(self._ran) >= _UNCOMPARED_MAX:
