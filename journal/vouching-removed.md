@@ -32,3 +32,8 @@ So queries lose 0.3 to 0.4 of their four points or so. With 128 ranks on four ma
 The ballot loses 32 words, and no receipt is amended after it is written. The call raises, with the cure, since one that did nothing would seem to do something.
 
 A solver that vouched also got its tracks inside its checkpoint, and not in files that a lost machine takes with it. Removing the call would have taken that away, so `checkpoint(together=True)` keeps it. Saltmarsh passes that.
+
+## Measured again, with the budget's other fixes
+
+The standard load ran at four ranks a core on eight cores of a busy machine, in three alternating pairs. At 8f56213c commands were charged 0.7 points, and 91, 89 and 59% of the queries were served.
+At 15bcfa7f they were charged 1.6 to 2.0, and 72, 69 and 78% were served. Other changes lie between those commits, and were not measured apart.

@@ -16,6 +16,7 @@ A model found it, testing release cdf9a99a. Three ranks had 40 ms steps that swa
 
 **Cost.** Under a stream of commands, such a solver confirms each after a median of 0.5 to 3 s, where it took 0.1 to 1.3. Acks don't wait. At 400 ms steps, about half are refused.
 
-**Left.** The added time is held, but the status is an estimate. It can't see waits in the solver's own calls to MPI. So it reads about a point high with halo exchanges, and 3 low with a barrier at every fortieth step.
+**Left.** The status is an estimate. It can't see waits in the solver's own calls to MPI. So it reads about a point high with halo exchanges, and 3 low with a barrier at every fortieth step.
+Ranks that exchange nothing, and lag in long random spells, still lost 5.1 to 5.6% under streams of the solver's own commands.
 
 **Tests.** `tests/simulator/test_overruns.py` and `test_meetings.py`. The status beside barriers is an expected failure there.

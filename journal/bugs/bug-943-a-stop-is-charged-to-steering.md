@@ -13,7 +13,7 @@ A model found it, testing release cdf9a99a. One node of two was stopped for half
 **Cost.** Two readings of the clock for each call of a solver's function. A stop inside such a function is still charged, since it can't be told from a fetch that blocks.
 
 **Left.** The library's own waits for a page of a mapped file are no longer charged, which `tests/budget/test_sensor.py` shows as an expected failure.
-And with `agree`, a stop inside a command's reduction still counts. In the finder's case on six cores, all queries were served in four runs of four, but 1 to 13 commands were refused.
+And with `agree`, a stop inside a command's reduction still counts, which is one in `tests/simulator/test_meetings.py`. In the finder's case on six cores, all queries were served in four runs of four, but 1 to 13 commands were refused.
 Leaving out waits of over three times the median was tried in the last two of those runs, with no gain to be seen. The machine's load was over 50 then, so it may be worth another try.
 
 **Test.** `tests/budget/test_stops.py` stops a process for 0.5 s inside a timed call. It uses the real clocks, since the simulator replaces the one at fault.

@@ -147,3 +147,23 @@ def test_looks_that_take_long_are_spaced_as_far_as_the_budget_needs(fetch_s):
         assert measure(world, 30).added < 12 * fetch_s / (30 - 12 * fetch_s)  # The first looks are not timed yet.
         assert measure(world, 90).added < BUDGET
     assert queries.served > 0.4
+
+
+@unmet("bug 943: with `agree`, a stop inside a command's reduction looks like a slow network")
+def test_a_stop_in_a_meeting_of_ranks_that_keep_in_step_is_not_charged():
+    with cores.CoreWorld(cores.Costs(), "", True, ranks_per_core=1) as world:
+        world.boot()
+        world.run(3)
+        rank, stops_s = world.job.ranks[0], [1.0]
+        comm = rank.steering._boundary._untimed
+        minimum = comm.minimum
+
+        def stopping(values):
+            if rank.steering._commands.applying and stops_s:
+                rank.process.sleep(stops_s.pop())
+            minimum(values)
+
+        with patch.object(comm, "minimum", stopping):
+            wait_for_a_command(world, world.user("ann").ready())
+        world.run(3)
+        assert world.roles["gateway0"].run_state.allowance.commands_s < 0.1
