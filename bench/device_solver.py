@@ -63,7 +63,7 @@ def main(library: str, whole: bool, side: int, step_s: float, step_log: str) -> 
     work, copies = state["level"] + 0, WholeFields(library, state, upload)
 
     steering = livesteer.attach()
-    fields = dict.fromkeys(state, "") | {"speed": Field(derive="sqrt(u * u + v * v)")}
+    fields = dict.fromkeys(state, Field(writable=True)) | {"speed": Field(derive="sqrt(u * u + v * v)")}
     water = steering.mesh("water", domain=(0, 0, side, side), cells=(side, side), fields=fields)
     water.set_layout(0, (0, 0), (side, side))
     steering.parameters("breach", inflow=Param(120.0))

@@ -241,7 +241,7 @@ def test_a_series_gives_each_id_its_own_value(start_cluster, tmp_path, name):
     pandas = pytest.importorskip("pandas")
     pytest.importorskip("xarray")
     declarations = """
-        gauges = steering.points("gauges", domain=(0, 0, 4, 4), fields={"level": "m"})
+        gauges = steering.points("gauges", domain=(0, 0, 4, 4), fields={"level": Field("m", writable=True)})
         gauges.set_rows(ids=np.array([101, 102]), positions=np.array([[1.0, 1.0], [2.0, 2.0]]))
         gauges["level"] = lambda array=np.zeros(2): array
     """
