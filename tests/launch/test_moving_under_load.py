@@ -2,10 +2,12 @@
 
 import re
 import shutil
+from random import Random
 
 import pytest
 
 from livesteer.log.restoring import seed_path
+from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
 from livesteer.model.entries import Command
 from livesteer.wire import blobs, codec
@@ -53,6 +55,27 @@ def test_an_older_backup_still_goes_back_from_commands_that_have_applied(site):
     ack(site.folder, 1)
     assert "lacks commands 2 to 3" in tool(site, "init", "--resume", "--from", site.home / "backup")
     assert ack(site.folder, 1) == [2]
+
+
+@pytest.mark.parametrize("applying", [0.0, 0.4])
+@pytest.mark.parametrize("seed", range(8))
+def test_any_series_of_restores_keeps_or_names_every_acked_command(site, seed, applying):
+    random, held, backups = Random(seed), [], []
+    tool(site, "init")
+    for turn in range(7):
+        for _ in range(random.randrange(not turn, 3)):  # With none, no gateway starts between two restores.
+            ack(site.folder, random.randint(1, 2), applied=applying and random.random() < applying)
+            backups.append(site.home / f"backup{len(backups)}")
+            tool(site, "backup", backups[-1])
+            held = WholeLog.read(backups[-1])._entries
+        said = tool(site, "init", "--resume", "--from", random.choice(backups))
+        kept = WholeLog.read(seed_path(site.folder, load_cluster(site.folder)))._entries
+        if dropped := [it.index for it in held if it not in kept]:
+            assert applying and f"lacks commands {dropped[0]} to {dropped[-1]}, which were acked." in said
+        else:
+            assert "which were acked." not in said
+        held = kept
+    assert ack(site.folder, 1) == [len(held) + 1]
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 809: a new folder can't reach the old log")
