@@ -43,4 +43,6 @@ Two alarms, a track and a gauge took 600 µs of each 20 ms step, with upkeep, ag
 
 ## A test that keeps its larger budget
 
-Five files of tests had been given a budget of 100% for their orders, and four are back at the default. `tests/views/cells/test_on_a_cluster.py` can't be. Its solver declares a new mesh at every 30 ms step, which is 3% of upkeep, and a track of that mesh takes 5.5% more. So a refusal or a stop is the right answer there, and both were seen.
+Five files of tests had been given a budget of 100% for their orders, and four are back at the default. Under stress, one small record's two trials there gave from 74 to 392 µs, with room for about 700. So a view that is near the limit is now tried up to five times.
+
+`tests/views/cells/test_on_a_cluster.py` can't be. Its solver declares a new mesh at every 30 ms step, which is 3% of upkeep, and a track of that mesh takes 5.5% more. So a refusal or a stop is the right answer there, and both were seen.

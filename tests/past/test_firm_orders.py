@@ -11,10 +11,12 @@ import pytest
 
 import livesteer
 from livesteer import Incomplete
+from livesteer.gateway.queries import Queries
 from livesteer.model.entries import ALARM, Command
 from livesteer.model.orders import Order
 from livesteer.rank.boundary.boundary import Boundary
 from livesteer.rank.orders.stopping import too_dear
+from livesteer.views import batch
 from tests.past import ponds
 from tests.past.ponds import Depth, Pond
 from tests.past.test_keeping import collect
@@ -170,6 +172,17 @@ def test_of_two_tracks_that_are_sampled_together_only_the_one_with_a_dear_field_
         world.dear[dear] = 0.3
         world.run(12)
         assert [it.name for it in user.call(lambda run: run.orders()) if it.problem] == [f"peak {dear}"]
+
+
+def test_two_slow_trials_do_not_refuse_an_order_that_fits():
+    def price(*_):
+        world._answer_costs_s.update(dict.fromkeys(world._answer_costs_s, 3e-3 if len(trials) <= 2 else 1e-5))
+
+    trials = []
+    counting = watch(Queries, "submit", before=lambda *_: trials.append(1))
+    with day() as (world, user), watch(batch, "split", before=price), counting:
+        order(user, "record", "quay")
+        assert len(trials) == 3
 
 
 def test_a_track_makes_way_for_a_later_alarm():

@@ -67,8 +67,8 @@ def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run):
     expected = np.add.outer(gauged.steps, [3, np.nan, 14, 15])
     np.testing.assert_array_equal(np.ma.filled(gauged.values, np.nan), expected)
     np.testing.assert_array_equal(coldest.mask, ISLAND)
-    steps = (coldest.value / 2 - plane(CENTRES))[~ISLAND]  # The budget may have left the first ones out.
-    np.testing.assert_allclose(steps, max(began, round(steps[0])), rtol=1e-12)
+    steps = (coldest.value / 2 - plane(CENTRES))[~ISLAND]
+    np.testing.assert_allclose(steps, began, rtol=1e-12)
 
 
 def test_a_track_has_the_same_samples_as_a_window_on_every_edge(run):

@@ -36,6 +36,8 @@ from livesteer.wire import api, codec
 LOGGED_MAX = 100_000  # records and alarms, with their firings and ends, in the whole of a run
 _BYTE_S = 1e-9  # for a node to copy and send
 _CHEAP_S, _TRIAL_S, _TIMED_FOR_S = 2e-5, 2.0, 30.0
+_TRIALS_MAX = 5
+_MARGIN = 4.0  # A busy host can make one trial so many times slower than another.
 _CHEAP_TRACK = 0.25  # of the room that the budget has left
 _TABLES = ("layout", "rows", "totals")  # stock views whose value is no number
 _PICKING = ("max", "min", "probe", "line", "window", "values")  # stock views that give values as a field holds them
@@ -61,9 +63,9 @@ def wants_trial(run_state: RunState, request: api.Submit) -> bool:
 
 
 async def time_view(run_state: RunState, submit: Callable[..., Flight], caller: Caller, request: api.Submit) -> None:
-    """The quicker of two counts, since the first may load code. If neither is answered, the guess stands."""
-    asked, costs_s = _question(request), []
-    for _ in range(2):
+    """The quickest of a few counts, since the first may load code. If none is answered, the guess stands."""
+    asked, costs_s = _question(request), list[float]()
+    while len(costs_s) < 2 or (len(costs_s) < _TRIALS_MAX and _is_marginal(run_state, min(costs_s))):
         answered = asyncio.get_running_loop().create_future()
         query = api.Query(0, asked.object, asked.view, asked.args, _TRIAL_S)
         flight = submit(caller, query, answered.set_result)
@@ -78,6 +80,10 @@ async def time_view(run_state: RunState, submit: Callable[..., Flight], caller: 
         costs_s.append(share * sum(flight.bill.costs_s.values()))
     run_state.timed_views[name := name_of(asked)] = min(costs_s, default=0.0)
     asyncio.get_running_loop().call_later(_TIMED_FOR_S, run_state.timed_views.pop, name, None)
+
+
+def _is_marginal(run_state: RunState, cost_s: float) -> bool:
+    return (room := room_us(run_state)) / _MARGIN < 1e6 * cost_s < _MARGIN * room
 
 
 def _question(request: api.Submit) -> api.Question:
