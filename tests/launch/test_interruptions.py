@@ -103,7 +103,7 @@ def backup(site):
     shares.Shelf(site.folder, run_id, 1, 0, 1).leave(5, 5, b"peaks", 0)
     note_attempt(site.folder, run_id, 3)
     tool(site, "backup", path := site.home / "files/backup")
-    ack(site.folder, 2, applied=True)
+    ack(site.folder, 2)
     return path
 
 
@@ -187,6 +187,7 @@ def test_revoke(site):
 
 
 def test_a_restored_gateway_that_never_loaded_its_records_costs_the_next_backup_none(site, backup):
+    ack(site.folder, 0, applied=True)
     tool(site, "init", "--resume", "--from", backup)
     ack(site.folder, 1)
     cluster = load_cluster(site.folder)
