@@ -66,3 +66,15 @@ Of a charge of about 4%, upkeep takes 1.3, frames 1.6, commands 0.6 and agents 0
 **Timed a last time** at c588195: [Performance](../../docs/performance.md) has the figures. Four of the six new runs were over 5%, and one of the release's six.
 
 **Only speed work can help** with what is left, for [bug 165](bug-165-traffic-not-charged.md)'s reason. A wider margin cost service, as the table shows.
+
+## At four ranks a core
+
+Earlier runs had read 5.9 ± 4.0 and 9.7 ± 2.3%, the second with no control and a budget that earned in bare turns. These are three runs of `python -m bench apart --work 2` at 94e314f6, with phases of 35, 35 and 90 s.
+
+| Bare control, % | Planted; read | Standard load added | Status | Served, % |
+|---|---|---|---|---|
+| -0.4 ± 2.6 | 1.8; 4.6 ± 4.1 | 5.2 ± 1.4 | 4.5 | 67.3 |
+| -0.5 ± 1.6 | 1.7; 1.3 ± 1.7 | 3.9 ± 1.2 | 4.5 | 100 |
+| 1.4 ± 2.2 | 2.2; 2.5 ± 1.7 | 4.5 ± 1.4 | 4.4 | 100 |
+
+The first run's host withheld 196 s of CPU time. So the load adds about 4.5%, as the status says, and the 9.7 is refuted. Each interval still reaches past 5, so it is not proved to be under that.

@@ -30,7 +30,9 @@ from __future__ import annotations
 import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from itertools import accumulate
+from operator import methodcaller
 from typing import Any
 
 from livesteer._native import Sums
@@ -55,6 +57,7 @@ _FREE_STEPS = 3  # A rank that has got so far ahead is not being held by its nei
 # A period uses up at most so much of a lead, or this part of its steps. A rank that falls further behind was stopped.
 _USED_S_MAX, _USED_STEPS_MAX, _USED_PART_MAX = 0.2, 2, 0.1
 _DRIFT_OVER_S, _DRIFT_OVER_PERIODS = 20.0, 8  # Ballots lose time in bursts, so they are charged its mean over so long.
+_SHARED_CLOCKS = {name: partial(methodcaller(name), clock) for name in ("now_s", "core")}  # looked up at each reading
 
 
 class Sensor(Sums):
@@ -94,7 +97,7 @@ class Sensor(Sums):
     def __init__(self, rank: int) -> None:
         self.table = memoryview(bytearray(cores.BYTES)).cast("d")  # private, until the rank has a board
         self.calls = CallClock()
-        self._clocks = vars(clock) | {"held_s": self.calls.held_s, "cpu_s": self.calls.cpu_s}
+        self._clocks = _SHARED_CLOCKS | {"held_s": self.calls.held_s, "cpu_s": self.calls.cpu_s}
         self._first = float(rank == 0)
         self._stopped: tuple[float, tuple[float, ...]] | None = None  # when, and the table's words then
         self.cast_at = self.left_at = clock.now_s()  # when it entered its last ballot's reduction, and left it
