@@ -41,6 +41,16 @@ So about 30 µs of each step is unseen, with or without an order, and orders now
 
 Two alarms, a track and a gauge took 600 µs of each 20 ms step, with upkeep, against 505 before (four pairs of runs, side by side on a busy machine). That includes the other changes to the sensor that were made with this one. Fixed costs of that size are why a few small orders may not fit steps of 10 ms.
 
+The standard load of 400 queries a second was sent to one node of 12 ranks on three cores, with steps of 80 to 100 ms. Each figure is the percentage served in one run on a busy machine, and "after" has the day's other changes to the budget too.
+
+| Beside it | Before | After |
+|---|---|---|
+| No order | 79, 92 | 100, 85 |
+| Three tracks, two alarms and a gauge, which took 1.4% | 39, 28 | 34, 28 |
+
+No order missed a step in any of them, so the new rule had nothing to do, and the noise hides any smaller cost. But in both versions, orders of 1.4% cost the queries well over half of their answers.
+With the machine far busier, the same four read 48, 50, 36 and 26.
+
 ## A test that keeps its larger budget
 
 Five files of tests had been given a budget of 100% for their orders, and four are back at the default. Under stress, one small record's two trials there gave from 74 to 392 µs, with room for about 700. So a view that is near the limit is now tried up to five times.

@@ -1,6 +1,6 @@
 # Bug 942: one gauge passes the budget at steps of 2 ms
 
-State: fixed
+State: partly fixed
 
 A model found it, testing release cdf9a99a. One gauge added 6 to 12%, though it lost about half of its steps.
 
@@ -11,4 +11,7 @@ Orders may also run ahead at first. In the simulator, gauges that later settled 
 
 **Test.** `test_short_steps_fit_the_budget`, in `tests/simulator/test_overruns.py`.
 
-**Cost.** At such steps the gauge keeps fewer than half of them. Its series names the gaps.
+**What is left.** The tester's script passed three runs of three, but only within its interval: 5.2 ± 0.4, 5.6 ± 0.8 and 5.6 ± 0.8%, on a busy machine on which no gauge at all added 3.6 ± 0.4. The status said 3.6 to 4.0.
+Those runs include the seconds in which a record runs ahead. Counting a step that is left out also still takes about 20 µs, or a point of upkeep, and could be done for several steps at once.
+
+**Cost.** At such steps the gauge leaves most of them out. Its series names the gaps.
