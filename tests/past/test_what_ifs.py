@@ -251,3 +251,16 @@ def test_a_firing_acts_though_a_restored_log_gives_it_the_index_of_one_that_ran_
         resume(world, world.job.checkpoints[-1])
         reach(world, opened.step + 220)
         assert 100 < water(world.job) < 105
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an alarm that had fired outlives its logged forget")
+def test_an_alarm_that_first_fires_in_a_what_if_acts_though_no_gateway_is_up_until_after_its_logged_forget():
+    with World(POND) as world:
+        opened, forgotten = parent_that_shuts_by_hand(world, forgets=True)
+        resume(world, None)
+        reach(world, opened.step + 15)
+        world.kill("gateway0")
+        world.until(lambda: world.job.step > forgotten.step + 10, "the run has stopped")
+        world.start("gateway0")
+        reach(world, forgotten.step + 120)
+        assert world.job.ranks[0].pond["inflow"] == 0
