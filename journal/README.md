@@ -49,6 +49,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 
 - [What the sensor missed, and what the controller let through](critical-path.md)
 - [Costs that come once, stolen time, and other causes of needless refusals](costs-that-come-once.md)
+- [What ranks lose by meeting](meetings.md)
 - [One grant](grant.md)
 - [Where and when an agent runs, if it has no core](agent-placement.md)
 - [Testing the budget on modelled cores](simulated-cores.md)
@@ -98,6 +99,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Testing the run's memory against replays](history-testing.md)
 - [The run's past in the console](console-past.md)
 - [Which steps an order owes](owed-steps.md)
+- [Alarms and tracks are never thinned](firm-orders.md)
 - [Alarms in a branch](alarms-in-a-branch.md)
 
 ## Commands
@@ -121,6 +123,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Sharing handlers' fates without making ranks meet](commands-fates.md)
 - [How short a drifting solver's waits can be](commands-long-votes.md)
 - [Telling the truth about a command](client-commands.md)
+- [Every write takes its reduction](vouching-removed.md)
 
 ## The log and resuming
 
@@ -152,6 +155,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Running a script and its told solver by turns: tried, and undone](launch-turns.md)
 - [malloc's thresholds in steering processes](launch-allocator.md)
 - [What lets a tool end a simulation](silence-is-no-evidence.md)
+- [Fewer rules for moves and for `tend`](moves-and-tending.md)
 
 ## Links and clients
 
@@ -224,6 +228,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Keeping CI short](ci-time.md)
 - [Tests that were put back after cdf9a99a](review-restored.md)
 - [Review of the tests that the fixes since cdf9a99a changed](review-fixes.md)
+- [Review of the tests that changed with the budget and firm orders](review-budget-and-orders.md)
 
 ## Saltmarsh
 

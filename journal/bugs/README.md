@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossible, 3 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 754: 680 fixed, 51 partly fixed, 5 open, 16 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -16,7 +16,7 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [121](bug-121-plain-http-gives-token-to-port-holder.md) | partly fixed | Plain HTTP gave a token to whoever held the port, or to the network |
 | [140](bug-140-nested-windows-and-reductions-refused.md) | partly fixed | Nested windows within the limits failed, and reductions are refused at 50,000 boxes |
 | [148](bug-148-set-up-fails-among-many-starts.md) | shown to be impossible | With many clusters starting at once, a test's set-up failed twice |
-| [153](bug-153-schedules-ignore-budget.md) | shown to be impossible | Schedules added 41 to 74%, and their debt blocked `cancel` |
+| [153](bug-153-schedules-ignore-budget.md) | partly fixed | Schedules added 41 to 74%, and their debt blocked `cancel` |
 | [157](bug-157-binding-and-copies-free.md) | partly fixed | Binding, declaring and static copies were not charged |
 | [163](bug-163-commands-time-out-with-drift.md) | partly fixed | With no `agree`, commands outwaited their timeout |
 | [164](bug-164-short-steps-exceed-when-idle.md) | partly fixed | Very short steps exceed 5% when idle |
@@ -28,63 +28,59 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
 | [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
-| [339](bug-339-renumbered-ids.md) | partly fixed | Points whose ids are renumbered take commands that were meant for others |
+| [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
+| [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
+| [497](bug-497-index-differs-after-a-skip.md) | partly fixed | After a skip, a replay gives an action another `steering.index` |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [532](bug-532-lone-checkpoint-after-vouching.md) | partly fixed | After `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message |
 | [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
 | [582](bug-582-old-replies-while-ranks-drift.md) | tried and failed | While ranks with no reduction drift, replies are many steps old |
 | [700](bug-700-setter-drops-edits.md) | partly fixed | With a setter, a handler's write was dropped or undone |
 | [708](bug-708-scatter-edges-unchecked.md) | partly fixed | A scatter's integral was not checked along a polygon, or in a part of its array |
-| [711](bug-711-reaction-beyond-per-step.md) | tried and failed | A reaction ran more often than `per_step` |
-| [716](bug-716-restore-reuses-indices.md) | partly fixed | After a restore, an old ack stood for another's command |
+| [711](bug-711-reaction-beyond-per-step.md) | partly fixed | A reaction ran more often than `per_step` |
 | [717](bug-717-resume-a-deletion-behind.md) | partly fixed | A resume between two cycles wrote to the wrong object |
-| [719](bug-719-slow-rank-taken-for-stuck.md) | open | A handler's error ends the job if another rank is only slow |
+| [719](bug-719-slow-rank-taken-for-stuck.md) | shown to be impossible | A handler's error ends the job if another rank is only slow |
 | [720](bug-720-longjmp-skips-destructors.md) | open | A call that fails in a C++ callback skips its destructors |
-| [745](bug-745-last-steps-lacking-unnamed.md) | partly fixed | Series and alarms didn't name the last steps that they lacked |
-| [748](bug-748-alarm-with-no-cell.md) | partly fixed | An alarm with no cell to test was armed, and missed nothing |
 | [756](bug-756-resume-loses-a-tracks-steps.md) | partly fixed | A resume lost a track's earlier steps |
-| [757](bug-757-orders-are-thinned.md) | open | At the default budget, tracks miss peaks and alarms miss steps |
-| [760](bug-760-dear-track-swings-the-overhead.md) | open | With a dear track, the overhead swings past the budget |
-| [761](bug-761-resume-repeats-a-firing-with-no-cause.md) | open | A resume that skips an alarm's cause repeats its action |
-| [762](bug-762-resume-from-text-checkpoint-refused.md) | open | A resume from a text checkpoint is stopped at a write by id |
-| [763](bug-763-forget-with-an-agent-down-loses-final-maps.md) | open | Tracks that are forgotten while an agent is down can lose their final maps |
-| [796](bug-796-checkpoint-of-another-history.md) | partly fixed | A restored log accepted a checkpoint of another history |
+| [762](bug-762-resume-from-text-checkpoint-refused.md) | partly fixed | A resume from a text checkpoint is stopped at a write by id |
 | [799](bug-799-voter-lost-while-another-rejoins.md) | partly fixed | Acks stop for many seconds if a log member is lost while another rejoins |
 | [802](bug-802-one-disk-and-live-backups.md) | shown to be impossible | Commands are lost with a lone log's disk, or by restoring an older backup |
-| [803](bug-803-killing-run-cuts-a-save.md) | open | Killing `livesteer run` cuts a slow save short |
 | [805](bug-805-whole-log-called-doubtful.md) | partly fixed | A whole log in a shared folder was called doubtful after a move |
-| [806](bug-806-sound-checkpoint-called-a-rival.md) | partly fixed | A second restore refused a sound checkpoint |
-| [809](bug-809-move-drops-commands-acked-after-the-backup.md) | open | The runbook's move drops commands acked after the backup |
-| [810](bug-810-tend-waits-for-ever-for-a-lost-node.md) | open | `tend` waits for ever for a lost node |
-| [811](bug-811-correcting-a-move-is-refused.md) | open | Correcting a move is refused |
+| [809](bug-809-move-drops-commands-acked-after-the-backup.md) | partly fixed | The runbook's move drops commands acked after the backup |
+| [811](bug-811-correcting-a-move-is-refused.md) | shown to be impossible | Correcting a move is refused |
 | [832](bug-832-false-ghost-flags-spoil-sums.md) | partly fixed | False ghost flags spoil sums on an unstructured mesh |
-| [833](bug-833-unlike-parameters-shown-as-one.md) | open | Parameters that differ between ranks are shown as one value |
+| [833](bug-833-unlike-parameters-shown-as-one.md) | partly fixed | Parameters that differ between ranks are shown as one value |
 | [836](bug-836-wrong-array-never-found.md) | shown to be impossible | A function that returns the wrong array is never found |
-| [846](bug-846-float32-film-in-other-spellings.md) | open | In some spellings, a float32 film is above its own depth |
-| [861](bug-861-revoked-token-comes-back-from-a-copy.md) | partly fixed | A revoked token worked again when the run went on from an older copy of its folder |
 | [874](bug-874-tunnels-next-holder-gets-a-key.md) | partly fixed | The next holder of a closed tunnel's port was sent a live session key |
 | [875](bug-875-untold-gateway-takes-a-revoked-token.md) | shown to be impossible | A gateway that couldn't be told takes a revoked token |
-| [876](bug-876-tile-addresses-and-folders-are-secrets.md) | open | A tile address and the run's folder give their rights to whoever has them |
-| [879](bug-879-saltmarsh-links-can-be-overheard.md) | partly fixed | Saltmarsh's own links gave away its token, and are not encrypted |
-| [880](bug-880-folder-put-back-in-place-revives-a-token.md) | open | A folder that is put back in place, with an older backup, brings a revoked token back |
-| [883](bug-883-sign-out-misses-other-addresses.md) | open | **Sign out** leaves tabs at another gateway signed in |
+| [876](bug-876-tile-addresses-and-folders-are-secrets.md) | shown to be impossible | A tile address and the run's folder give their rights to whoever has them |
+| [883](bug-883-sign-out-misses-other-addresses.md) | shown to be impossible | **Sign out** leaves tabs at another gateway signed in |
 | [902](bug-902-nonfinite-counts-parts.md) | partly fixed | `nonfinite` counted one NaN twice on a face, and four times on a vertex |
 | [911](bug-911-needless-moves-when-all-are-slow.md) | partly fixed | Agents and clients moved though all ways were equally slow |
-| [913](bug-913-order-refused-after-a-raised-budget.md) | open | An order is refused just after the budget has been raised |
-| [940](bug-940-stock-writes-overrun-uneven-ranks.md) | open | Stock writes pass the budget if uneven ranks never call `agree` |
-| [941](bug-941-more-load-gets-fewer-answers.md) | open | More load gets fewer answers |
-| [942](bug-942-one-gauge-overruns-short-steps.md) | open | One gauge passes the budget at steps of 2 ms |
-| [943](bug-943-a-stop-is-charged-to-steering.md) | open | The time for which a node is stopped is charged to steering |
-| [944](bug-944-cell-area-in-square-degrees.md) | open | A solver's own view gets `cell_area` in square degrees |
-| [945](bug-945-empty-gather-loses-its-components.md) | open | An empty gather of a vector field has the shape (0,) |
-| [946](bug-946-a-write-ends-a-job-that-vouched.md) | open | After `vouch_for_writes`, a client's write can end the job |
-| [947](bug-947-a-large-array-holds-up-later-commands.md) | open | One large array holds up everybody's commands while an agent is down |
-| [948](bug-948-one-slow-view-holds-back-quick-ones.md) | open | One slow call of a view holds back its user's quick calls |
+| [940](bug-940-stock-writes-overrun-uneven-ranks.md) | partly fixed | Stock writes pass the budget if uneven ranks never call `agree` |
+| [942](bug-942-one-gauge-overruns-short-steps.md) | partly fixed | One gauge passes the budget at steps of 2 ms |
+| [943](bug-943-a-stop-is-charged-to-steering.md) | partly fixed | The time for which a node is stopped is charged to steering |
+| [945](bug-945-empty-gather-loses-its-components.md) | partly fixed | An empty gather of a vector field has the shape (0,) |
+| [947](bug-947-a-large-array-holds-up-later-commands.md) | partly fixed | One large array holds up everybody's later commands |
+| [955](bug-955-stateless-requests-mix-steps.md) | shown to be impossible | Plain HTTP can show an older step on a new connection, and a GIS's cache can mix tiles' steps |
+| [1001](bug-1001-a-series-makes-ranks-meet.md) | partly fixed | One series added 64% to uneven ranks that never call `agree` |
+| [1004](bug-1004-one-request-lengthens-one-step.md) | shown to be impossible | One dear request lengthens one step by more than 5% |
+| [1030](bug-1030-crowd-starves-its-own-token.md) | partly fixed | A crowd of connections starved other clients on its token |
+| [1033](bug-1033-loads-that-cost-more-than-the-budget.md) | open | Some plain loads cost more than the budget, and are partly refused |
+| [1034](bug-1034-greedy-user-lengthens-others-waits.md) | open | A greedy user lengthens others' waits |
+| [1035](bug-1035-early-query-is-billed-twice.md) | open | Some of a subscription's updates are paid for twice |
+| [1077](bug-1077-what-if-alarm-forgotten-in-an-outage.md) | open | An alarm that first fires in a what-if can lose its action |
+| [1090](bug-1090-write-to-a-kept-copy.md) | partly fixed | A write to a copy that the solver keeps was `applied`, and lost |
+| [1091](bug-1091-http-repeat-applies-in-the-next-run.md) | partly fixed | An HTTP command that was being repeated applied in the folder's next run |
+| [1092](bug-1092-equal-command-under-a-reused-name.md) | shown to be impossible | A second, equal command under a name that recurs is taken for a repeat |
+| [1094](bug-1094-resume-compares-no-values.md) | shown to be impossible | A handler that succeeds again with other results gives another past |
+| [1095](bug-1095-closing-with-no-checkpoint.md) | shown to be impossible | No resume can pass a closing whose checkpoint was never written |
+| [1126](bug-1126-restore-hides-sound-records.md) | partly fixed | A restore hid sound records in silence |
 
 ## Fixed
 
@@ -515,7 +511,6 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [449](bug-449-group-said-to-touch-nothing.md) | fixed | A group that changed the run was headed 'touched nothing' |
 | [450](bug-450-old-revocation-not-spread.md) | fixed | A token that 8e7a9b2 had revoked still steered at a gateway with its own folder, and couldn't be revoked again |
 | [451](bug-451-gateway-opens-a-parted-log.md) | fixed | A gateway opened a log that had been copied without its `-wal` file and its marks |
-| [452](bug-452-command-applies-before-the-step-seen.md) | fixed | On a resume, a command applied before the step that its sender had seen |
 | [453](bug-453-subscription-outlives-a-full-memory.md) | fixed | Subscriptions never ended if shared memory was full at the last step |
 | [454](bug-454-save-to-a-pipe-cut.md) | fixed | Under a Python driver, a save to a pipe is cut short after SIGTERM |
 | [455](bug-455-two-commands-under-a-driver.md) | fixed | With two commands under a Python driver, a failed save gives status 0, or the slower is cut short |
@@ -559,7 +554,6 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [494](bug-494-float32-corners-shift-columns.md) | fixed | A scatter with 32-bit coordinates skipped a column and shifted the others |
 | [495](bug-495-cycle-loses-a-command-on-a-resume.md) | fixed | A solver that deletes and declares an object in each cycle lost an acked write on a resume |
 | [496](bug-496-actions-receipts-overwritten.md) | fixed | After a gateway's outage, actions that had run stayed `scheduled` in the history |
-| [497](bug-497-index-differs-after-a-skip.md) | fixed | After a skip, a replay gives an action another `steering.index` |
 | [498](bug-498-netcdf-masking-turned-off.md) | fixed | With masking or scaling turned off, a netCDF4 Variable's gaps and packed numbers were scattered as data |
 | [499](bug-499-cycle-still-loses-an-acked-write.md) | fixed | A cyclic solver's resume still drops an acked write, with no refusal |
 | [500](bug-500-labels-down-a-table.md) | fixed | Points were read by position if their labels ran down a table, or were in a coordinate that is no index |
@@ -609,6 +603,7 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [713](bug-713-shell-status-after-a-failure.md) | fixed | The shell exited with 1 for a failed command that had changed the run |
 | [714](bug-714-revision-keeps-old-shortfall.md) | fixed | After a skip, a `partial` outcome kept the abandoned past's shortfall |
 | [715](bug-715-repeat-after-a-restore-applies-twice.md) | fixed | A repeated HTTP command applied twice after a restore |
+| [716](bug-716-restore-reuses-indices.md) | fixed | After a restore, an old ack stood for another's command |
 | [718](bug-718-revisions-overwritten.md) | fixed | Revised outcomes were lost while a gateway was away |
 | [721](bug-721-setter-with-no-patches.md) | fixed | With a setter, `edit` failed on a rank that had no patches |
 | [722](bug-722-put-back-after-deep-coarsening.md) | fixed | After a deep coarsening, a gather that was put back left cells on its edge alone |
@@ -617,8 +612,10 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [742](bug-742-resume-wipes-records-on-nodes.md) | fixed | With three gateways, a waiting resume wiped steps that the nodes still held |
 | [743](bug-743-failed-start-hides-records.md) | fixed | A start that failed before its first step hid all that was recorded |
 | [744](bug-744-reused-name-hides-its-past.md) | fixed | A reused name hid the earlier order's data, or showed it as the new one's |
+| [745](bug-745-last-steps-lacking-unnamed.md) | fixed | Series and alarms didn't name the last steps that they lacked |
 | [746](bug-746-track-lacks-steps-and-looks-whole.md) | fixed | A track that lacked steps looked whole, and its durations shrank |
 | [747](bug-747-paused-track-is-behind.md) | fixed | In a pause, a track was a step behind, and lacked a confirmed command |
+| [748](bug-748-alarm-with-no-cell.md) | fixed | An alarm with no cell to test was armed, and missed nothing |
 | [749](bug-749-alarms-in-a-branch.md) | fixed | In a what-if, an alarm acted late, never, or with no cause |
 | [750](bug-750-low-disk-disarms-alarms.md) | fixed | With under 256 MiB free, alarms didn't act and nothing could be read |
 | [751](bug-751-restored-orders-disagree.md) | fixed | After a restore, the gateway's orders were not the run's |
@@ -626,8 +623,12 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [753](bug-753-full-store-cannot-shrink.md) | fixed | A smaller `--store-size` freed no space |
 | [754](bug-754-reads-wait-with-no-ranks.md) | fixed | With no ranks, the lists of objects and orders waited in vain |
 | [755](bug-755-branch-checkpoint-newer-than-log.md) | fixed | A branch of a live run had a checkpoint newer than its log |
+| [757](bug-757-orders-are-thinned.md) | fixed | At the default budget, tracks miss peaks and alarms miss steps |
 | [758](bug-758-track-denied-while-catching-up.md) | fixed | A logged track was denied while a resume caught up |
 | [759](bug-759-old-gateway-deletes-stores-journal.md) | fixed | A gateway that had been taken over deleted the store's journal as it exited |
+| [760](bug-760-dear-track-swings-the-overhead.md) | fixed | With a dear track, the overhead swings past the budget |
+| [761](bug-761-resume-repeats-a-firing-with-no-cause.md) | fixed | A resume that skips an alarm's cause repeats its action |
+| [763](bug-763-forget-with-an-agent-down-loses-final-maps.md) | fixed | Tracks that are forgotten while an agent is down can lose their final maps |
 | [764](bug-764-second-resume-loses-a-track.md) | fixed | A second resume from an old checkpoint left a track incomplete |
 | [780](bug-780-old-gateway-acks-after-a-move.md) | fixed | A gateway that was cut off during a move acked commands that never applied |
 | [781](bug-781-redone-restore-leaves-two-logs.md) | fixed | A restore that was done again left two logs that acked |
@@ -645,13 +646,17 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [793](bug-793-restore-brings-back-a-budget.md) | fixed | A restore into a new folder brought back a budget that had been overruled |
 | [794](bug-794-power-cut-empties-the-folder.md) | fixed | A power cut soon after `init` emptied the connection file |
 | [795](bug-795-killed-start-is-backed-up.md) | fixed | After a killed `livesteer run`, backups were of its empty run |
+| [796](bug-796-checkpoint-of-another-history.md) | fixed | A restored log accepted a checkpoint of another history |
 | [797](bug-797-run-gives-wrong-statuses.md) | fixed | `livesteer run` gave 0 if it was ended while starting, and 9 for a rank's 3 |
 | [798](bug-798-five-members-and-a-cut-link.md) | fixed | One cut link kept five restarted members closed |
 | [800](bug-800-scancel-full-kills-the-save.md) | fixed | `scancel --full --signal=TERM` killed the ranks before they saved |
 | [801](bug-801-frozen-gateway-keeps-the-lock.md) | fixed | A frozen gateway kept its successor out |
+| [803](bug-803-killing-run-cuts-a-save.md) | fixed | Killing `livesteer run` cuts a slow save short |
 | [804](bug-804-tend-fails-clean-ends.md) | fixed | `tend` failed three kinds of clean end |
+| [806](bug-806-sound-checkpoint-called-a-rival.md) | fixed | A second restore refused a sound checkpoint |
 | [807](bug-807-move-goes-on-with-a-log-left-behind.md) | fixed | A move or a backup still took a stale log for the run's |
 | [808](bug-808-tend-kills-a-run-cut-off-from-steering.md) | fixed | `tend` killed a run that had a long step while one node was off the steering network |
+| [810](bug-810-tend-waits-for-ever-for-a-lost-node.md) | fixed | `tend` waits for ever for a lost node |
 | [820](bug-820-argument-named-like-an-option.md) | fixed | An argument with the name of an option was dropped |
 | [821](bug-821-region-beyond-the-seam-dropped.md) | fixed | On a globe, the part of a region beyond the seam was dropped |
 | [822](bug-822-forcing-files-misread.md) | fixed | Forcing files were misread, and ordinary ones refused |
@@ -673,7 +678,9 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [843](bug-843-adaptive-bmi-model-ends-early.md) | fixed | A BMI model that picks its own steps ended early |
 | [844](bug-844-z-on-a-globe-has-no-unit.md) | fixed | On a globe, a z in metres was refused though the mesh declared metres |
 | [845](bug-845-float32-film-in-contours-and-alarms.md) | fixed | A float32 film counted as flooded in contours and alarms |
+| [846](bug-846-float32-film-in-other-spellings.md) | fixed | In some spellings, a float32 film is above its own depth |
 | [860](bug-860-refused-link-signs-in-as-another.md) | fixed | A refused link or a revoked token signed in as another user |
+| [861](bug-861-revoked-token-comes-back-from-a-copy.md) | fixed | A revoked token worked again when the run went on from an older copy of its folder |
 | [862](bug-862-moved-run-passes-for-local.md) | fixed | `token revoke` succeeded without telling a moved run's gateway |
 | [863](bug-863-printed-token-steers-resumed-run.md) | fixed | An owner's token that an earlier release had printed steered the resumed run |
 | [864](bug-864-forms-lose-a-lines-corners-and-fields.md) | fixed | Discharge measured another flux, and a line lost its corners in another form |
@@ -688,6 +695,8 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [873](bug-873-console-files-lose-labels.md) | fixed | Saved files lost their labels, and other small faults of the console |
 | [877](bug-877-shared-view-waits-for-anothers-debt.md) | fixed | A shared subscription stood still for another user's debt |
 | [878](bug-878-detailed-polygons-freeze-the-gateway.md) | fixed | One watcher's detailed polygons froze the gateway |
+| [879](bug-879-saltmarsh-links-can-be-overheard.md) | fixed | Saltmarsh's own links gave away its token, and were not encrypted |
+| [880](bug-880-folder-put-back-in-place-revives-a-token.md) | fixed | A folder that is put back in place, with an older backup, brings a revoked token back |
 | [881](bug-881-keep-button-changes-a-commands-field.md) | fixed | **+ Peaks** changed the field of a command's form |
 | [882](bug-882-console-redirect-loops-behind-a-proxy.md) | fixed | The console's redirect looped behind a proxy |
 | [884](bug-884-dead-runs-track-looks-whole.md) | fixed | The console showed a dead run's track as whole, and dropped it at the resume |
@@ -702,3 +711,58 @@ some of them. Of 690: 612 fixed, 42 partly fixed, 26 open, 7 shown to be impossi
 | [909](bug-909-slow-download-stops-maps.md) | fixed | One slow download stopped everybody's maps |
 | [910](bug-910-contours-pile-up.md) | fixed | One watcher's contours filled the gateway's memory, and held up tiles |
 | [912](bug-912-resume-still-swaps-a-track.md) | fixed | A resume could still swap a track for the live map |
+| [913](bug-913-order-refused-after-a-raised-budget.md) | fixed | An order is refused just after the budget has been raised |
+| [941](bug-941-more-load-gets-fewer-answers.md) | fixed | More load got fewer answers |
+| [944](bug-944-cell-area-in-square-degrees.md) | fixed | A solver's own view gets `cell_area` in square degrees |
+| [946](bug-946-a-write-ends-a-job-that-vouched.md) | fixed | After `vouch_for_writes`, a client's write can end the job |
+| [948](bug-948-one-slow-view-holds-back-quick-ones.md) | fixed | One slow call of a view held back its user's quick calls |
+| [950](bug-950-other-missing-marks.md) | fixed | Marks for missing data such as -999.25 and -8888 became forcing |
+| [951](bug-951-totals-refused-on-a-globe.md) | fixed | `totals` was always refused on a globe, and on many regional meshes in degrees |
+| [952](bug-952-one-unit-hides-another.md) | fixed | A forcing file's heading hid what its notes and columns said of the units |
+| [953](bug-953-box-loses-a-column-at-the-seam.md) | fixed | A box that began on a cell's centre beyond the seam lost that column |
+| [954](bug-954-contours-of-a-float32-window.md) | fixed | A film was flooded in the contours of a window that was asked for as float32 |
+| [956](bug-956-console-map-stops-at-the-seam.md) | fixed | The console's map stopped beside a globe's seam if patches were shown |
+| [957](bug-957-forgotten-tracks-name-is-traced.md) | fixed | Contours of a forgotten track named `2050` traced that number |
+| [958](bug-958-console-calls-a-stopped-alarm-armed.md) | fixed | The console called an alarm armed after the budget had stopped it |
+| [959](bug-959-unread-column-hides-a-unit.md) | fixed | An unread column with a like name hid a forcing file's unit |
+| [960](bug-960-parameter-withheld-after-a-set.md) | fixed | A parameter that a client had set alike on all ranks was still withheld |
+| [961](bug-961-contours-need-the-log.md) | fixed | Contours of an expression were refused while the log had no quorum |
+| [962](bug-962-harmless-notes-refused.md) | fixed | Sound forcing files were refused for notes such as `Units: SI` |
+| [963](bug-963-unlike-parameter-spoils-a-series.md) | fixed | A parameter that differed between ranks for a second made its whole series unreadable |
+| [964](bug-964-threshold-by-zone-not-rounded.md) | fixed | A float32 film was above a threshold that `where` chose |
+| [965](bug-965-only-drops-the-globe.md) | fixed | `Stack.only` dropped the ellipsoid, so `true_area` was in square degrees |
+| [1000](bug-1000-ballots-grow-without-end.md) | fixed | Ballots grew to hundreds of steps while a series ran |
+| [1002](bug-1002-long-looks-pass-the-budget.md) | fixed | A solver that takes long to give its arrays lost up to half of its time |
+| [1003](bug-1003-anothers-slow-call-rejects-actions.md) | fixed | One user's slow call got another's scheduled actions rejected |
+| [1005](bug-1005-one-ranks-assignment-hangs-a-series.md) | fixed | One rank's assignment to a parameter could hang a job that followed a series |
+| [1006](bug-1006-stops-make-commands-dear.md) | fixed | Ranks that were stopped in turn made cheap commands dear |
+| [1007](bug-1007-waits-for-pythons-lock-are-free.md) | fixed | Waits for Python's lock were not charged |
+| [1031](bug-1031-held-subscription-says-nothing.md) | fixed | A subscription that was held back said nothing |
+| [1032](bug-1032-queries-do-not-yield-to-actions.md) | fixed | Scheduled actions and a flood of queries passed the budget together |
+| [1060](bug-1060-skipped-firing-stays-in-the-state.md) | fixed | A resume skipped a firing that its checkpoint already had |
+| [1061](bug-1061-checkpoint-lacks-a-firing.md) | fixed | A checkpoint that lacked a firing was accepted |
+| [1062](bug-1062-history-keeps-an-action-left-out.md) | fixed | The history kept an action that a resume had left out |
+| [1063](bug-1063-restored-branch-drops-an-action.md) | fixed | After a restore, an alarm's action was applied and never ran |
+| [1064](bug-1064-firings-outcome-blocks-queries.md) | fixed | Asking for a firing's outcome blocked that client's queries |
+| [1065](bug-1065-failed-start-saves-its-skips.md) | fixed | A start that failed saved its skips for good |
+| [1066](bug-1066-restarted-gateway-serves-a-forgotten-track.md) | fixed | A restarted gateway gave the earlier track of a reused name |
+| [1067](bug-1067-alarm-tests-only-10000-points.md) | fixed | An alarm on `values` tested only the first 10,000 points |
+| [1068](bug-1068-last-kept-track-looks-whole.md) | fixed | A dead run's last copy of a track looked whole outside the console |
+| [1069](bug-1069-track-hangs-a-mixed-job.md) | fixed | A track hung a job that had Python ranks and compiled ones |
+| [1070](bug-1070-records-unreadable-without-a-quorum.md) | fixed | Records and alarms couldn't be read while the log had no quorum |
+| [1071](bug-1071-track-across-the-seam.md) | fixed | A track of a box across a globe's seam lacked part of it |
+| [1072](bug-1072-a-series-stops-alarms.md) | fixed | Following a series stopped alarms and tracks |
+| [1073](bug-1073-forgetting-a-track-stops-an-alarm.md) | fixed | Forgetting a dear track stopped a cheap alarm |
+| [1074](bug-1074-dear-track-stops-a-cheap-one.md) | fixed | A dear track took a cheap one of its shape with it |
+| [1075](bug-1075-lone-alarm-on-a-nested-mesh-is-stopped.md) | fixed | A lone alarm on a nested mesh was stopped for a wait that cost nothing |
+| [1076](bug-1076-retested-alarm-loses-its-action.md) | fixed | An alarm that was tested anew lost its action |
+| [1093](bug-1093-old-action-stays-applied-after-a-skip.md) | fixed | The history called a skipped schedule's action `applied` |
+| [1096](bug-1096-checkpoint-lacks-an-uncancelled-action.md) | fixed | A checkpoint that had left out a cancelled action was accepted after the cancellation was skipped |
+| [1097](bug-1097-recorded-step-not-seen.md) | fixed | A command applied before a step that its sender had read from a record |
+| [1120](bug-1120-rolling-replace-loses-arrays.md) | fixed | Replacing three live gateways in turn lost large arrays and records |
+| [1121](bug-1121-attempts-number-recurs.md) | fixed | An abandoned attempt's records were shown as a later attempt's |
+| [1122](bug-1122-move-on-etcd-leaves-arrays.md) | fixed | A move on an existing etcd left the arrays and records behind in silence |
+| [1123](bug-1123-restore-does-not-sync-tracks.md) | fixed | A power cut after a restore or a branch emptied its tracks and checkpoint |
+| [1124](bug-1124-adopting-is-undone.md) | fixed | `token adopt` was undone by the next resume of an old folder |
+| [1125](bug-1125-trial-etcd-loses-its-port.md) | fixed | A backup from stopped members' disks failed when another socket took its port |
+| [1127](bug-1127-revoking-the-owner-blinds-tend.md) | fixed | Revoking the owner's token made `tend` fail a clean end |
