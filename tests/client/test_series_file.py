@@ -207,6 +207,10 @@ def test_a_note_states_the_unit_of_the_column_that_it_names(tmp_path, note, unit
     assert [it.unit for it in read(tmp_path, f"{note}\n{below}\n0,1\n")] == units
 
 
+WORDY = [
+    *("# Gauge 12. Time units: hours", "# Flow units: m3/s  Time units: hours", "# Time axis units: hours"),
+    "Mill Bridge (time units: hours)",
+]
 HARMLESS = [
     *("Units: time (s), inflow (m3/s)", "Units: time in s, inflow in m3/s", "Units: SI", "Units: [s], [m3/s]"),
     *("Units: m3/s, hourly means", "Hydrologic Unit: Lower Parrett", "Elevation units: m", "Lag units: h"),
@@ -232,6 +236,10 @@ HARMLESS = [
         ("# Units: ft3 s-1\ntime,inflow (m3/s)\n0,1", ["", "m3/s, ft3 s-1"]),
         ("time (s),inflow (h),unit\n0,1,h", ["s", "h"]),
         ("time,inflow,unit\n0,1,-", ["", ""]),
+        *[(f"{it}\ntime,inflow (m3/s)\n0,1", ["hours", "m3/s"]) for it in WORDY],
+        ("# Units: cubic feet per second\ntime,inflow (m3/s)\n0,1", ["", "m3/s, cubic feet per second"]),
+        ("# Units: 1000 m3/s\ntime,inflow (m3/s)\n0,1", ["", "m3/s, 1000 m3/s"]),
+        ("# Units: s, m3/s\ntime,inflow\n0,1", ["s", "m3/s"]),
         ("# Community: Parrett\n# Unit hydrograph: 100 years\ntime,inflow\n0,1", ["", ""]),
     ],
 )

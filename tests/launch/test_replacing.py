@@ -95,6 +95,14 @@ def test_one_of_two_gateways_hands_its_data_to_the_other(site):
     assert has_the_data(site, 1)
 
 
+def test_one_of_two_gateways_does_not_leave_while_the_other_is_down(site):
+    give_the_first_gateway_data(site, "127.0.0.[2-3]", started=[0])
+    assert "start it first" in tool(site, "replace", "127.0.0.2", NEW, code=1)
+    gateway(site, "gateway1", "--index", 1)
+    tool(site, "replace", "127.0.0.2", NEW)
+    assert has_the_data(site, 1)
+
+
 def test_a_silent_one_of_two_that_has_the_only_copy_is_replaced_only_by_the_operators_word(site, monkeypatch):
     give_the_first_gateway_data(site, "127.0.0.[2-3]", started=[1])
     with monkeypatch.context() as patch:

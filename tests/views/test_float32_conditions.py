@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
+from livesteer.export.contours import contours
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.stacks import read_field
+from tests.support import unmet
 
 SPEC = ObjectSpec("p", "points", domain=(0, 0, 1, 1), fields={"h": Field(dtype="float32"), "wide": Field()})
 DEPTHS = np.array([0, 0.001, 0.002, 0.3, 0.7])
@@ -31,3 +33,10 @@ def test_nothing_else_is_rounded():
     assert values("min(h, 0.3)")[-1] == 0.3
     assert values("max(h, wide) == 0.7").tolist() == [0, 0, 0, 0, 1]
     assert values("where(h > 0, 0.1, 0.2) < 0.1 + 1e-12").tolist() == [0, 1, 1, 1, 1]
+
+
+@pytest.mark.parametrize("text", ["h", pytest.param("max(h, 0)", marks=unmet("bug 969: only a field's type is known"))])
+def test_a_film_has_no_contour_at_its_own_depth(text):
+    picture = {"value": np.full((2, 2), values(text)[1], float), "extent": SPEC.domain}
+    [found] = contours(SPEC, picture, 0.001, False, {"field": text})["features"]
+    assert not found["geometry"]["coordinates"]

@@ -8,6 +8,7 @@ from livesteer.client import headings, meanings
 
 _CHARS_MAX = 1000  # that are read of a note
 _UNITS_MAX = 5  # that a refusal names
+_SCALED = re.compile(r"(?i)\d|(cu|cubic|sq|square|thousands?|millions?)\b")  # so that no word in it is the unit
 _KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))units?(?:[ _]of[ _](\w+))?\"?\s*[:=,;\t]")
 
 
@@ -23,8 +24,9 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
     times, values = [headed[0]], [headed[1]]
     for note in dict.fromkeys(it[:_CHARS_MAX] for it in notes):
         if _KEY.search(note):
-            for subject, text in _statements(note):
-                if headings.names_time(subject):
+            for at, (subject, text) in enumerate(statements := _statements(note)):
+                leads_pair = (at, len(statements)) == (0, 2) and not (subject or headings.of_time(text).name)
+                if leads_pair or any(map(headings.names_time, [subject, *re.findall(r"\w+", subject)])):
                     times.append(headings.of_time(text).unit if headed[0] else text)
                 elif unit := _rival(text, headed[1]) if headed[1] else text:
                     values.append(unit)
@@ -41,6 +43,8 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
 
 def _rival(text: str, headed: str) -> str:
     """The unit in some words, unless it is known to measure something else than a heading's does."""
+    if _SCALED.match(text):
+        return text
     if not (unit := headings.of_value(text).unit or headings.of_time(text).unit) or unit == headed:
         return unit
     if meanings.are_convertible(text, headed):
@@ -69,4 +73,5 @@ def _statements(note: str) -> list[tuple[str, str]]:
 
 
 def _parts(text: str) -> list[str]:
+    text = text.removesuffix(")") if "(" not in text else text
     return [it.strip(' "_') for it in re.split(r"[,;\t]", text)]

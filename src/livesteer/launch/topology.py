@@ -180,6 +180,8 @@ async def spread_data(cluster: Cluster, planned: Topology, is_gone: bool, say: C
                 elif has_said or now() > deadline:
                     raise Unavailable(str(error) or f"the gateway at {address} took too long") from None
             await asyncio.sleep(0.1)
+        if len(staying) == 1 and not is_gone:
+            raise Unavailable(f"the gateway at {address} must take the arrays and records, so start it first")
 
     if leaving:
         await asyncio.gather(*map(spread_from, staying))

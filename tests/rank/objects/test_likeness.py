@@ -117,6 +117,18 @@ def test_a_command_that_sets_one_shows_at_once_until_the_solver_assigns_it_again
         assert reply(ranks[0])["power"] == shown
 
 
+def test_a_command_that_leaves_them_unlike_shows_one_only_until_they_are_compared_again():
+    ranks = [parameters(), parameters(power=6.0)]
+
+    class Commanded(list):
+        def __getitem__(self, rank):
+            ranks[rank]["power"] = 5.0 + rank
+            return [ranks[rank]]
+
+    run([[[it] for it in ranks], Commanded(), [[it] for it in ranks]])
+    assert reply(ranks[0])["power"] == UNLIKE
+
+
 @unmet("bug 833: ranks compare their values only now and then")
 def test_not_even_before_the_ranks_have_compared_them():
     assert reply(parameters(), parameters(power=6.0))["power"] == UNLIKE

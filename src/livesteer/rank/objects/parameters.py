@@ -42,6 +42,7 @@ class Parameters(Steerable):
         self._declared = spec.params  # in which arrays still have their types
         self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
         self._typed: set[str] = set()
+        self._doubts = 0  # how often a command has assigned a withheld value, which makes the ranks compare anew
         self._unlike: dict[str, bool] = {}  # of those that differed: whether they still may
         self.keeps_chosen_types = True  # not in a run whose earlier checkpoints don't say who chose them
         self.is_running: Callable[[], bool] = bool  # whether the run has passed a boundary, and so has work to lose
@@ -62,6 +63,7 @@ class Parameters(Steerable):
             if bindings.keeper:
                 bindings.keeper.keep_value(self, name)
         if name in self._unlike:
+            self._doubts += bool(bindings.handling and self._unlike[name])
             self._unlike[name] = not bindings.handling
         if isinstance(value, float) and type(self.values[name]) is float:  # as a code may do at every step
             value = float(value)
@@ -135,7 +137,7 @@ class Parameters(Steerable):
 
     def digest(self) -> int:
         if self._digest is None:
-            self._digest = sum(self.digests().values())
+            self._digest = sum(self.digests().values()) + self._doubts
         return self._digest
 
     def _store(self, name: str, value: Any) -> None:
