@@ -137,7 +137,7 @@ def _first_changed(draft: Draft, past: Past) -> float:
 
 def _caused_by(draft: Draft, past: Past, entries: Iterable[Entry]) -> frozenset[int]:
     """Those of `entries` that are alarms' firings, at a step that the commands which are to be skipped had changed."""
-    with_orders = set(draft.state.with_orders)
+    with_orders = set(draft.state.with_orders) - draft.control.skipped  # One that was skipped alone stays out.
     commands = {it.index: codec.decoder(Command).decode(it.body) for it in entries if it.index in with_orders}
     first = _first_changed(draft, past) if commands else math.inf
     return frozenset(
