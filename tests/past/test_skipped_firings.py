@@ -1,10 +1,17 @@
-"""What becomes of an alarm's firing in a resume that skips something else."""
+"""What becomes of an alarm's firing in a resume that skips commands or undoes a stop."""
 
 from __future__ import annotations
 
-from tests.past.ponds import DEPTH, POND, SHUT, pour, reach, resume, water
+import pytest
+
+from tests.past.ponds import DEPTH, POND, SHUT, end, pour, reach, resume, water
+from tests.past.test_firm_orders import day, order
 from tests.past.test_records import alarms, do, start
 from tests.simulator.world import World
+
+
+def open_bug(reason):
+    return pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 def test_a_firing_that_was_skipped_alone_stays_out_when_a_later_resume_skips_an_earlier_command():
@@ -18,3 +25,74 @@ def test_a_firing_that_was_skipped_alone_stays_out_when_a_later_resume_skips_an_
             resume(world, None, skip=(index,))
             reach(world, last)
             assert water(world.job) > 90
+
+
+@pytest.mark.parametrize("names_both", [False, open_bug("the first firing counts as a cause of the second")])
+def test_firings_that_are_named_with_nothing_else_stay_out(names_both):
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "damp", *DEPTH, above=5, then=[("pond", "set", {"gate": 7.0})])
+        do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+        reach(world, last := pour(user, inflow=1).step + 100)
+        first, second = sorted(it.index for it in alarms(user))
+        world.job.kill()
+        resume(world, None, skip=(first, second) if names_both else (second,))
+        reach(world, last)
+        assert water(world.job) > 90
+
+
+@pytest.mark.parametrize("skips", [False, open_bug("a rejected firing lets its alarm outlive the forget")])
+def test_a_rejected_firing_does_not_act_in_a_resume(skips):
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=0.5, then=SHUT)
+        unrelated = pour(user, gate=1)
+        pour(user, inflow=1)
+        world.run(0.044)  # The forget is then logged just ahead of the firing.
+        reach(world, last := do(user, "forget", "high").step + 100)
+        if user.call(lambda run: run.history())[-1].outcome.status != "rejected":
+            pytest.fail("the forget has not overtaken the firing")
+        world.job.kill()
+        resume(world, None, skip=(unrelated.index,) * skips)
+        reach(world, last)
+        assert water(world.job) > 90
+
+
+@pytest.mark.parametrize("restarts", [False, open_bug("the action is skipped, and testing anew needs the agent")])
+def test_an_applied_action_survives_an_unrelated_skip(restarts):
+    with World(POND) as world:
+        user = start(world)
+        unrelated = pour(user, gate=1)
+        do(user, "alarm", "high", *DEPTH, above=50, then=SHUT)
+        reach(world, (opened := pour(user, inflow=1)).step + 60)
+        forgotten, before = do(user, "forget", "high"), water(world.job)
+        do(user, "alarm", "high", *DEPTH, above=9999)
+        world.job.kill()
+        resume(world, None, skip=(unrelated.index,))
+        reach(world, opened.step + 30)
+        if restarts:
+            world.kill("agent0")
+            world.until(lambda: world.job.step > forgotten.step + 200, "the run has stopped", 60)
+            world.start("agent0")
+        reach(world, forgotten.step + 350)
+        assert water(world.job) < before + 15
+
+
+@pytest.mark.parametrize("has_later_command", [False, open_bug("a firing runs ahead only in a branch or after a skip")])
+def test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once(has_later_command):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=30, then=SHUT)
+        world.run(3)
+        before = world.job.checkpoints[-1]
+        world.dear["high"] = 0.2
+        world.run(10)
+        if alarms(user)[0].stopped_step is None:
+            pytest.fail("the alarm has not been stopped")
+        reach(world, last := pour(user, inflow=1).step + 150)
+        if has_later_command:
+            last = pour(user, gate=1).step
+        end(world)
+        world.dear.clear()
+        resume(world, before)
+        reach(world, last + 20)
+        assert 30 < water(world.job) < 60

@@ -1,0 +1,14 @@
+# Bug 1079: of two firings that one resume skips, the second acts again
+
+State: open
+
+A model found it, testing the fix of [bug 761](bug-761-resume-repeats-a-firing-with-no-cause.md), which caused it. Resumes in release cdf9a99a don't have it.
+
+**How.** One `skip` named the firings of two independent alarms, and nothing else. The second fired anew and shut the inflow: the pond was 3.4 m, not 11.
+
+**Cause.** `_first_changed` counts the first action as a possible cause of the second firing, so that is tested anew.
+
+**Fix.** None has been tried. Leaving every named firing out of `retested` would break the rule that one named with its cause is tested anew. Nor can `fork` tell named firings from those that `begin_attempt` has added to `skip`. It needs both lists.
+Until then, skip the later firing in one resume, and the earlier in the next.
+
+**Test.** `test_firings_that_are_named_with_nothing_else_stay_out`, in `tests/past/test_skipped_firings.py`, is a strict expected failure.

@@ -1,0 +1,13 @@
+# Bug 1082: a stopped alarm that a resume brings back acts far too late
+
+State: open
+
+A model found it, testing the [stopping of dear orders](../firm-orders.md), which opened this way to it. Release cdf9a99a stops no alarm.
+
+**How.** An alarm was stopped as too dear, and the pond then passed its limit. After a plain resume from before the stop, it fired at step 236 and acted at 524, behind the last logged command. With no later command, it acted within 2 steps.
+
+**Cause.** `Alarms._fire` lets a firing run ahead only in a branch or after a skip. It assumes that a plain resume has no new firing among the steps that it repeats.
+
+**Fix.** None has been tried. Dropping `is_what_if` is the obvious start, but it changes the order of commands in plain resumes too.
+
+**Test.** `test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once`, in `tests/past/test_skipped_firings.py`, is a strict expected failure.
