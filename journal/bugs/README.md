@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 754: 680 fixed, 51 partly fixed, 5 open, 16 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 767: 685 fixed, 51 partly fixed, 13 open, 16 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -68,6 +68,10 @@ some of them. Of 754: 680 fixed, 51 partly fixed, 5 open, 16 shown to be impossi
 | [945](bug-945-empty-gather-loses-its-components.md) | partly fixed | An empty gather of a vector field has the shape (0,) |
 | [947](bug-947-a-large-array-holds-up-later-commands.md) | partly fixed | One large array holds up everybody's later commands |
 | [955](bug-955-stateless-requests-mix-steps.md) | shown to be impossible | Plain HTTP can show an older step on a new connection, and a GIS's cache can mix tiles' steps |
+| [969](bug-969-limit-beside-a-float32-expression.md) | open | A float32 film passes an alarm's limit or a contour's level if the field is an expression |
+| [970](bug-970-failure-on-another-rank-stops-a-replay.md) | open | A sound replay stops if a handler fails again, but its patch is now another rank's |
+| [972](bug-972-refired-alarm-listed-as-armed.md) | open | After a restore, an alarm that had fired anew is listed as armed |
+| [973](bug-973-replaced-track-refused-for-good.md) | open | A reading of a track that has just been replaced gets a final error |
 | [1001](bug-1001-a-series-makes-ranks-meet.md) | partly fixed | One series added 64% to uneven ranks that never call `agree` |
 | [1004](bug-1004-one-request-lengthens-one-step.md) | shown to be impossible | One dear request lengthens one step by more than 5% |
 | [1030](bug-1030-crowd-starves-its-own-token.md) | partly fixed | A crowd of connections starved other clients on its token |
@@ -75,6 +79,10 @@ some of them. Of 754: 680 fixed, 51 partly fixed, 5 open, 16 shown to be impossi
 | [1034](bug-1034-greedy-user-lengthens-others-waits.md) | open | A greedy user lengthens others' waits |
 | [1035](bug-1035-early-query-is-billed-twice.md) | open | Some of a subscription's updates are paid for twice |
 | [1077](bug-1077-what-if-alarm-forgotten-in-an-outage.md) | open | An alarm that first fires in a what-if can lose its action |
+| [1079](bug-1079-second-named-firing-acts.md) | open | Of two firings that one resume skips, the second acts again |
+| [1080](bug-1080-rejected-firing-acts-after-a-skip.md) | open | A rejected firing acts after an unrelated skip |
+| [1081](bug-1081-skip-and-agent-restart-lose-an-action.md) | open | An unrelated skip and an agent's restart lose an applied action |
+| [1082](bug-1082-revived-alarm-acts-late.md) | open | A stopped alarm that a resume brings back acts far too late |
 | [1090](bug-1090-write-to-a-kept-copy.md) | partly fixed | A write to a copy that the solver keeps was `applied`, and lost |
 | [1091](bug-1091-http-repeat-applies-in-the-next-run.md) | partly fixed | An HTTP command that was being repeated applied in the folder's next run |
 | [1092](bug-1092-equal-command-under-a-reused-name.md) | shown to be impossible | A second, equal command under a name that recurs is taken for a repeat |
@@ -731,6 +739,10 @@ some of them. Of 754: 680 fixed, 51 partly fixed, 5 open, 16 shown to be impossi
 | [963](bug-963-unlike-parameter-spoils-a-series.md) | fixed | A parameter that differed between ranks for a second made its whole series unreadable |
 | [964](bug-964-threshold-by-zone-not-rounded.md) | fixed | A float32 film was above a threshold that `where` chose |
 | [965](bug-965-only-drops-the-globe.md) | fixed | `Stack.only` dropped the ellipsoid, so `true_area` was in square degrees |
+| [966](bug-966-replace-beside-a-gateway-that-is-down.md) | fixed | One of two gateways left with the only arrays while the other was down |
+| [967](bug-967-wordy-note-loses-its-unit.md) | fixed | A note such as `Gauge 12. Time units: hours` was dropped, and `Units: s, m3/s` was refused |
+| [968](bug-968-unlike-parameter-shown-again.md) | fixed | After a command that left ranks unlike, one rank's value was shown for good |
+| [971](bug-971-estimate-refuses-queries-in-spikes.md) | fixed | Estimating a frame's cost made 0.3% of the queries be refused in spikes |
 | [1000](bug-1000-ballots-grow-without-end.md) | fixed | Ballots grew to hundreds of steps while a series ran |
 | [1002](bug-1002-long-looks-pass-the-budget.md) | fixed | A solver that takes long to give its arrays lost up to half of its time |
 | [1003](bug-1003-anothers-slow-call-rejects-actions.md) | fixed | One user's slow call got another's scheduled actions rejected |
@@ -756,6 +768,7 @@ some of them. Of 754: 680 fixed, 51 partly fixed, 5 open, 16 shown to be impossi
 | [1074](bug-1074-dear-track-stops-a-cheap-one.md) | fixed | A dear track took a cheap one of its shape with it |
 | [1075](bug-1075-lone-alarm-on-a-nested-mesh-is-stopped.md) | fixed | A lone alarm on a nested mesh was stopped for a wait that cost nothing |
 | [1076](bug-1076-retested-alarm-loses-its-action.md) | fixed | An alarm that was tested anew lost its action |
+| [1078](bug-1078-skipped-firing-comes-back.md) | fixed | A skipped firing acts again after a later skip |
 | [1093](bug-1093-old-action-stays-applied-after-a-skip.md) | fixed | The history called a skipped schedule's action `applied` |
 | [1096](bug-1096-checkpoint-lacks-an-uncancelled-action.md) | fixed | A checkpoint that had left out a cancelled action was accepted after the cancellation was skipped |
 | [1097](bug-1097-recorded-step-not-seen.md) | fixed | A command applied before a step that its sender had read from a record |

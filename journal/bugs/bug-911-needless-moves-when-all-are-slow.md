@@ -20,19 +20,10 @@ Its seed had been a lucky one: release cdf9a99a fails 3 of 12 runs with other se
 
 With all gateways slow, the agent's wait passes 10 of 10.
 
-In 2 of those 14, a client still left at the onset and came back. Its query had lost two frames, and then two boundaries. A frame that is lost on a trip of over three steps now counts as two.
+**What is left.** In 2 of those 14, a client still leaves at the onset and comes back.
 
-| With all stations slow | Seeds of 60 in which a client leaves |
-|---|---|
-| Before | 4 |
-| One loss less for a query that has been held up | 4 |
-| **Such a loss counts as two** | 1 |
-| It counts as three | 0 |
+**A later attempt was undone.** Counting a frame that is lost on a slow trip as two cut the seeds in which a client leaves from 4 of 60 to 1. But a flood of dear views then added 6.1% in `tests/simulator/test_budget.py`.
 
-The last was not kept, since one stall under an own view would then end a tuned run's frames for 10 s.
-
-**What is left.** Where a trip takes over half a second, two or three tries pass a third of a 5 s timeout. A client can't tell that from a gateway that has lost its query.
-
-**Test.** That test, in `tests/simulator/test_slow_parts.py`. Its first seed now allows no move at all, which had been an expected failure. Two seeds that the release fails are added, and so are 7 and 13. Stations that are 130 ms away are expected to fail.
+**Test.** That test, in `tests/simulator/test_slow_parts.py`. Its first seed now allows no move at all, which had been an expected failure. Two seeds that the release fails are added, and seed 7 is expected to fail.
 
 **Cost.** An agent leaves a slow station 0.85 s later. A query that one working gateway has lost is repeated after two thirds of its timeout, not one.

@@ -43,7 +43,6 @@ _SLOW_S = 0.6  # After a query was stranded by mistake, none is for this long.
 _STALE_S = 0.1  # An answer that took longer, and longer than a step, may be asked for again, once.
 _UNANSWERED_S = 2.0  # With no word from ranks that can be heard, a batch is taken to have been dropped on its way.
 _UNANSWERED_STEPS = 4
-_HOPELESS_STEPS = 3
 _FRESH_S = 0.05  # Frames are this far apart, if steps are shorter.
 _PIN_S = 0.02  # A query that takes longer keeps its frame from the start.
 _LARGE_BYTES = 1 << 20
@@ -441,9 +440,7 @@ class Flights:
             flight.needs_frame = True
         if tally.serial > 0 and tally.lost:
             flight.lost_serial = tally.serial
-            # A trip that took several steps would lose the next frame too, so that counts as lost already.
-            hopeless_s = _HOPELESS_STEPS * max(run_state.vitals.step_s, _FRESH_S) + 3 * flight.work_s
-            flight.losses += 1 + (tally.heard_at - tally.sent_at > hopeless_s)
+            flight.losses = flight.losses + 1
             flight.pin = tree.LEASED if flight.rounds or flight.losses > 1 else tree.WHILE_READ
             if not run_state.lasting or run_state.lasting.serial < tally.serial:
                 self._lanes.gone_serial = max(self._lanes.gone_serial, tally.serial)

@@ -729,6 +729,8 @@ class Boundary:
         publisher = self._publisher
         publisher.fetching_s = 0.0
         cost_s = publisher.estimate_s(self._objects.own.values(), lasting)
+        if publisher.fetching_s <= DEAR_FETCH_S:
+            return cost_s
         fetch_s = min(publisher.fetching_s, self._sensor.end(COPIES), spent_s)
         return cost_s + fetch_s * (fetch_s > DEAR_FETCH_S)
 
