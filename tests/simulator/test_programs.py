@@ -69,7 +69,7 @@ def trials(seeds):
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 970: the patch is now another rank's")
 def test_a_handler_may_fail_again_on_the_rank_that_now_has_its_patch():
     result = trial(REFUSED_SEED)
-    if result.kind == "cure" and "or on other ranks" in result.detail:
+    if result.kind == "cure" and "command 53 " in result.detail and "or on other ranks" in result.detail:
         pytest.fail(result.detail)
     assert not result.kind, result.detail
 

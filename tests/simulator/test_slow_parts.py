@@ -171,7 +171,8 @@ OVERDUE = unmet("bug 911: until the ranks answer, a query can lose frame after f
         *[(role, 0, 0) for role in ("station", "gateway", "client")],
         ("station", 0, 5),
         ("gateway", 0, 1),
-        pytest.param("station", 0, 7, marks=OVERDUE),
+        ("station", 0, 7),
+        pytest.param("station", 0, 13, marks=OVERDUE),
     ],
 )
 def test_nobody_moves_when_all_ways_are_equally_slow(role, first_moves, seed):
@@ -184,6 +185,15 @@ def test_nobody_moves_when_all_ways_are_equally_slow(role, first_moves, seed):
         site.p99_s(20)
         assert not site.moves and not site.paths
         assert bool(site.status().slow) == (role != "client")
+
+
+@unmet("bug 911: a query's tries take a third of its timeout, which sends its client away")
+def test_nobody_moves_when_all_stations_are_very_slow():
+    with running(40) as site:
+        for number in range(3):
+            distance(site.world, f"station{number}", 0.13)
+        site.p99_s(10)
+        assert not site.client_moves()
 
 
 def test_a_station_that_is_slow_only_while_it_is_used_is_tried_ever_more_rarely():
