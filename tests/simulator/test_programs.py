@@ -59,6 +59,7 @@ def watch_calls(monkeypatch: pytest.MonkeyPatch, module: ModuleType) -> set[str]
     return unreached
 
 
+FRUITFUL = (191, *range(65, 97))  # These are tried early, since they reach the rarest branches.
 REFUSED_SEED = 21  # It has a test of its own.
 
 
@@ -77,7 +78,7 @@ def test_a_handler_may_fail_again_on_the_rank_that_now_has_its_patch():
 def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_branches(monkeypatch):
     unreached = [watch_calls(monkeypatch, it) for it in (undo, schedules, plans, pauses)]
     marks = set()
-    for result in trials(range(SEEDS_MAX)):
+    for result in trials(dict.fromkeys([*range(SEEDS_MIN + 1), *FRUITFUL, *range(SEEDS_MAX)])):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
         marks |= result.marks
         missing = (RARE - marks).union(*unreached)
