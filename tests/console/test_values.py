@@ -46,14 +46,16 @@ def show(cluster, page):
 
 
 def test_the_readout_has_the_value_of_the_place_that_it_names(show, run, page):
+    def read_near(x):
+        """Read once: a rounded map that was asked for before the pointer came may follow an exact one."""
+        found = READOUT.match(page.inner_text("#readout"))
+        return found and abs(float(found[1]) - x) < 0.1 and found.groups()
+
     console = show("fine", (18.01, 12))
     for i in range(40):
         at = (0.3 + 0.447 * i, 11.8 - 0.293 * i)
         console.hover(at)
-        wait_until(
-            lambda x=at[0]: (found := READOUT.match(page.inner_text("#readout"))) and abs(float(found[1]) - x) < 0.1
-        )
-        x, y, value = map(float, READOUT.match(page.inner_text("#readout")).groups())
+        x, y, value = map(float, wait_until(lambda x=at[0]: read_near(x)))
         assert value == run["fine"].probe("code", at=(x, y)).value
 
 
