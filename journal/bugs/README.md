@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 769: 687 fixed, 51 partly fixed, 13 open, 16 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -10,7 +10,6 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [30](bug-30-commands-left-at-the-end.md) | partly fixed | Acked commands were left at the end, and after a short resume the history still said `applied` |
 | [31](bug-31-told-step-changes.md) | partly fixed | The step that a client was told can change on a resume |
 | [38](bug-38-two-members-cannot-reopen.md) | partly fixed | Two sound members couldn't reopen the log, and with two disks gone the repair lost commands |
-| [64](bug-64-compiled-swaps-only-warned.md) | fixed. See [the rules for compiled solvers](../compiled-contracts.md). The rest of this page is from before them | A compiled solver that swapped pointers got stale replies, and only a warning |
 | [69](bug-69-unannounced-writes-found-late.md) | partly fixed | Unannounced writes gave wrong replies for longer than the manual says |
 | [71](bug-71-failed-group-half-applied.md) | partly fixed | A group whose handler raised was half applied |
 | [74](bug-74-overlaps-unnoticed.md) | partly fixed | Overlapping patches went unnoticed |
@@ -24,29 +23,19 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [165](bug-165-traffic-not-charged.md) | partly fixed | An ordinary code on separate machines added 6 to 11%, and was charged 4 |
 | [166](bug-166-high-rates-and-drift-exceed.md) | partly fixed | High query rates exceed 5%, and drifting ranks are made to wait |
 | [167](bug-167-late-service-after-faults.md) | partly fixed | At the default budget, service comes back late after a fault |
-| [212](bug-212-sub-cycled-compiled-field-refused.md) | fixed. See [the rules for compiled solvers](../compiled-contracts.md). The rest of this page is from before them | A compiled solver that updates a field at every second step is refused |
 | [244](bug-244-timed-schedule-makes-ranks-meet.md) | partly fixed | A schedule that waits for a model time made ranks with no `agree` meet at every step |
 | [265](bug-265-distant-schedule-keeps-looking.md) | partly fixed | A distant schedule for a field keeps `looking` true |
 | [282](bug-282-upkeep-starves-commands-at-short-steps.md) | partly fixed | At steps of 2 ms, upkeep leaves commands too little of the budget |
 | [309](bug-309-clocks-apart-hang.md) | partly fixed | Ranks whose clocks differ could hang as a timed schedule came due |
 | [338](bug-338-false-bounds.md) | partly fixed | Bounds that weren't true gave a wrong maximum |
 | [339](bug-339-renumbered-ids.md) | shown to be impossible | Points whose ids are renumbered take commands that were meant for others |
-| [361](bug-361-second-sigterm-after-inner-timeout.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
 | [386](bug-386-old-closings-effects-in-a-replay.md) | shown to be impossible | A replay of an old log gives the last step the effects of closing's commands |
-| [390](bug-390-background-taken-for-foreground.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
-| [394](bug-394-next-line-behind-a-program.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
 | [401](bug-401-no-leader-seen-after-damage.md) | tried and failed | A fault trial saw no leader for 60 s after two of five disks were damaged |
 | [408](bug-408-hung-survivors-block-a-resume.md) | shown to be impossible | A resume is refused while a lost job's other ranks hang in the solver's own MPI calls |
-| [412](bug-412-timed-background-solver-told-twice.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
-| [424](bug-424-python-driver-runs-on.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design | After SIGTERM, a Python driver went on to its next case |
 | [426](bug-426-standard-load-adds-over-five-percent.md) | partly fixed | At 25 ms steps, the standard load adds over 5% |
-| [428](bug-428-driver-with-numpy-runs-on.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
 | [452](bug-452-command-applies-before-the-step-seen.md) | partly fixed | On a resume, a command applied before the step that its sender had seen |
 | [466](bug-466-pair-restarted-seconds-apart.md) | partly fixed | With the third log member gone, restarting the other two seconds apart stops commands |
 | [497](bug-497-index-differs-after-a-skip.md) | partly fixed | After a skip, a replay gives an action another `steering.index` |
-| [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design | A background `timeout` that kept its script's input lost its solver's save |
-| [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed. Scripts now go outside `livesteer run`: see [the rule](../launch-signals.md). The rest of this page is about the earlier design | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
-| [523](bug-523-fortran-error-is-empty.md) | fixed. See [the rules for compiled solvers](../compiled-contracts.md). The rest of this page is from before them | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [525](bug-525-adding-the-time-reorders-a-replay.md) | partly fixed | Giving `apply` the time reorders a timed action in the replay of an earlier log |
 | [532](bug-532-lone-checkpoint-after-vouching.md) | partly fixed | After `vouch_for_writes`, a checkpoint on only some ranks hung the job with no message |
 | [560](bug-560-tend-misses-a-death-before-attach.md) | partly fixed | A rank that died before its first step, while the others hung, was not noticed |
@@ -165,6 +154,7 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [61](bug-61-failed-reaction-loses-outcomes.md) | fixed | After one failed reaction, no command got an outcome |
 | [62](bug-62-timed-action-misses-solver.md) | fixed | A timed action was applied, and never reached the solver |
 | [63](bug-63-node-left-out-by-negative-zero.md) | fixed | A node that declared -0.0 was silently left out |
+| [64](bug-64-compiled-swaps-only-warned.md) | fixed | A compiled solver that swapped pointers got stale replies, and only a warning |
 | [65](bug-65-command-on-lent-array-dropped.md) | fixed | A command on a lent array was applied and dropped |
 | [66](bug-66-swaps-not-found.md) | fixed | Swapped or replaced arrays didn't get the promised error |
 | [67](bug-67-check-clears-dropped-array.md) | fixed | A command's check cleared the error of a dropped array |
@@ -299,6 +289,7 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [209](bug-209-doubt-drops-command-on-resume.md) | fixed | On a resume, a false alarm of a swap dropped a confirmed command |
 | [210](bug-210-returned-arrays-taken-for-swap.md) | fixed | `h, dye = set_up()` was taken for a swap |
 | [211](bug-211-loop-variable-taken-for-swap.md) | fixed | Binding through a loop's variable was taken for binding before the swap |
+| [212](bug-212-sub-cycled-compiled-field-refused.md) | fixed | A compiled solver that updates a field at every second step is refused |
 | [213](bug-213-handlers-array-replaces-function.md) | fixed | A handler's new array silently replaced the solver's |
 | [214](bug-214-write-to-refilled-buffer-lost.md) | fixed | `+=` through a function that refills one buffer was applied, and lost |
 | [215](bug-215-moving-points-stale-at-close.md) | fixed | A solver that also set its table whenever looking closed with an old step |
@@ -441,6 +432,7 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [358](bug-358-late-command-overtakes-a-saved-action.md) | fixed | In a resume, a command that had come too late undid a saved action |
 | [359](bug-359-old-job-with-a-skipped-command.md) | fixed | A job that was taken over with a `skip` replaced the live job's checkpoint |
 | [360](bug-360-dead-run-shuts-out-others.md) | fixed | One client's commands filled a dead run's allowance, and shut out the others |
+| [361](bug-361-second-sigterm-after-inner-timeout.md) | fixed | A solver gets a second SIGTERM if its job script ends after an inner `timeout` |
 | [362](bug-362-equal-nameless-commands.md) | fixed | Nameless commands that were never answered applied twice |
 | [363](bug-363-other-positions-in-kilometres.md) | fixed | More positions in kilometres were taken for metres |
 | [364](bug-364-typed-numbers-misread.md) | fixed | The shell misread `1e-400` and `1,000` |
@@ -468,15 +460,17 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [387](bug-387-attempt-number-is-misread.md) | fixed | After going back to an older log, the only job could take no checkpoint |
 | [388](bug-388-unused-slot-of-another-type.md) | fixed | A list's unused slot of another dtype made its field fail |
 | [389](bug-389-held-group-gets-sighup.md) | fixed | A solver behind `timeout` died of SIGHUP when its script ended |
+| [390](bug-390-background-taken-for-foreground.md) | fixed | A background solver in a pipe or subshell got SIGTERM from both the launcher and its trap |
 | [391](bug-391-trap-waits-for-a-paused-script.md) | fixed | `run` hung when a script with a trap ran its solver through an inner script |
 | [392](bug-392-time-limit-misses-the-solver.md) | fixed | A solver that `timeout` hadn't reached ran on for good |
 | [393](bug-393-launcher-steals-a-pipe.md) | fixed | The launcher took half of what a solver wrote to `<(...)` |
+| [394](bug-394-next-line-behind-a-program.md) | fixed | After SIGTERM, a script's next line ran under dash, `time` or `flock` |
 | [395](bug-395-adopted-solver-stays-a-zombie.md) | fixed | A trap that polled for its solver's end waited for good |
 | [396](bug-396-python-without-pipe-sizes.md) | fixed | `livesteer run` failed on a Python that lacks `F_SETPIPE_SZ` |
 | [397](bug-397-checkpoint-needs-a-thread.md) | fixed | `checkpoint()` raised where no thread could start, and nothing was saved |
 | [398](bug-398-queued-command-outlives-its-token.md) | fixed | A command that was waiting for its turn was logged after its token's revocation |
 | [399](bug-399-localhost-shares-a-port.md) | fixed | `init --gateway-hosts localhost` gave the gateway the station's port |
-| [400](bug-400-gzip-dies-before-the-solver.md) | fixed | In `solver | gzip`, Ctrl-C killed gzip, and so the solver's save |
+| [400](bug-400-gzip-dies-before-the-solver.md) | fixed | In `solver \| gzip`, Ctrl-C killed gzip, and so the solver's save |
 | [402](bug-402-takeover-during-a-long-step.md) | fixed | With an agent down, a second job took over one that was only in a long step |
 | [403](bug-403-point-in-its-own-unit.md) | fixed | A point in its parameter's own unit, such as m/s, was refused |
 | [404](bug-404-refusals-with-no-upgrade-step.md) | fixed | Three new refusals had no step in the changelog |
@@ -485,10 +479,11 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [407](bug-407-taking-back-wrote-stale-values.md) | fixed | Taking a group back wrote stale values over those that `on_edit` had fetched |
 | [409](bug-409-commands-wait-for-an-undone-step.md) | fixed | After a `skip` had moved an action earlier, new commands waited for its old step |
 | [410](bug-410-old-job-saves-after-closing.md) | fixed | After `close()`, only rank 0 of a job that was taken over refused its checkpoint |
-| [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz | solver`, only zcat got SIGTERM |
+| [411](bug-411-only-the-feeder-is-told.md) | fixed | In `zcat forcing.gz \| solver`, only zcat got SIGTERM |
+| [412](bug-412-timed-background-solver-told-twice.md) | fixed | A background solver behind `timeout`, or a slow trap, got SIGTERM twice |
 | [413](bug-413-held-group-further-down.md) | fixed | A solver behind a `timeout` in a subshell died of SIGHUP |
 | [414](bug-414-timeout-that-names-sigterm.md) | fixed | Behind `timeout -s TERM`, a script's solver got a second SIGTERM at the limit |
-| [415](bug-415-gzip-behind-tee.md) | fixed | In `solver | tee >(gzip)`, gzip died with the solver's signal |
+| [415](bug-415-gzip-behind-tee.md) | fixed | In `solver \| tee >(gzip)`, gzip died with the solver's signal |
 | [416](bug-416-parted-folder-exports-short.md) | fixed | A folder copied without its `-wal` file and marks exported with no error |
 | [417](bug-417-result-replaces-step-in-npz.md) | fixed | A view's result named `step` replaced the reply's in an `.npz` |
 | [418](bug-418-move-misses-a-gateway-with-data.md) | fixed | `init --resume` moved a run whose gateway was running with `--data` |
@@ -497,8 +492,10 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [421](bug-421-last-kept-of-an-ended-run.md) | fixed | `last_kept` was ignored on a resume that ended before catching up |
 | [422](bug-422-subscriber-misses-closings-commands.md) | fixed | A subscriber that had the last step never saw closing's commands |
 | [423](bug-423-group-fails-elsewhere.md) | fixed | A group that failed at another of its commands on a resume kept its old outcome |
+| [424](bug-424-python-driver-runs-on.md) | fixed | After SIGTERM, a Python driver went on to its next case |
 | [425](bug-425-driver-sees-its-shell-die.md) | fixed | A Python driver reported a good save as a failure |
 | [427](bug-427-scheduled-group-fails-elsewhere.md) | fixed | A scheduled group that fails at another command on a resume keeps its old outcome |
+| [428](bug-428-driver-with-numpy-runs-on.md) | fixed | A Python driver that imports NumPy, or sets a timeout, still runs on after SIGTERM |
 | [429](bug-429-repaired-handler-is-taken-back.md) | fixed | A group is taken back again on a resume, though its changed handler now builds on the write |
 | [430](bug-430-repeat-behind-a-voided-note.md) | fixed | A nameless command applied twice across kills of its gateway |
 | [431](bug-431-labelled-point-read-backwards.md) | fixed | A point labelled y, x was read as x, y |
@@ -581,6 +578,8 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [511](bug-511-waiting-view-counts-as-slow.md) | fixed | Polling a cheap view during one slow call has all own views refused |
 | [512](bug-512-upright-box-read-as-flat.md) | fixed | On a 3-D mesh, a box named (xmin, zmin, xmax, zmax) was applied as x and y |
 | [513](bug-513-late-gateway-holds-a-new-command.md) | fixed | A gateway that was frozen through a resume held a new command for the old attempt's step |
+| [514](bug-514-timed-job-in-a-loop-told-twice.md) | fixed | A background `timeout` that kept its script's input lost its solver's save |
+| [515](bug-515-helper-beside-a-late-rank-hangs-run.md) | fixed | `run` doesn't end if a timed wrapper leaves both a rank and a helper behind |
 | [516](bug-516-steady-new-array-is-refused.md) | fixed | A field was refused for good after a handler had given the solver a steady new array |
 | [517](bug-517-timed-out-view-counts-as-slow.md) | fixed | A cheap view that times out behind one slow call has all own views refused |
 | [518](bug-518-action-deleted-on-a-prediction.md) | fixed | After a resume, a waiting action ends as `deleted` though its object is still there |
@@ -588,6 +587,7 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [520](bug-520-write-reaches-the-earlier-object.md) | fixed | A write for a later object reaches the earlier one, if a resume skips the replacing command |
 | [521](bug-521-later-commands-read-both-arrays.md) | fixed | After a handler has replaced a steady field's array, each later command reads both arrays |
 | [522](bug-522-new-patch-overwrites-stored-one.md) | fixed | A handler's list with some new patches overwrites the stored ones |
+| [523](bug-523-fortran-error-is-empty.md) | fixed | Under `-fno-automatic`, the Fortran module's error messages are empty |
 | [524](bug-524-applied-action-becomes-rejected.md) | fixed | An action that the history showed as `applied` became `rejected` after a crash |
 | [526](bug-526-backlog-behind-a-reaction.md) | fixed | Acked commands pile up behind a reaction that runs once a step |
 | [527](bug-527-coarse-scatter-changes-its-integral.md) | fixed | A scatter no finer than the mesh could change its integral and be `applied` |
@@ -744,6 +744,7 @@ some of them. Of 768: 675 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [968](bug-968-unlike-parameter-shown-again.md) | fixed | After a command that left ranks unlike, one rank's value was shown for good |
 | [971](bug-971-estimate-refuses-queries-in-spikes.md) | fixed | Estimating a frame's cost made 0.3% of the queries be refused in spikes |
 | [974](bug-974-readout-test-reads-twice.md) | fixed | A test of the console's readout failed now and then |
+| [975](bug-975-hidden-map-raises.md) | fixed | Signing out of a map with gaps raised an error in the page |
 | [1000](bug-1000-ballots-grow-without-end.md) | fixed | Ballots grew to hundreds of steps while a series ran |
 | [1002](bug-1002-long-looks-pass-the-budget.md) | fixed | A solver that takes long to give its arrays lost up to half of its time |
 | [1003](bug-1003-anothers-slow-call-rejects-actions.md) | fixed | One user's slow call got another's scheduled actions rejected |

@@ -152,3 +152,18 @@ def test_a_map_that_is_only_watched_is_rounded_and_its_numbers_are_exact(start_c
     console.hover((5000, 4000))
     wait_for_windows("float64")
     console.shows("#readout", "depth = ")
+
+
+def test_signing_out_of_a_map_with_gaps_raises_no_error(start_cluster, page):
+    cluster = start_cluster(ranks=2, saltmarsh=[*SALTMARSH, "--regrid-every", "1000000"])
+    console = Console(page).open(cluster)
+    cluster.hold("agent1")
+    console.shows("#map-problem", "Missing node1")
+    errors = []
+    page.on("pageerror", lambda error: errors.append(error.message))
+    console.press("Sign out")
+    expect(page.locator("main")).to_be_hidden()
+    page.dispatch_event("#map", "pointermove")
+    page.evaluate("new Promise((painted) => requestAnimationFrame(() => requestAnimationFrame(painted)))")
+    cluster.release("agent1")
+    assert not errors

@@ -7,6 +7,7 @@ const LABELS_MAX = 40;
 const BAR_PIXELS_MIN = 150;
 
 export function paintScene(pen, camera, scene, { scale, picture, backdrop }, outlines) {
+  if (!pen.canvas.width || !pen.canvas.height) return; // It is hidden, and can make no pattern.
   pen.fillStyle = `rgb(${GROUND})`;
   pen.fillRect(...camera.rectangle(camera.visible));
   if (scene.window) {
