@@ -257,7 +257,7 @@ def lost_nodes(stage: Stage, rounds: int = 5) -> None:
         stage.wait(stage.ailment)
 
 
-def timers(stage: Stage, kinds: tuple[str, ...] = ANY_ROLE * 2) -> None:
+def timers(stage: Stage, kinds: tuple[str, ...] = ANY_ROLE * 2, times_gaps: bool = True) -> None:
     """Agents on their ranks' cores are woken by timers, and must hear those again after each fault.
 
     One that didn't would still look at its ranks now and then, and no reply would be wrong. So replies' ages are timed.
@@ -268,7 +268,7 @@ def timers(stage: Stage, kinds: tuple[str, ...] = ANY_ROLE * 2) -> None:
         stage.note("from a step's end to its reply", age_s := _age_of_replies_s(stage, token))
         heard = age_s < stage.cluster.cluster.silence_s / 4
         stage.expect(heard, f"an agent seems deaf: replies come {age_s:.2f} s after their steps")
-        if stage.setting.budget == 1:  # With less, one user's crowd can make its own clients wait.
+        if times_gaps:
             stage.note("from one step seen to the next", gap_s := _gap_between_steps_s(stage))
             step_s = np.diff(Steps.read(stage.folder / "steps").time[-HEARD_STEPS:]).mean()
             served = gap_s < stage.cluster.cluster.silence_s / 3 + 2 * step_s

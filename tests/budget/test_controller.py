@@ -311,6 +311,13 @@ def test_a_dear_fetch_is_shared_by_the_queries_of_several_steps(fetch_s, answer_
     assert run.rhythm.answer_steps == answer_steps
 
 
+@unmet("journal/audits.md: auditing a million triangles at each look is too dear for that")
+def test_a_look_of_58_ms_still_leaves_an_answer_each_second():
+    run = Run()
+    run.run(10, 0.001, fetch_s=0.058)
+    assert run.rhythm.answer_steps * run.step_s <= 1
+
+
 def test_a_copy_is_made_at_once_on_request_and_the_next_when_that_is_paid_for():
     run, copies = Run(), []
     run.run(10, 0.0, frame_s=0.4, copy_s=0.4)

@@ -16,9 +16,10 @@ from urllib.parse import urlparse
 
 import pytest
 
+from livesteer.launch import LocalCluster
 from livesteer.log import state
 from tests.front.test_http import ADD, ONE, ask
-from tests.support import new_key, wait_until
+from tests.support import new_key, unmet, wait_until
 from tests.support.deployment import deployment
 
 CALL = {"object": "water", "command": "add", "args": ONE}
@@ -46,6 +47,13 @@ async def test_a_repeat_that_names_its_run_does_not_apply_in_the_next(served, we
     status, refusal = await ask(web, "POST", ADD, json=ONE, headers={"Idempotency-Key": "a", "Livesteer-Run": "run-0"})
     assert status == 400 and "serves run run-1" in refusal["message"] and not served.gateway.requests
     assert (await ask(web, "POST", ADD, json=ONE, headers={"Idempotency-Key": "a", "Livesteer-Run": "run-1"}))[0] == 200
+
+
+@unmet("bug 1092: it has the same bytes as a repeat")
+async def test_an_equal_command_under_a_name_that_has_been_answered_is_a_new_one(served, web):
+    for _ in range(2):
+        await ask(web, "POST", ADD, json=ONE, headers={"Idempotency-Key": "a"})
+    assert served.gateway.log.head == 2
 
 
 @pytest.mark.parametrize(
@@ -90,6 +98,17 @@ def post(url: str, token: str, path: str, key: dict[str, str]) -> http.client.HT
     connection = http.client.HTTPConnection(urlparse(url).netloc, timeout=120)
     connection.request("POST", f"/api/objects/{path}", headers={"Authorization": f"Bearer {token}"} | key)
     return connection
+
+
+@unmet("bug 1091: it has the same bytes as a request that is meant for the next run")
+def test_a_repeat_that_names_no_run_does_not_apply_in_the_next(tmp_path):
+    key, logged = new_key(), []
+    for _ in range(2):
+        with LocalCluster(tmp_path, nodes=1, ranks=1) as cluster, cluster.connect(timeout=60) as run:
+            with closing(post(cluster.urls[0], cluster.token, "breach/commands/set?inflow=7&timeout=100", key)) as sent:
+                sent.getresponse()
+            logged.append(len(run.history()))
+    assert logged == [1, 0]
 
 
 def test_a_key_gets_the_same_answer_at_every_gateway_and_after_a_crash(start_cluster):

@@ -5,7 +5,7 @@ import pytest
 from livesteer.wire import api
 from tests.front import test_websocket as ws
 from tests.front.test_http import ADD, ECHO, ONE, ask
-from tests.support import new_key
+from tests.support import new_key, unmet
 
 socket = ws.socket
 
@@ -18,6 +18,17 @@ async def test_a_connection_is_never_shown_anything_older_than_it_has_seen(serve
         await query()
         await query()
         assert served.gateway.requests[-1].seen == api.Seen(1, 88, 1)
+
+
+FORGOTTEN = unmet("bug 955: a new connection may be a colleague's, who has seen nothing")
+
+
+@pytest.mark.parametrize("connection", ["keep-alive", pytest.param("close", marks=FORGOTTEN)])
+async def test_nor_is_the_same_senders_next_connection(served, web, connection):
+    served.world.step = 88
+    for _ in range(2):
+        await ask(web, "GET", ECHO, headers={"Connection": connection})
+    assert served.gateway.requests[-1].seen.step == 88
 
 
 @pytest.mark.parametrize(

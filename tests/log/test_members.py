@@ -234,8 +234,21 @@ def test_an_etcd_that_is_not_safe_is_refused(monkeypatch, tmp_path, version, com
         require_etcd()
 
 
-async def test_members_restart_at_their_quota_and_win_back_what_space_they_can(tmp_path):
+@pytest.mark.parametrize("is_far_over", [False, True])
+async def test_members_restart_at_their_quota_and_win_back_what_space_they_can(tmp_path, is_far_over):
+    """etcd notices its quota only when it flushes. Left alone it does so after 500 writes, which here are 190 MB."""
     members, quota_bytes = Members(tmp_path), 3_000_000
+
+    async def fill():
+        while True:
+            await log.store.etcd.call("kv/put", {"key": b"rewritten", "value": os.urandom(400_000)})
+            for index in () if is_far_over else members.all:
+                await members.ask(index, "maintenance/hash")  # which flushes
+
+    async def is_full():
+        with pytest.raises(Unavailable if is_far_over else NoSpace) as refusal:  # So large a flush may outlast a call.
+            await fill()
+        return refusal.type is NoSpace
 
     async def restart():
         members.close()
@@ -246,15 +259,8 @@ async def test_members_restart_at_their_quota_and_win_back_what_space_they_can(t
     try:
         log = await restart()
         await log.submit(command("a", 1))
-
-        async def is_full():
-            try:
-                while True:
-                    await log.store.etcd.call("kv/put", {"key": b"rewritten", "value": os.urandom(400_000)})
-            except Unavailable as error:  # A call may give up while members tidy their disks.
-                return isinstance(error, NoSpace)
-
-        await until(is_full, 30)
+        if not await is_full():
+            await until(is_full, 30)
         await log.close()
 
         log, acked = await restart(), 1

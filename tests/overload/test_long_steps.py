@@ -11,6 +11,7 @@ from tests.overload.test_bursts import Bulky
 from tests.races.conftest import boot  # noqa: F401
 from tests.simulator.toy import Toy
 from tests.simulator.traffic import Stream, Team
+from tests.support import unmet
 
 NODES, PART_BYTES, STEP_S, LINK_BYTES_PER_S = 2, 62_000, 0.082, 45e6
 FITTING_RATE = 400  # takes 55% of a node's link
@@ -91,3 +92,15 @@ def test_answers_that_a_slow_spell_has_made_stale_are_asked_for_again(boot):  # 
             world.network.rates[busy, "station0"] = part * LINK_BYTES_PER_S
             world.run(seconds)
     assert site.stream.served == 1 and site.stale < 0.025 * len(site.stream.waits)  # 5% with no second try
+
+
+@unmet("journal/bursts-after-long-steps.md: a link that is nearly full has no room for a second trip")
+def test_no_reply_is_two_steps_old_after_a_slow_spell(boot):  # noqa: F811
+    site = Site(boot, 0.14, FITTING_RATE)
+    world = site.world
+    world.run(2)
+    site.stale, site.pause_s = 0, 0.25
+    for part, seconds in ((0.35, 0.6), (1.0, 1.4)):
+        world.network.rates[world.cluster.nodes[0], "station0"] = part * LINK_BYTES_PER_S
+        world.run(seconds)
+    assert site.stale == 0

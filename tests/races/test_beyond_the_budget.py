@@ -23,7 +23,7 @@ def added(world, step_s, seconds):
     return (world.now - began) / (world.job.step - first) / step_s - 1
 
 
-@unmet("bugs 165 and 166: what no clock shows, such as cold caches, is not charged")
+@unmet("bugs 165, 166 and 426: what no clock shows, such as cold caches, is not charged")
 def test_queries_that_disturb_the_solver_more_than_their_price_are_held_to_the_budget(boot):
     class Disturbed(Toy):
         seen = 0

@@ -193,7 +193,7 @@ def test_a_burst_is_acked_during_a_long_step_of_the_solvers_own_and_by_a_dead_ru
     assert all(it.index for it in sent)
 
 
-@pytest.mark.parametrize("one_token", [False, pytest.param(True, marks=unmet("a user's clients share one part of it"))])
+@pytest.mark.parametrize("one_token", [False, pytest.param(True, marks=unmet("bug 1030: they share one part"))])
 def test_a_loop_that_fills_a_dead_runs_allowance_leaves_others_a_command_each(boot, one_token):
     def acked(user, count):
         async def send():

@@ -14,6 +14,7 @@ from tests.races.support import answered
 from tests.races.test_resumes import Lingering, Shed, close_with, last_seen, resume_to, saved
 from tests.races.test_schedules import Timed, done, run_to, widen_at
 from tests.simulator.toy import Lazy
+from tests.support import unmet
 
 
 class Stoppable:
@@ -123,6 +124,14 @@ def test_an_attempt_that_would_pass_a_closing_is_refused_and_each_cure_works(boo
 
     skipping = resume_to(world, checkpoint, step + 3, skip=(ticket.index,))
     assert not skipping.refusal and last_seen(skipping) == last_seen(world.replay(step + 3)) == 0
+
+
+@unmet("bug 1095: an attempt that goes on has no place for what `close()` applied")
+def test_a_resume_passes_a_closing_whose_checkpoint_was_never_written(boot):
+    world = boot(toy=Closing)
+    user = world.user("ann").ready()
+    _, before, _ = close_with(world, lambda: user.call(lambda run: run["gate"].set(opening=5)))
+    assert not resume_to(world, before, before.step + 1).refusal
 
 
 def test_a_checkpoint_that_has_only_a_part_of_a_closing_is_refused(boot):

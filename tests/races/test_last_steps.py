@@ -13,7 +13,7 @@ from tests.simulator.toy import Toy
 class Mortal(Toy):
     """Each rank has one patch of mud. In the first attempt, the victim never publishes a step that has a command."""
 
-    victim = 0
+    victim, fatal_index = 0, 2
 
     def declare(self):
         super().declare()
@@ -23,26 +23,35 @@ class Mortal(Toy):
         mud["depth"] = lambda: self.depth
 
     def _show(self):
-        if self.steering.index == 2 and self.rank == self.victim and self.job.attempt == 1:
+        if self.steering.index == self.fatal_index and self.rank == self.victim and self.job.attempt == 1:
             self.phase = "dying"
             self.process.sleep(1000)
         super()._show()
 
 
-def add(user, rank=None):
+def add(user, rank=None, value=1.0):
     region = None if rank is None else (2 * rank, 0, 2 * rank + 2, 2)
-    return user.call(lambda run: run["mud"].add("depth", 1.0, region=region))
+    return user.call(lambda run: run["mud"].add("depth", value, region=region))
 
 
 @pytest.mark.parametrize("is_lost", [False, True], ids=["alone", "with the node that showed it"])
+@pytest.mark.parametrize("is_second", [False, True], ids=["decided", "undecided"])
 @pytest.mark.parametrize(("victim", "witness", "gateways", "stations"), [(0, 3, 1, 1), (3, 0, 3, 2), (1, 2, 1, 0)])
-def test_the_command_keeps_its_step(boot, monkeypatch, victim, witness, gateways, stations, is_lost):
+def test_the_command_keeps_its_step(boot, monkeypatch, victim, witness, gateways, stations, is_second, is_lost):
+    """Ranks vote on a batch's first write to a field, and not on its second."""
     monkeypatch.setattr(Mortal, "victim", victim)
+    monkeypatch.setattr(Mortal, "fatal_index", 2 + is_second)
     world = boot(toy=Mortal, gateways=gateways, stations=stations, like_mpi=True)
     user, ranks = world.user("ann").ready(), world.job.ranks
-    first = add(user)
+    first = add(user, value=0.5 if is_second else 1.0)
     user.call(lambda _: first.wait())
+    if is_second:
+        thaw = world.freeze("rank0")
+        first = add(user, value=0.5)
     ticket = add(user, victim)  # By the others' receipts alone, it has missed.
+    if is_second:
+        world.run(0.1)
+        thaw()
     world.until(lambda: ranks[victim].phase == "dying", "the command has not applied")
     ranks[victim].process.kill()
     world.run(0.3)
@@ -54,8 +63,9 @@ def test_the_command_keeps_its_step(boot, monkeypatch, victim, witness, gateways
     world.until(lambda: world.job.step > shown + 5, "the run has not caught up")
     told = user.call(lambda _: ticket.wait())
     assert (told.step, told.status) == (shown, "applied")
+    assert (user.call(lambda _: first.wait()).step == shown) == is_second
     assert [it.depth.max() for it in world.job.ranks] == [1 + (rank == victim) for rank in range(4)]
 
     restart_ranks(world)
     world.until(lambda: world.job.step > shown + 5, "the run has not caught up again")
-    assert user.call(lambda run: run.history())[1].outcome.step == shown
+    assert user.call(lambda run: run.history())[-1].outcome.step == shown

@@ -305,6 +305,14 @@ def test_a_dear_track_keeps_every_reading_near_the_budget():
         assert max([user.call(lambda run: run.status()).overhead, *overheads(world, user)]) < 0.055
 
 
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="journal/firm-orders.md: a track that is too dear is stopped")
+def test_a_dear_track_goes_on():
+    with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
+        user = begin(world, ["peak"])
+        world.run(20.0)
+        read(user, "peak")
+
+
 def test_tracks_that_prove_too_dear_are_stopped_and_fit_once_the_budget_is_raised():
     """On a nested mesh the ranks must meet at each step, which this solver's would otherwise never do."""
     with World(Shape(toy=NestedSea, reduces=False, unevenness=0.5)) as world:
@@ -384,7 +392,7 @@ def test_a_share_that_is_lost_or_damaged_is_named_with_the_steps_that_it_costs(t
         assert (told in reply.problem) == (toy is Sea)
 
 
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="only a rank that calls checkpoint() saves its share")
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 756: only a rank that calls checkpoint() saves a share")
 def test_a_checkpoint_on_one_rank_keeps_a_track():
     with World(Shape(toy=SavingAlone, checkpoint_every=2)) as world:
         user = begin(world, ["peak"])

@@ -68,7 +68,7 @@ def test_small_shares_are_kept_for_a_solver_that_saves_at_every_step(monkeypatch
     assert shares.read(places[0] / "0") == b"share"
 
 
-@pytest.mark.xfail(strict=True, raises=Incomplete, reason="a later copy of a sum can't be taken back to the checkpoint")
+@pytest.mark.xfail(strict=True, raises=Incomplete, reason="bug 756: a later copy of a sum can't be taken back")
 def test_a_duration_survives_a_resume_from_an_old_checkpoint():
     with World(Shape(toy=Sea)) as world:
         user = begin(world, ["wet"])

@@ -74,6 +74,13 @@ def test_a_write_to_a_copy_that_is_wrongly_said_to_be_writable_is_not_called_app
         assert outcome.status != "applied" or look(run, "h", outcome.step)[2] == 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 836: a sound solver could make the same calls")
+def test_a_function_that_returns_the_wrong_array_spoils_no_reply(start_cluster):
+    with start_file(start_cluster, "wrong_array.py").connect(timeout=60) as run:
+        _, top, own = look(run, "u", 0)
+        assert top == own
+
+
 def test_a_handler_may_change_a_device_whose_function_gives_copies(start_cluster, tmp_path):
     with start_file(start_cluster, "fresh_copies.py").connect(timeout=60) as run:
         outcome = run["water"].command("lift").wait()

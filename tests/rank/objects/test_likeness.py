@@ -29,7 +29,7 @@ def parameters(name="burner", **values):
 
 
 def run(steps):
-    """`steps` has each rank's objects at each ballot. Returns each rank's last problem, and the comparisons."""
+    """`steps` has each rank's objects at each ballot. Returns each rank's last problem, and the meetings."""
     size = len(steps[0])
     barrier, posted = threading.Barrier(size, timeout=60), [None] * size
 
@@ -44,14 +44,17 @@ def run(steps):
         def minimum(values):
             values[:] = np.min(exchange(values.copy()), 0)
 
-        comm = SimpleNamespace(rank=rank, minimum=minimum, broadcast=lambda data, root: exchange(data)[root])
+        comm = Mock(
+            wraps=SimpleNamespace(minimum=minimum, broadcast=lambda data, root: exchange(data)[root]), rank=rank
+        )
         problems, comparisons = {}, 0
         likeness = Likeness(comm, problems.__setitem__)
         for objects in steps:
             minimum(votes := np.array(likeness.cast(objects[rank]), float))
             if likeness.count(votes):
+                comm.reset_mock()
                 likeness.compare(objects[rank])
-                comparisons += 1
+                comparisons += bool(comm.mock_calls)
         return "".join(problems.values()), comparisons
 
     with ThreadPoolExecutor(size) as pool:
@@ -78,7 +81,7 @@ def test_a_rank_may_lack_an_object_and_is_seldom_asked_again():
 
 
 def test_the_problem_ends_when_the_ranks_agree_again():
-    assert run([[[parameters()], [parameters(power=6.0)]], [[parameters()], [parameters()]]]) == (("", ""), 2)
+    assert run([[[parameters()], [parameters(power=6.0)]], [[parameters()], [parameters()]]]) == (("", ""), 1)
 
 
 def reply(*ranks):

@@ -27,7 +27,7 @@ def cluster(request, tmp_path_factory):
         patch.setenv("LIVESTEER_LANE", request.param)
         patch.setenv("PYTHONPATH", str(ROOT), prepend=":")
         folder = tmp_path_factory.mktemp("run")
-        with LocalCluster(folder, nodes=2, ranks=2, mpi=True, command=COMMAND, budget=1.0) as cluster:
+        with LocalCluster(folder, nodes=2, ranks=2, mpi=True, command=COMMAND) as cluster:
             yield cluster
 
 
@@ -35,6 +35,15 @@ def cluster(request, tmp_path_factory):
 def run(cluster):
     with cluster.connect(timeout=120) as run:
         yield run
+
+
+@pytest.fixture
+def roomy(run):
+    """Whether tracks on so restless a mesh fit the default budget depends on the host."""
+    budget = run.status().budget
+    run.set_budget(1.0)
+    yield
+    run.set_budget(budget)
 
 
 def test_every_reply_is_of_one_step_while_cells_are_refined_and_change_ranks(run):
@@ -54,7 +63,7 @@ def test_every_reply_is_of_one_step_while_cells_are_refined_and_change_ranks(run
         wait_until(lambda: bay.area().step > line.step)  # noqa: B023
 
 
-def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run):
+def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run, roomy):
     bay, gauges = run["bay"], [(0, 0), (4, 4), (6, 2), (8, 8)]
     began = bay.track("coldest", "heat * 2", "min", shape=(8, 8)).wait().step
     run.record("gauges", "bay", "probe", {"field": "heat", "at": gauges}).wait()
@@ -71,7 +80,7 @@ def test_tracks_and_records_follow_cells_that_are_refined_and_change_ranks(run):
     np.testing.assert_allclose(steps, began, rtol=1e-12)
 
 
-def test_a_track_has_the_same_samples_as_a_window_on_every_edge(run):
+def test_a_track_has_the_same_samples_as_a_window_on_every_edge(run, roomy):
     bed, on_edges = run["bed"], {"region": [-0.25, -0.25, 8.25, 8.25], "shape": (17, 17)}
     for name in ("bed", "bay"):
         run[name].track(f"{name} time", "number >= 0", "duration", **on_edges).wait()
