@@ -50,6 +50,8 @@ All other changes are upgrade steps, follow a signature, remove a mark, or add c
 
 ## Still weaker
 
+[A later review](review-fault-tests.md#what-had-been-eased) says what became of these.
+
 - The five new expected failures above.
 - `log/test_members.py`: filling etcd to its quota is tried again for 30 s after `Unavailable`. It must still end in `NoSpace`, and the later assertions are unchanged. The old form passed in the reviewer's one run, so it can't be a strict expected failure. The change is accepted, since it is the test's own bare call, for which nothing promises a time.
 - `simulator/test_tracks.py`: among random faults, a stopped track's `steps_missed` has bounds, where a thinned one's was exact. `past/test_days.py` checks it exactly.

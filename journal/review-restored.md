@@ -19,6 +19,4 @@ With seed 902, at 1f249f71 on five busy cores, it was sound again: 48 faults, 1,
 
 ## Still eased
 
-- Of the tests that place orders, `views/cells/test_on_a_cluster.py` still has a budget of 100%, since [its tracks don't fit in 5%](firm-orders.md). `console/test_plots.py` has 50%.
-- `timers`, in `faults/scenarios.py`, holds a client of the crowd's own user to its limit only if the budget is lifted.
-- `faults/checks.py` still excuses `ended` and an old `last_kept` after the last step of a solver that passes no `last`.
+[A later review](review-fault-tests.md#what-had-been-eased) takes up two raised budgets, `timers`, and the excuses after a last step.

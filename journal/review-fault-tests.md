@@ -1,0 +1,41 @@
+# Review of the fault tests that changed after cdf9a99a
+
+The verdicts are model-labelled, by a model that wrote none of the changes that it judges. Paths are under `tests/`, except for the trials in `faults/`.
+
+## From cdf9a99a to 8de789a1
+
+| File | Change | Verdict |
+|---|---|---|
+| `faults/abacus/model.py` | A failed handler's writes are put back, and so are the stock commands that its group began with. A thin region that misses finer cells is `partial` | As strict. It still gives one state and one status, and the manual states each of the three rules |
+| `faults/keeping.py` | It reads the track with `allow_partial`, and reports what is missing | As strict: what raised is now a violation. It had never run. `faults.week --seed 1330 --moves 4` had no violation in 10 attempts, with all 1,093 steps tracked, so the new branch was not reached |
+| `tests/faults/fragile.py`, `races/test_objects.py` | `writable=True` | The upgrade step |
+| `races/test_agreement.py` | That, and bug 71's mark names its exception | Stricter |
+| `log/test_member_disks.py`, `races/test_closing.py`, `races/test_one_step.py` | Marks name their exceptions | Stricter |
+| `log/test_bolt.py`, `log/test_forks.py`, `log/test_released.py`, `races/test_fences.py` | New tests only | Stricter |
+| `races/test_dear_commands.py` | New tests, and the upgrade step | Stricter |
+| `overload/test_admission.py` | Eleven expected failures must now pass, and there are new tests | Stricter |
+| `races/test_last_steps.py` | Its six "undecided" cases went with `vouch_for_writes` | **Weaker.** A batch's second write to a field still has no vote. They are back with such a write, and pass |
+| `simulator/test_programs.py`, 8de789a1 | Seeds that reach rare branches are tried early | As strict. The same branches must be reached within the same 200 seeds. Seeds 0 to 15 still come first, and another test runs all the rest |
+
+## What had been eased
+
+| Test | Now |
+|---|---|
+| A newcomer on its crowd's token, in `overload/test_admission.py` | It passes as it was. The dead run's case, in `races/test_dear_commands.py`, is an expected failure of bug 1030 |
+| `timers`, in `faults/scenarios.py` | The campaign has its old probe at any budget, and can fail it: [bug 1330](bugs/bug-1330-one-of-a-crowd-sees-few-steps.md). CI's short trial still has it only at 100%, since at 5% the host decides. A model's expected failure stands in |
+| `views/cells/test_on_a_cluster.py`, at 100% | Back at 5%, except in its two tests of tracks. At 5% a track was stopped in one of those four cases. `simulator/test_tracks.py` has such a stop as an expected failure |
+| `log/test_members.py`, which retried while filling etcd | A new case has no retry. See below |
+| `rank/objects/test_likeness.py`, with two comparisons for one | It counts those in which the ranks meet, and demands one again |
+| `simulator/test_seeds.py` | Its expected failure said only which seeds were lucky, and any change of timing could have made it pass. It is gone. Its twin checks the same 25 seeds and more, and demands the same branches |
+| `races/test_shared_topics.py`, `budget/test_sensor.py`, `budget/test_controller.py`, `budget/test_orders_pace.py` | Each old form still runs as a strict expected failure: bugs 1035, 943 and 167, and records' slow return to their floor |
+
+**The quota test.** etcd notices its quota only when it flushes, which our members do after 500 entries. In one timed run the 482nd write of 400 kB met a flush of 184 MB, and took 3.1 s where the median was 0.03. A call gives up after about 4.8 s.
+So the old form timed the host's disk. The new case flushes after each write, and its first refusal must be `NoSpace`. The other keeps the large load and the retry.
+
+## Still weaker
+
+- `faults/checks.py` excuses `ended`, and an old `last_kept`, after the last step of a solver that passes no `last`. The old check demanded the frame that `close()` kept, and [that frame gave wrong answers](the-last-boundary.md). So it can't come back.
+- Among random faults, `simulator/test_tracks.py` only bounds a stopped track's `steps_missed`. That count grows with each step that the gateway hears of, so no one value is right. The track's values are compared exactly.
+- `console/test_plots.py` has a budget of 50%.
+- `simulator/test_budget.py` runs with the courier off.
+- Bug 401's mark is not strict, since one core's speed decides it.
