@@ -229,6 +229,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Tests that were put back after cdf9a99a](review-restored.md)
 - [Review of the tests that the fixes since cdf9a99a changed](review-fixes.md)
 - [Review of the tests that changed with the budget and firm orders](review-budget-and-orders.md)
+- [Review of the fault tests that changed after cdf9a99a](review-fault-tests.md)
 
 ## Saltmarsh
 
