@@ -199,3 +199,19 @@ def test_an_unsent_command_stays_in_sight_at_the_sign_in_form(cluster, page, is_
     console.press("Connect")
     console.drawn().shows("#fate", "It will never apply")
     assert inflows(cluster) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 976: a browser keeps each address's storage apart")
+def test_commands_keep_their_order_across_addresses(cluster, browser):
+    with browser.new_context(ignore_https_errors=True) as profile:
+        plain, secure = Console(profile.new_page()), Console(profile.new_page())
+        line = Line(plain.page)
+        plain.open(cluster)
+        secure.page.goto(f"{cluster.urls[0].replace('http', 'https')}/#token={cluster.token}")
+        line.is_cut = True
+        send(plain, 900, "Still trying")
+        send(secure.drawn(), 0, re.compile("applied|Still trying"))
+        line.is_cut = False
+        for console in (plain, secure):
+            console.shows("#fate", re.compile("applied|It will never apply"))
+        assert inflows(cluster)[-1] == 0
