@@ -156,6 +156,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [malloc's thresholds in steering processes](launch-allocator.md)
 - [What lets a tool end a simulation](silence-is-no-evidence.md)
 - [Fewer rules for moves and for `tend`](moves-and-tending.md)
+- [A restore loses nothing unasked](restores-lose-nothing-unasked.md)
 
 ## Links and clients
 

@@ -52,4 +52,4 @@ Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-set
 
 ## Never run
 
-etcd 3.5 and 3.6, real NFS, Slurm on several machines, Firefox and Safari. The simulator has no etcd, so only `python -m faults` has its members.
+etcd 3.6, real NFS, Slurm on several machines, Firefox and Safari. The simulator has no etcd, so only `python -m faults` has its members.

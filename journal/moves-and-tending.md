@@ -16,6 +16,8 @@ Testers found nine bugs in the fixes of bugs 780 to 808. Most came from inferrin
 | `init` keeps all that it can read | No. An older backup could no longer take the run back, as it can in cdf9a99a |
 | `init` keeps them if none has applied | Chosen. The log says exactly whether one has |
 
+The third was [added later](restores-lose-nothing-unasked.md), since a log that can't be read is often not lost.
+
 **A checkpoint says which history it is of** ([bug 796](bugs/bug-796-checkpoint-of-another-history.md)). That replaced reading the folder's other logs, and comparing attempts' numbers.
 
 ### Who must speak

@@ -83,7 +83,7 @@ class Drills(Site):
             self.lose(host)
 
     def restore(self, gateways: int) -> None:
-        self.init(gateways, 0, "--resume", "--from", "backup")
+        self.init(gateways, 0, "--resume", "--from", "backup", "--accept-loss")
         self.tend()
 
     def two_at_once(self) -> None:

@@ -130,7 +130,7 @@ def test_backup(site, backup):
 
 def test_restore(site, backup):
     shutil.rmtree(site.folder / "runs")
-    for _ in kills(site, *(words := ("init", "--resume", "--from", backup, "--port", free_ports(8)))):
+    for _ in kills(site, *(words := ("init", "--resume", "--from", backup, "--accept-loss", "--port", free_ports(8)))):
         assert "lacks commands 3 to 4" in tool(site, *words)
         assert_agrees(site.folder)
         assert commands_in(backup) == 2 and ack(site.folder, 1) == [3]
@@ -188,7 +188,7 @@ def test_revoke(site):
 
 def test_a_restored_gateway_that_never_loaded_its_records_costs_the_next_backup_none(site, backup):
     ack(site.folder, 0, applied=True)
-    tool(site, "init", "--resume", "--from", backup)
+    tool(site, "init", "--resume", "--from", backup, "--accept-loss")
     ack(site.folder, 1)
     cluster = load_cluster(site.folder)
     Store.open(path_of(site.folder / "runs" / cluster.run_id / "gateway0", cluster.log_id, 0), 1 << 30).close()

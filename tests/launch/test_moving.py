@@ -43,8 +43,28 @@ def silence(monkeypatch):
 def tool(site, *words, code=0):
     more = ["--port", free_ports(8)] if words[0] == "init" and "--port" not in words else []
     result = CliRunner().invoke(main, list(map(str, [*words, "--dir", site.folder, *more])))
-    assert result.exit_code == code, (result.output, result.exception)
+    assert code in (result.exit_code, None), (result.output, result.exception)
     return result.output
+
+
+def restore(site, backup, *options):
+    """Returns what it said, and whether it first had to be told to accept a loss. A refusal must change nothing."""
+
+    def state():
+        return {it: it.read_bytes() for pattern in (FILE_NAME, "restored-*") for it in site.folder.glob(pattern)}
+
+    words, before = ("init", "--resume", "--from", backup, *options), state()
+    if "--accept-loss" not in (said := tool(site, *words, code=None)):
+        assert f"is in {site.folder}" in said and "lacks" not in said
+        return said, False
+    assert state() == before
+    return tool(site, *words, "--accept-loss"), True
+
+
+def lose(site, backup, *options):
+    said, was_refused = restore(site, backup, *options)
+    assert was_refused, said
+    return said
 
 
 def gateway(site, name, *options):
@@ -71,6 +91,19 @@ class Log:
         """As when the simulation has applied every command."""
         log = self._log
         self._runner.run(log.save_outcomes(log.attempt, [Outcome(it + 1, it) for it in range(log.saved, log.head)]))
+
+    def change(self, **control):
+        def decide(draft):
+            draft.control = replace(draft.control, **control)
+
+        async def write():
+            await self._log._enqueue(decide)
+
+        self._runner.run(write())
+
+    def skip(self, index):
+        """As when a resume has come to that command, and left it out."""
+        self.change(attempt=self._log.attempt + 1, skipped=frozenset({index}))
 
     def __enter__(self):
         return self
@@ -110,7 +143,7 @@ def test_a_move_from_a_silent_gateway_with_its_own_disk_waits_for_the_operators_
             assert "add --gone 127.0.0.1" in tool(site, *words, code=2)
         assert load_cluster(site.folder) == before and log.ack() == 2
         log.save_steps()
-        assert "lacks commands 2 to 2" in tool(site, *move, "--gone", "127.0.0.1")
+        assert "lacks commands 2 to 2" in lose(site, site.home / "backup", "--gone", "127.0.0.1")
         with pytest.raises(Unavailable, match="moved or restored"):
             log.ack()
 
@@ -250,7 +283,7 @@ def test_the_log_that_a_moved_gateway_left_behind_is_not_backed_up_as_the_runs(s
     assert not (site.home / "backup").exists()
     site.end(moved)
     assert "may lack the newest commands" in tool(site, "backup", site.home / "backup", code=2)
-    assert "can't all be named" in tool(site, "init", "--resume", "--from", site.home / "backup")
+    assert "can't all be named" in lose(site, site.home / "backup")
 
 
 def test_a_restore_into_a_new_folder_keeps_the_budget_that_overruled_a_clients(site):
@@ -274,7 +307,7 @@ def test_any_series_of_restores_names_the_commands_that_each_drops(site, seed):
             tool(site, "backup", backup := site.home / f"backup{len(backups)}")
             backups[backup] = held
         backup = random.choice(list(backups))
-        said = tool(site, "init", "--resume", "--from", backup)
+        said, _ = restore(site, backup)
         if dropped := [index for index, name in enumerate(held, 1) if name not in backups[backup]]:
             assert f"lacks commands {dropped[0]} to {dropped[-1]}, which were acked." in said
         else:

@@ -2,16 +2,19 @@
 
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import pytest
 
+from livesteer.launch import restore as remains
 from livesteer.log.restoring import seed_path
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
 from livesteer.model.entries import Command
-from livesteer.wire import blobs, codec
-from tests.launch.test_moving import Log, ack, tool
+from livesteer.model.errors import Unavailable
+from livesteer.wire import blobs, codec, link
+from tests.launch.test_moving import Log, ack, gateway, lose, restore, tool
 from tests.log.test_exports import BLOB, DATA
 
 
@@ -39,7 +42,8 @@ def test_they_come_from_the_gateways_own_disk_with_their_arrays_or_are_named(sit
         (data / blobs.FOLDER / BLOB.digest).write_bytes(DATA)
     elif lost == "the disk":
         shutil.rmtree(data)
-    said = tool(site, "init", "--resume", "--from", site.home / "backup")
+    said, was_refused = restore(site, site.home / "backup")
+    assert was_refused == (lost != "nothing")
     assert re.findall("lacks commands (. to .)", said) == {"the array": ["3 to 3"], "the disk": ["2 to 3"]}.get(
         lost, []
     )
@@ -53,7 +57,7 @@ def test_an_older_backup_still_goes_back_from_commands_that_have_applied(site):
     tool(site, "backup", site.home / "backup")
     ack(site.folder, 1, applied=True)
     ack(site.folder, 1)
-    assert "lacks commands 2 to 3" in tool(site, "init", "--resume", "--from", site.home / "backup")
+    assert "lacks commands 2 to 3" in lose(site, site.home / "backup")
     assert ack(site.folder, 1) == [2]
 
 
@@ -68,7 +72,8 @@ def test_any_series_of_restores_keeps_or_names_every_acked_command(site, seed, a
             backups.append(site.home / f"backup{len(backups)}")
             tool(site, "backup", backups[-1])
             held = WholeLog.read(backups[-1])._entries
-        said = tool(site, "init", "--resume", "--from", random.choice(backups))
+        said, was_refused = restore(site, random.choice(backups))
+        assert applying or not was_refused
         kept = WholeLog.read(seed_path(site.folder, load_cluster(site.folder)))._entries
         if dropped := [it.index for it in held if it not in kept]:
             assert applying and f"lacks commands {dropped[0]} to {dropped[-1]}, which were acked." in said
@@ -78,13 +83,58 @@ def test_any_series_of_restores_keeps_or_names_every_acked_command(site, seed, a
     assert ack(site.folder, 1) == [len(held) + 1]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 809: a new folder can't reach the old log")
 def test_a_move_to_a_new_folder_keeps_them_too(site):
     tool(site, "init")
     ack(site.folder, 1)
     tool(site, "backup", site.home / "backup")
     ack(site.folder, 1)
+    old = gateway(site, "old")
+    site.folder, words = site.home / "elsewhere", ("init", "--resume", "--from", site.home / "backup")
+    assert "still running" in tool(site, *words, code=2)
+    site.end(old)
+    tool(site, *words)
+    assert ack(site.folder, 1) == [3]
+
+
+@pytest.mark.parametrize("was", ["running", "silent", "ended"])
+def test_out_of_reach_of_the_old_log_only_an_ended_gateways_backup_is_known_to_be_whole(site, was, monkeypatch):
+    def time_out(*_):
+        raise TimeoutError
+
+    tool(site, "init")
+    ack(site.folder, 1)
+    running = [gateway(site, "old")] if was == "running" else []
+    if was == "silent":
+        monkeypatch.setattr(link, "exchange", time_out)
+    tool(site, "backup", site.home / "backup")
+    site.end(*running)
+    site.folder.rename(site.home / "far away")
     site.folder = site.home / "elsewhere"
-    assert "Any that were acked later are dropped" in tool(site, "init", "--resume", "--from", site.home / "backup")
-    if ack(site.folder, 1) != [3]:
-        pytest.fail("command 2 is dropped")
+    assert restore(site, site.home / "backup")[1] == (was != "ended")
+    assert not restore(site, site.home / "backup")[1]
+
+
+def test_a_gateway_that_was_thought_to_have_ended_acks_nothing_once_its_log_has_been_read(site, monkeypatch):
+    def carry_past(*_):
+        with ThreadPoolExecutor() as thread, pytest.raises(Unavailable):
+            thread.submit(log.ack).result()
+        tried.append(True)
+
+    tool(site, "init")
+    monkeypatch.setattr(remains, "carry_past", carry_past)
+    with Log(site.folder) as log:
+        tried = [log.ack()]
+        tool(site, "backup", site.home / "backup")
+        assert not restore(site, site.home / "backup")[1] and len(tried) == 2
+
+
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_a_later_skip_is_not_dropped_unasked(site, is_readable):
+    tool(site, "init")
+    ack(site.folder, 2, applied=True)
+    tool(site, "backup", site.home / "backup")
+    with Log(site.folder) as log:
+        log.skip(1)
+    if not is_readable:
+        shutil.rmtree(site.folder / "runs")
+    assert ("later skips of commands 1." if is_readable else "later skips") in lose(site, site.home / "backup")

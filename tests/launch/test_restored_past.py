@@ -1,18 +1,22 @@
 """What a restore or a branch makes of a backup's records and tracks."""
 
 import os
+import shutil
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from livesteer.log.restoring import seed_path
 from livesteer.model.cluster import load_cluster
+from livesteer.past.owed import Reach
 from livesteer.past.store import Store, path_of, reading_store
 from livesteer.rank.log.takeover import attempt_in
 from livesteer.tracks import shares
+from livesteer.wire import codec
 from livesteer.wire.past import Note, Parcel
 from tests.launch.test_interruptions import backup  # noqa: F401
-from tests.launch.test_moving import site, tool  # noqa: F401
+from tests.launch.test_moving import Log, ack, gateway, lose, restore, site, tool  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -49,17 +53,75 @@ def test_the_tracks_files_and_the_checkpoint_are_synced(site, backup, kind, monk
     assert sum(it.is_file() for it in made) == 1 + (kind == "branch") and made <= synced
 
 
-LEFT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1126: nothing vouches for the old store")
-
-
-@pytest.mark.parametrize("drops_commands", [pytest.param(False, marks=LEFT), True])
-def test_what_was_recorded_after_the_backup_is_kept_unless_its_commands_are_dropped(site, backup, drops_commands):
+def record(site, *notes):
     run_id = load_cluster(site.folder).run_id
+    with closing(Store.open(path := path_of(site.folder / "runs" / run_id / "gateway0", run_id, 0), 1 << 30)) as store:
+        store.take(Parcel(notes=list(notes)))
+    return path
+
+
+def peak_after_restoring(site):
+    with reading_store(seed_path(site.folder, load_cluster(site.folder))) as seed:
+        return seed.note("peak").data
+
+
+@pytest.mark.parametrize("drops_commands", [False, True])
+def test_what_was_recorded_after_the_backup_is_kept_unless_its_commands_are_dropped(site, backup, drops_commands):
     if not drops_commands:
         tool(site, "backup", backup)
-    with closing(Store.open(path_of(data := site.folder / "runs" / run_id / "gateway0", run_id, 0), 1 << 30)) as store:
-        store.take(Parcel(notes=[Note("peak", (1, 2), b"final")]))
-    next(data.glob("log-*.sqlite")).unlink()
-    assert "stay behind" in tool(site, "init", "--resume", "--from", backup)
-    with reading_store(next(site.folder.glob("restored-*"))) as seed:
-        assert seed.note("peak").data == (b"map" if drops_commands else b"final")
+    record(site, Note("peak", (1, 2), b"final"))
+    next(site.folder.glob("runs/*/gateway0/log-*.sqlite")).unlink()
+    assert restore(site, backup)[1] == drops_commands
+    assert peak_after_restoring(site) == (b"map" if drops_commands else b"final")
+
+
+@pytest.mark.parametrize("folder", ["files/run", "new"])
+def test_a_move_keeps_what_later_attempts_have_recorded_even_if_it_is_made_twice(site, backup, folder):
+    with Log(site.folder) as log:
+        log.change(attempt=4)
+    record(site, Note("peak", (4, 2), b"final"))
+    shares.Shelf(site.folder, run_id := load_cluster(site.folder).run_id, 4, 0, 1).leave(9, 9, b"later", 0)
+    site.folder = site.home / folder
+    for _ in range(2):
+        assert not restore(site, backup)[1] and peak_after_restoring(site) == b"final"
+    assert len(shares.names_in(shares.home_in(site.folder, run_id))) == 2
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+@pytest.mark.parametrize("since", ["an end", "a skip", "a command"])
+def test_no_record_is_taken_from_a_history_that_the_restored_log_lacks(site, backup, since, is_readable):
+    ack(site.folder, 0, applied=True)
+    tool(site, "backup", backup)
+    with Log(site.folder) as log:
+        log.skip(1) if since == "a skip" else log.change(sealed=since == "an end", last_step=9)
+    ack(site.folder, since == "a command", applied=since == "a command")
+    record(site, Note("peak", (1 + (since == "a skip"), 2), b"final"))
+    if not is_readable:
+        next(site.folder.glob("runs/*/gateway0/log-*.sqlite")).unlink()
+    assert restore(site, backup)[1] == (since != "an end" or not is_readable)
+    assert peak_after_restoring(site) == (b"final" if since == "an end" else b"map")
+
+
+@pytest.mark.parametrize("trouble", ["damaged", "out of reach", "out of reach, after the end"])
+def test_records_that_a_move_cannot_read_are_not_left_unasked(site, backup, trouble):
+    record(site, Note("reached", (1, 18), codec.encode(Reach(1, 9, has_stopped="end" in trouble))))
+    running = gateway(site, "old")
+    tool(site, "backup", backup)
+    site.kill(running)
+    path = record(site, Note("peak", (1, 2), b"final"))
+    if trouble == "damaged":
+        path.write_bytes(path.read_bytes().replace(b"final", b"fatal"))
+    else:
+        shutil.rmtree(path.parent)
+    assert restore(site, backup)[1] == ("end" not in trouble) and peak_after_restoring(site) == b"map"
+
+
+def test_a_damaged_record_is_neither_backed_up_nor_restored_in_silence(site, backup):
+    path = record(site, Note("other", (1, 2), b"final"))
+    tool(site, "backup", backup)
+    for file in (path, backup):
+        file.write_bytes(file.read_bytes().replace(b"final", b"fatal"))
+    assert "damaged" in tool(site, "backup", site.home / "next", code=2)
+    with reading_store(site.home / "next") as store:
+        assert list(store.holdings().notes) == ["peak"]
+    assert "damaged" in lose(site, backup)

@@ -135,6 +135,7 @@ def test_shown_values_survive_killed_gateways_a_lost_disk_and_a_move(tmp_path):
         shell(cluster, "backup", tmp_path / "live")
     shell(cluster, "backup", tmp_path / "stopped")
     shell(cluster, "branch", tmp_path / "branch", "--checkpoint", cluster.checkpoints)
+    (cluster.folder / "cluster.json").unlink()  # or a restore would take from there what the backup lacks
 
     for name in ("live", "stopped"):
         assert _read_after_restoring(tmp_path, name, seen.steps[-1]).values.tolist() == seen.values.tolist()
@@ -144,7 +145,7 @@ def _read_after_restoring(tmp_path, name, last_step):
     """Through one gateway, with no ranks."""
     (home := tmp_path / f"from-{name}").mkdir()
     with deployment(home) as site:
-        site.init("--resume", "--from", tmp_path / name)
+        site.init("--resume", "--from", tmp_path / name, *["--accept-loss"] * (name == "live"))
         site.role("gateway")
         with livesteer.connect(site.folder, timeout=3) as run:
             return run.series("quay", until_step=last_step, timeout=60)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import sqlite3
 import subprocess
 import sys
+from contextlib import closing, suppress
 from random import Random
 from types import SimpleNamespace
 
@@ -147,3 +148,26 @@ del kept
 def test_a_gateway_that_has_been_taken_over_leaves_the_journal_as_it_exits(tmp_path):
     subprocess.run([sys.executable, "-c", TAKEN_OVER], cwd=tmp_path, check=True)
     assert (tmp_path / "past/store-wal").exists()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_flipped_bit_never_gives_a_false_value_and_a_copy_takes_what_is_sound(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(store, "SEGMENT_TURNS_MAX", 50)
+    with closing(Store.open(path := tmp_path / "past" / "file", 1 << 30)) as kept:
+        kept.take(Parcel([turn(it) for it in range(170)], notes=[Note("peak", (1, 1), b"map" * 100)]))
+    sound, random, salvaged = path.read_bytes(), Random(seed), 0
+
+    def check(kept):
+        found = read(kept)
+        assert found.values.tolist() == [it + 0.1 for it in found.steps] and (found.times == found.steps / 2).all()
+        assert kept.note("peak") in (None, Note("peak", (1, 1), b"map" * 100))
+        return len(found.steps)
+
+    for at in random.sample([at for at, byte in enumerate(sound) if byte and at >= 4096], 150):
+        path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << random.randrange(8)]) + sound[at + 1 :])
+        with suppress(sqlite3.Error), reading_store(path) as damaged:
+            with suppress(sqlite3.Error):
+                check(damaged)
+            (copy := holding()).copy_from(damaged)
+            salvaged += check(copy) >= 120
+    assert salvaged > 140

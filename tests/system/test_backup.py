@@ -102,7 +102,7 @@ def test_a_run_goes_on_from_a_checkpoint_that_is_newer_than_its_backup(site, gat
         site.kill(job.process, *roles)
         shutil.rmtree(site.folder / "runs")
 
-        start(site, gateways, "--resume", "--from", "backup", "--port", port)
+        start(site, gateways, "--resume", "--from", "backup", "--accept-loss", "--port", port)
         job = Job(site, "second", last=250, resume="step100", pauses=[110, 140])
         job.reach(110)
         with connect(site) as new:
@@ -125,7 +125,7 @@ def test_a_run_goes_on_from_a_checkpoint_that_is_newer_than_its_backup(site, gat
 def test_going_back_to_the_first_log_tells_of_what_a_restored_one_had_acked(site):
     roles = start(site, 1)
     cluster = load_cluster(site.folder)
-    restore = ("--resume", "--from", "backup", "--port", cluster.layout.port)
+    restore = ("--resume", "--from", "backup", "--accept-loss", "--port", cluster.layout.port)
     job = Job(site, "first", last=30, checkpoints=[5], pauses=[10])
     job.reach(10)
     with connect(site) as run:

@@ -37,7 +37,7 @@ def restored(site, checkpoint):
         job.reach(100)
         site.kill(job.process, *roles)
         shutil.rmtree(site.folder / "runs")
-        start(site, 1, "--resume", "--from", "backup", "--port", port)
+        start(site, 1, "--resume", "--from", "backup", "--accept-loss", "--port", port)
         job = Job(site, "second", last=10**6, resume=checkpoint, pauses=[110])
         job.reach(110)
         with connect(site) as new:

@@ -23,11 +23,11 @@ def test_a_checkpoint_is_refused_if_its_history_lacks_a_restored_command(site, f
     roles = start(site, 1)
     steer(Job(site, "first", last=40, checkpoints=[5], pauses=[10, 30]), [10, 30], True)
     site.end(*roles)
-    roles = start(site, 1, "--resume", "--from", "backup10")
+    roles = start(site, 1, "--resume", "--from", "backup10", "--accept-loss")
     steer(Job(site, "second", last=90, resume="step5", checkpoints=[85], pauses=[50, 70]), [50, 70], False)
     site.end(*roles)
     site.folder = site.home / folder
-    start(site, 1, "--resume", "--from", "backup30")
+    start(site, 1, "--resume", "--from", "backup30", "--accept-loss")
     assert "from another restore" in Job(site, "third", last=100, resume="step85").result()
 
 
@@ -41,12 +41,12 @@ def test_a_restore_that_took_every_command_from_a_checkpoint_is_no_other_history
             site.must("livesteer", "backup", f"backup{step}", "--dir", site.folder)
     job.state()
     site.end(*roles)
-    roles = start(site, 1, "--resume", "--from", "backup10")
+    roles = start(site, 1, "--resume", "--from", "backup10", "--accept-loss")
     Job(site, "second", last=90, resume="step65", checkpoints=[85]).state()
     site.end(*roles)
     if not is_at_hand:
         shutil.rmtree(site.folder / "runs")
-    start(site, 1, "--resume", "--from", "backup30")
+    start(site, 1, "--resume", "--from", "backup30", "--accept-loss")
     if isinstance(said := Job(site, "third", last=100, resume="step85").result(), str):
         pytest.fail(said)
 

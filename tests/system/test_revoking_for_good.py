@@ -62,7 +62,7 @@ def test_a_run_that_starts_from_an_older_copy_refuses_the_token(site, start):
     site.must("livesteer", "token", "revoke", "ada")
     site.must("livesteer", "backup", "later backup", "--data", "data")
     site.kill(gateway)
-    words = {"move": ["--resume"], "new run": ["--force"]}.get(start, ["--resume", "--from", start])
+    words = {"move": ["--resume"], "new run": ["--force"]}.get(start, ["--resume", "--from", start, "--accept-loss"])
     said = site.must("livesteer", "init", "--dir", copy, "--port", free_ports(20), "--shm-dir", site.shm, *words)
     serve(site, "new", "gateway", "--dir", copy)
     assert refusal(site, "ada", copy)

@@ -50,6 +50,7 @@ def test_it_outlives_the_folder_that_held_its_shares(tmp_path, way):
         subprocess.run([*LIVESTEER, "branch", new, "--dir", cluster.folder, "--checkpoint", saved], check=True)
     else:
         assert shell(cluster, "backup", tmp_path / "backup").returncode == 0
+        (cluster.folder / "cluster.json").unlink()  # or the restore would take from there what the backup lacks
         hosts = ["--nodes", "localhost", "--gateway-hosts", "localhost"]
         subprocess.run(
             [*LIVESTEER, "init", "--dir", new, *hosts, "--resume", "--from", tmp_path / "backup"], check=True

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import shlex
-from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 from msgspec.structs import replace
@@ -13,7 +13,15 @@ from msgspec.structs import replace
 from livesteer.cli import launch_options as options
 from livesteer.launch.folder import HOSTS, write_private
 from livesteer.model.cluster import FILE_NAME, Branch, Cluster
+from livesteer.model.errors import UsageError
 
+if TYPE_CHECKING:
+    from livesteer.launch.restore import Remains
+
+_CURES = (
+    "To keep it, end the simulation and the gateways, back up again where their disks are, and start from that. "
+    "If it is gone, or you mean to go back, add --accept-loss"
+)
 _data = click.option(
     "--data", type=options.FOLDER, help="The --data of the gateway or the log's members, if they had one."
 )
@@ -71,23 +79,15 @@ def branch(
         click.echo(f"Start it with `livesteer run {place} -- SOLVER`, or a demo's with `livesteer demo {place}`")
 
 
-def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> Cluster:
+def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster, remains: Remains, accepts: bool) -> Cluster:
     """The run of this backup, laid out like `new`. Its secret is new, which shuts out the processes of `old`."""
     from livesteer.log import restoring
-    from livesteer.log.carrying import carry_waiting
     from livesteer.log.settings import settings_in
     from livesteer.past.backups import last_attempt_in, unpack_shares
-    from livesteer.rank.log.takeover import attempt_in, note_attempt, started_file
+    from livesteer.rank.log.takeover import note_attempt
 
-    attempt = max(attempt_in(started_file(folder, old.run_id)) if old else 0, last_attempt_in(source))
-    carry = partial(carry_waiting, folder, old) if old else None
-    seed = asyncio.run(restoring.make_seed(source, folder, old, attempt, carry=carry))
-    if carried := seed.carried:
-        click.echo(
-            f"Commands {carried[0]} to {carried[-1]} were acked after {source} was taken. They are kept.", err=True
-        )
-    unpack_shares(source, folder, seed.run_id)
-    note_attempt(folder, seed.run_id, seed.attempt)
+    attempt = max(remains.attempt, last_attempt_in(source))
+    seed = asyncio.run(restoring.make_seed(source, folder, old, attempt, carry=remains.carry))
     kept = {
         name: getattr(old, name)
         for name in ("budget", "shared_cores", "gather_dir", "store_bytes", "allow_pause")
@@ -95,42 +95,34 @@ def restored(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> C
     }
     if old:
         kept |= {"heartbeat_s": old.heartbeat_s, "silence_s": old.silence_s}
-        keep_cluster_file(folder, old)
     else:
         new = replace(new, **{name: it for name, it in settings_in(source).items() if not options.is_given(name)})
     if seed.origin != seed.run_id:
         kept["branch"] = old.branch if old else Branch(seed.origin, seed.revisable)
-    return replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
+    new = replace(new, run_id=seed.run_id, restore=seed.restore, budget_id=options.budget_id(old or new), **kept)
+    path = restoring.seed_path(folder, new)
+    if not accepts and (losses := remains.losses(path, new)):
+        path.unlink()
+        raise UsageError("\n".join(["this restore would lose data, so the run is left as it was.", *losses, _CURES]))
+    unpack_shares(path, folder, seed.run_id)
+    note_attempt(folder, seed.run_id, seed.attempt)
+    if old:
+        keep_cluster_file(folder, old)
+    return new
 
 
-def name_dropped_commands(source: Path, folder: Path, old: Cluster | None, new: Cluster) -> None:
-    """Once cluster.json is written, after which the earlier logs' marks show all that they will ever ack."""
-    from livesteer.log import dropped, marks, restoring
-    from livesteer.past.store import path_of
+def report_restore(source: Path, folder: Path, new: Cluster, remains: Remains) -> None:
+    from livesteer.log.restoring import seed_path
 
     assert new.restore
-    for other, indices in dropped.commands_dropped(folder, new, old):
-        when = "" if old and other.log_id == old.log_id else " after" if other.restore else " before"
-        has_run = marks.read_marks(marks.marks_in(folder, other))
-        cure = (
-            f"If that log's disks are sound, end any roles, move {restoring.kept_path(folder, other)} back to "
-            f"{FILE_NAME}, back up again, and start from that."
-            if has_run
-            else f"{restoring.seed_path(folder, other)} is a backup that has them."
-        )
+    if kept := remains.kept:
+        click.echo(f"Commands {kept[0]} to {kept[-1]} were acked after {source} was taken. They are kept.", err=True)
+    for loss in remains.losses(seed_path(folder, new), new, is_done=True):
+        click.echo(loss, err=True)
+    if not remains.is_sure:
         click.echo(
-            f"{source} lacks commands {indices[0]} to {indices[-1]}, which were acked"
-            f"{when and f'{when} an earlier restore'}. {cure}",
-            err=True,
-        )
-    for index, path in enumerate(marks.marks_in(folder, old)) if old else ():
-        for mark in marks.read_marks([path]).values():
-            if old and (left := path_of(mark.data_root / old.run_id / f"gateway{index}", old.log_id, index)).exists():
-                click.echo(f"Any records and tracks that {source} doesn't hold stay behind, in {left}.", err=True)
-    if not (old and marks.are_current(folder, old)):
-        click.echo(
-            f"{source} ends with command {new.restore.head}. Any that were acked later are dropped, and can't all be "
-            f"named, since {folder} doesn't have the marks of every gateway.",
+            f"The log ends with command {new.restore.head}. Any that were acked later are dropped, since {folder} "
+            "doesn't have the marks of every gateway.",
             err=True,
         )
 

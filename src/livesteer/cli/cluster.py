@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from livesteer.cli import launch_options as options
-from livesteer.cli.backup import keep_cluster_file, name_dropped_commands, restored
+from livesteer.cli.backup import keep_cluster_file, report_restore, restored
 from livesteer.launch import process_list, roles, system
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import (
@@ -74,6 +74,7 @@ COPY_DATA = "Large arrays and records are not in etcd. If a gateway had --data, 
     metavar="HOSTS",
     help="With --resume: these earlier gateways' hosts, which don't answer, are gone for good.",
 )
+@click.option("--accept-loss", is_flag=True, help="With --from: go on without what the backup lacks and can't be kept.")
 @click.option("--force", is_flag=True, help="Replace the folder's run with a new one. Its log stays on disk.")
 def init(
     folder: Path,
@@ -82,6 +83,7 @@ def init(
     resume: bool,
     source: Path | None,
     gone: str | None,
+    accept_loss: bool,
     force: bool,
     **given: Any,
 ) -> None:
@@ -92,7 +94,9 @@ def init(
     from livesteer.client.places import load_connection
     from livesteer.launch.last_run import put_last_run_back
     from livesteer.launch.moving import Move, check_source_has_ended
+    from livesteer.launch.restore import Remains
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
+    from livesteer.log.settings import source_of
 
     if source and not resume:
         raise UsageError("--from goes on with the backup's run, so give --resume too")
@@ -106,8 +110,10 @@ def init(
     old = load_cluster(folder) if has_old else None
     given_up = expand_hosts(gone) if gone else []
     move = Move(folder, old, given_up) if old else None
+    former = (folder, old) if old else source_of(source) if source else None
     if source and not old:
-        check_source_has_ended(source, given_up)
+        check_source_has_ended(source, former and former[1], given_up)
+    remains = source and Remains(source, former, move.take_logs if move else None)
     if resume:
         if https is None and not ca and (folder / CONNECTION).exists():
             before = load_connection(folder)
@@ -118,7 +124,7 @@ def init(
             move.check(keeps_etcd)
             if not source:
                 move.check_log_is_here(cluster)
-        cluster = restored(source, folder, old, cluster) if source else cluster
+        cluster = restored(source, folder, old, cluster, remains, accept_loss) if source and remains else cluster
     elif (folder / FILE_NAME).exists() and not force:
         raise UsageError(f"{folder} already holds a run; --resume moves it to new hosts, and --force replaces it")
     # Named after the run, so that no file of the user's has the name.
@@ -139,8 +145,8 @@ def init(
     write_cluster(folder, replace(cluster, log=replace(cluster.log, **credentials)))
     if cluster.restore:
         keep_cluster_file(folder, cluster)
-    if source:
-        name_dropped_commands(source, folder, old, cluster)
+    if source and remains:
+        report_restore(source, folder, cluster, remains)
     click.echo("\n".join(lines))  # last, so that a closed pipe leaves no half-made folder
 
 

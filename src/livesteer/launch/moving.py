@@ -97,11 +97,16 @@ class Move:
         generation = max(int(time.time()), *(it.layout.generation + 1 for it in self._earlier))
         return replace(new, layout=replace(new.layout, id=f"{generation}-{secrets.token_hex(4)}"))
 
+    def take_logs(self) -> None:
+        """Those in this folder, so that what is read of them next is all that they will ever have acked."""
+        for log in filter(None, map(self._log_here, self._earlier)):
+            disown(log.parent)
+
     def fence(self) -> None:
         """Just before cluster.json is written."""
+        self.take_logs()
         for cluster in self._earlier:
             if log := self._log_here(cluster):
-                disown(log.parent)
                 paths = [marks.mark_beside(log), *marks.marks_in(self._folder, cluster)]
                 marks.name_host(paths, marks.host_code(cluster, 0))  # Those of formats 1 to 4 name none.
             if cluster.layout.id and (not log or self._gone):
@@ -143,8 +148,14 @@ def _shows_absence(error: OSError) -> bool:
     return is_another or isinstance(error, ConnectionRefusedError)
 
 
-def check_source_has_ended(backup: Path, gone: Sequence[str]) -> None:
-    """For a restore into a new folder, which has no secret with which to ask the old gateways or tell them."""
+def check_source_has_ended(backup: Path, source: Cluster | None, gone: Sequence[str]) -> None:
+    """For a restore into a new folder. Without the old folder's cluster, it has no secret to ask the gateways with."""
+    for index, place in enumerate(source.gateways if source else []):
+        if source and not _call(source, index):
+            raise UsageError(
+                f"the run's gateway is still running at {place.tree}, and would ack commands that the restored run "
+                "never sees. End it first. For a copy that runs beside it, use `livesteer branch`"
+            )
     for address in live_gateways_in(backup):
         host, port = split_address(address)
         if any(same_host(host, it) for it in gone):

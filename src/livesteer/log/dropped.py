@@ -18,14 +18,14 @@ from livesteer.log.sqlite_files import reading, record_in
 from livesteer.model.cluster import Cluster
 
 
-def commands_dropped(folder: Path, new: Cluster, old: Cluster | None) -> Iterator[tuple[Cluster, range]]:
+def commands_dropped(new_seed: Path, new: Cluster, folder: Path, old: Cluster) -> Iterator[tuple[Cluster, range]]:
     """By log. Logs that had been given up before the backup's own began are left out, unless one is `old`."""
-    others = [it for it in kept_clusters(folder, new.run_id) if it.log_id != new.log_id]
-    with reading(seed_path(folder, new)) as seed:
+    others = [old, *(it for it in kept_clusters(folder, new.run_id) if it.log_id not in (new.log_id, old.log_id))]
+    with reading(new_seed) as seed:
         control = _first_control(seed, new)
-        first = min([restore_number(it) for it in others if _epoch(it) == control.epochs[-2]], default=0)
+        first = min([restore_number(it) for it in others if epoch_of(it) == control.epochs[-2]], default=0)
         for other in others:
-            if restore_number(other) >= first or (old and other.log_id == old.log_id):
+            if restore_number(other) >= first or other is old:
                 heads = [it.head for it in marks.read_marks(marks.marks_in(folder, other)).values()]
                 acked = max([*heads, other.restore.head if other.restore else 0])
                 if indices := range(_count_shared(seed, control, other, seed_path(folder, other)) + 1, acked + 1):
@@ -39,13 +39,13 @@ def _first_control(seed: sqlite3.Connection, cluster: Cluster) -> Control:
     return control
 
 
-def _epoch(cluster: Cluster) -> int:
+def epoch_of(cluster: Cluster) -> int:
     return cluster.restore.epoch if cluster.restore else 0
 
 
 def _count_shared(seed: sqlite3.Connection, control: Control, other: Cluster, its_seed: Path) -> int:
-    if not other.restore or _epoch(other) in control.epochs:
-        return int(control.kept_from(_epoch(other)))
+    if not other.restore or epoch_of(other) in control.epochs:
+        return int(control.kept_from(epoch_of(other)))
     if not its_seed.exists():
         return min(other.restore.head, *control.restores)
     with reading(its_seed) as theirs:

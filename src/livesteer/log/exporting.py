@@ -39,6 +39,10 @@ _TELLING = re.compile(b"skipped|record|alarm|track|branch|gap")
 AddPast = Callable[[Cluster, list[Path], Path, list[Path]], Awaitable[str]]  # as `past.backups.add_past`
 
 
+class MayLackCommands(UsageError):
+    """The file has been written, from a log that may be an old copy."""
+
+
 async def export(log: CommandLog, path: str | Path) -> None:
     """Writes all that is committed as a SQLite log, which `read_script` reads. The file appears whole or not at all."""
     await _copy(_Source(log.store), log.run_id, Path(path), [], None)
@@ -78,24 +82,26 @@ async def export_run(
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
         past = add_past and partial(add_past, cluster, homes)
-        await _copy(source, cluster.origin, Path(path), folders, cluster, arrays, past)
+        await _copy(source, cluster.origin, Path(path), folders, cluster, arrays, past, Path(folder))
 
 
 class _Source(NamedTuple):
     store: Store
     acked: int | None = None  # It must hold so many commands, by a running gateway's word.
     doubt: str = ""  # It says why the store may lack some, if no gateway could tell.
+    has_ended: bool = False  # Every gateway's host has answered that it isn't there.
 
 
-async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | None, str]:
-    """`acked` and `doubt`, as `_Source` has them. Only the commands beyond the marks are fetched."""
+async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | None, str, bool]:
+    """The last three fields of a `_Source`. Only the commands beyond the marks are fetched."""
     doubts: list[str] = []
+    absent: list[str] = []
     marked = max([it.head for it in marks.read_marks(heeded).values()], default=0)
     decoder, keys = codec.decoder(tree.Verdict | tree.Beat), secure.run_keys(cluster)
 
     def ask(address: str) -> int | None:
         head = marked
-        with suppress(OSError):
+        try:
             while True:
                 page = link.exchange(address, [tree.Hello(""), tree.Fetch(head)], decoder, _GATEWAYS_S, keys)
                 if isinstance(page, tree.Denied) and page.final:
@@ -105,19 +111,22 @@ async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | Non
                 if not page.script.entries:
                     return head
                 head = page.script.entries[-1].index
+        except OSError as error:
+            absent.extend([address] * isinstance(error, ConnectionRefusedError))
         return None
 
     answers = await asyncio.gather(*(asyncio.to_thread(ask, it.tree) for it in cluster.gateways))
-    return max([it for it in answers if it is not None], default=None), min(doubts, default="")
+    acked = max([it for it in answers if it is not None], default=None)
+    return acked, min(doubts, default=""), len(absent) == len(answers)
 
 
 async def _open_file(stack: AsyncExitStack, log: Path, cluster: Cluster, heeded: list[Path]) -> _Source:
     check_not_parted(log, heeded)
-    acked, doubt = await _ask_gateways(cluster, [*heeded, beside := marks.mark_beside(log.resolve())])
+    acked, doubt, has_ended = await _ask_gateways(cluster, [*heeded, beside := marks.mark_beside(log.resolve())])
     store = SqliteStore(log, cluster.origin, read_only=True, marks=heeded)
     stack.push_async_callback(store.close)
     if acked is not None or not marks.is_left_behind(cluster, 0, beside):
-        return _Source(store, acked, doubt)
+        return _Source(store, acked, doubt, has_ended)
     doubt = (
         f"the run's gateway has moved to {cluster.gateways[0].tree} since {log} was written, and doesn't answer. If it "
         "has run with its own copy of the folder, or its own --data, back up there. If not, start it once here"
@@ -131,14 +140,14 @@ async def _open_etcd(
     """The running log, or else the furthest of its members' disks."""
     from livesteer.log import stopped
 
-    acked, doubt = await _ask_gateways(cluster, marks_in(folder, cluster))
+    acked, doubt, has_ended = await _ask_gateways(cluster, marks_in(folder, cluster))
     store = etcd_store(cluster, 0)
     stack.push_async_callback(store.close)
     try:
         if cluster.log.peers and await store.etcd.all_refuse():
             raise Unavailable("none of the log's members is running")
         await store.read(1, 1)
-        return _Source(store, acked, doubt)
+        return _Source(store, acked, doubt, has_ended)
     except Unavailable as error:
         if not cluster.log.peers:
             raise
@@ -146,7 +155,7 @@ async def _open_etcd(
             raise Unavailable(f"{error}, and none has its disk here; give a member's --data, on its machine") from None
     copy, unread = await stack.enter_async_context(stopped.furthest(cluster, disks, room))
     if acked is not None or 2 * len(unread) < len(cluster.log.peers) or marks.are_current(folder, cluster):
-        return _Source(copy, acked, doubt)
+        return _Source(copy, acked, doubt, has_ended)
     doubt = f"the disks of log members {unread} were not read. Start the members, and back up again"
     return _Source(copy, doubt=doubt)
 
@@ -173,6 +182,7 @@ async def _copy(
     cluster: Cluster | None,
     with_arrays: bool = True,
     add_past: Callable[[Path, list[Path]], Awaitable[str]] | None = None,
+    run_folder: Path = Path(),
 ) -> None:
     path = Path(os.path.realpath(path))
     logs = [source.store.path.resolve()] if isinstance(source.store, SqliteStore) else []
@@ -186,7 +196,7 @@ async def _copy(
         with tempfile.TemporaryDirectory(dir=path.parent, prefix=".export-") as scratch:
             copied = await _copy_records(source, copy := Path(scratch) / "log", run_id, arrays)
             if cluster:
-                pack_settings(copy, cluster, source.acked is not None)
+                pack_settings(copy, run_folder, cluster, source.acked is not None, source.has_ended)
             for _ in range(_SWAP_TRIES):
                 (target := Target(path, run_id)).check_records(copy, copied.branched_at)
                 lacking = await asyncio.to_thread(arrays.pack_into, copy, with_arrays, packed.digests(path))
@@ -208,7 +218,7 @@ async def _copy(
         )
     if faults := [*faults, *filter(None, [lacking_past])]:
         count = f"{copied.head} commands" if source.doubt else "every command"
-        raise UsageError(f"{path} has {count}, but {'. Also, '.join(faults)}")
+        raise (MayLackCommands if source.doubt else UsageError)(f"{path} has {count}, but {'. Also, '.join(faults)}")
 
 
 class _Copied(NamedTuple):

@@ -98,7 +98,7 @@ def lost(what: str, unmet: dict[Path, Mark]) -> Damaged:
         f"the command log has been lost or rolled back: it held {mark.head} commands in {mark.position} records, in "
         f"{mark.place.decode(errors='replace')}, and {what} lacks the last of those. It was damaged, emptied or "
         "replaced by an older copy, or --data is not what it was. Put the newest copy back or mend --data, and start "
-        f"again. If it is gone, use `livesteer init --resume --from BACKUP`. "
+        f"again. If it is gone, use `livesteer init --resume --from BACKUP --accept-loss`. "
         f"To give up what is lost, stop all roles and delete {' and '.join(map(str, unmet))}"
     )
 

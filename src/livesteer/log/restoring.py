@@ -42,7 +42,6 @@ class Seed(NamedTuple):
     restore: Restore
     attempt: int
     revisable: int  # as `Branch` has it
-    carried: range  # the commands that it has beyond the backup's
 
 
 def seed_path(folder: Path, cluster: Cluster) -> Path:
@@ -76,7 +75,7 @@ async def make_seed(
     attempt: int,
     branch: str = "",
     skip: Sequence[int] = (),
-    carry: Callable[[Path], Awaitable[range]] | None = None,
+    carry: Callable[[Path], Awaitable[None]] | None = None,
 ) -> Seed:
     """`old` is the folder's run, if it has one, and `attempt` the newest that the folder knows of.
 
@@ -87,7 +86,8 @@ async def make_seed(
         others = [old, *kept_clusters(folder, old.run_id)] if old else []
         with tempfile.TemporaryDirectory(dir=folder, prefix=".restore-") as scratch:
             origin = _copy(backup, copy := Path(scratch) / "log")
-            carried = await carry(copy) if carry and old and origin == old.origin else range(0)
+            if carry and (not old or origin == old.origin):
+                await carry(copy)
             async with AsyncExitStack() as stack:
                 stack.push_async_callback((store := SqliteStore(copy, origin)).close)
                 stack.push_async_callback((log := await CommandLog.open(store, origin)).close)
@@ -104,7 +104,7 @@ async def make_seed(
         sync_folder(folder)
     except (sqlite3.Error, OSError, Unavailable, msgspec.DecodeError) as error:
         raise UsageError(f"cannot restore from {backup}: {error}") from error
-    return Seed(run_id, origin, restore, log.attempt, revisable, carried)
+    return Seed(run_id, origin, restore, log.attempt, revisable)
 
 
 def _revisable(path: Path) -> int:

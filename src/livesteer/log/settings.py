@@ -1,30 +1,53 @@
-"""The settings that a backup carries to a new folder. Those that describe machines are left to `init`."""
+"""Where a backup is from, and the settings that it carries to a new folder. Machines' are left to `init`."""
 
 from __future__ import annotations
 
+import os
 import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
 from livesteer.log.sqlite_files import reading
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.errors import UsageError
 
-_GATEWAY = "live gateway"
+_GATEWAY, _FOLDER, _RUN, _OPEN = "live gateway", "folder", "run", "open"
 _KINDS = {"budget": float, "budget_id": str, "store_bytes": int, "allow_pause": bool}
 
 
-def pack_settings(path: Path, cluster: Cluster, is_live: bool) -> None:
+def pack_settings(path: Path, folder: Path, cluster: Cluster, is_live: bool, has_ended: bool) -> None:
+    """A gateway that was silent leaves the run neither live nor ended."""
     rows = [(it, getattr(cluster, it)) for it in _KINDS] + [(_GATEWAY, it.tree) for it in cluster.gateways if is_live]
+    rows += [(_FOLDER, os.fsencode(folder.absolute())), (_RUN, cluster.run_id), (_OPEN, not has_ended)]
     with closing(sqlite3.connect(f"{path.as_uri()}?vfs=unix-none", uri=True)) as database, database:
         database.execute("CREATE TABLE settings (name TEXT, value)")
         database.executemany("INSERT INTO settings VALUES (?, ?)", rows)
 
 
 def live_gateways_in(path: Path) -> list[str]:
-    """Their addresses, if the backup was taken while any was running. A damaged one is left for the restore to find."""
+    """Their addresses, if the backup was taken while any was running."""
+    return _values(path, _GATEWAY)
+
+
+def was_open(path: Path) -> bool:
+    """Whether any gateway was running or silent as the backup was taken."""
+    return any(_values(path, _OPEN))
+
+
+def source_of(path: Path) -> tuple[Path, Cluster] | None:
+    """The folder that the backup was taken from, if that can be read from here and still holds the run."""
+    for folder in [Path(os.fsdecode(it)) for it in _values(path, _FOLDER)]:
+        with suppress(UsageError):
+            if (cluster := load_cluster(folder)).run_id in _values(path, _RUN):
+                return folder, cluster
+    return None
+
+
+def _values(path: Path, name: str) -> list[Any]:
+    """A damaged backup is left for the restore to find."""
     with suppress(sqlite3.Error), reading(path) as database:
-        return [it for (it,) in database.execute("SELECT value FROM settings WHERE name = ?", (_GATEWAY,))]
+        return [it for (it,) in database.execute("SELECT value FROM settings WHERE name = ?", (name,))]
     return []
 
 

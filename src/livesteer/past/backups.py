@@ -14,18 +14,24 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
+from msgspec import DecodeError
+
 from livesteer.log.disk import sync_folder, sync_tree
 from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable, UsageError
+from livesteer.past.owed import Reach
 from livesteer.past.peers import Peer
-from livesteer.past.store import Store, lacking, path_of, reading_store
+from livesteer.past.store import STEP_MAX, DamagedRow, Store, lacking, path_of, reading_store
 from livesteer.tracks import shares
+from livesteer.wire import codec
 from livesteer.wire.past import Holdings, Parcel
 
 _OLD_SHARES_BYTES_MAX = 512 << 20  # of those that only the earlier backup has, or a routine one would grow for ever
 _DROPPED = "dropped"  # the note by which a full store drops its oldest steps
+_REACHED = "reached"
+_UNREADABLE = sqlite3.Error, OSError, Unavailable, DecodeError, TypeError, ValueError
 
 logger = logging.getLogger(__name__)
 
@@ -35,27 +41,77 @@ async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: l
 
     The last home is in the run's folder. This may be called again, if the `earlier` backup has changed meanwhile.
     """
-    unread, counting = [], 0
+    held = []
     with closing(sqlite3.connect(f"{backup.as_uri()}?vfs=unix-none", uri=True)) as database:
         _pack_shares(database, [home / shares.FOLDER for home in homes], earlier)
         store = Store(database)
         if earlier and not _Taker(store).from_files(earlier):
             raise UsageError(f"{earlier[0]} is damaged, and may hold more than the run; keep it, and name a new file")
         taker = _Taker(store)
-        for index in range(len(cluster.gateways)):
-            pattern = str(path_of(Path("*"), glob.escape(cluster.log_id), index))
-            files = [it for home in homes for it in home.glob(pattern)]
-            held = await taker.from_gateway(Peer(cluster, index)) or taker.from_files(files)
-            unread += [f"gateway{index}"] * (not held)
-            counting += any(it.counts for it in held)
+        for index, files in enumerate(_files_of(cluster, homes)):
+            held.append(await taker.from_gateway(Peer(cluster, index)) or taker.from_files(files))
         if (seed := seed_path(homes[-1].parent.parent, cluster)).exists():  # A gateway may have failed to load it.
             taker.from_files([seed])
-    if not unread or 2 * counting > len(cluster.gateways):
+    if not (unread := _unread(held)):
         return ""
     return (
-        f"it may lack records and tracks, since those of {', '.join(unread)} could not be read. Back up again with "
-        "the gateways running, or give their --data"
+        f"it may lack records and tracks, since those of {unread} are damaged or could not be read. Back up again "
+        "with the gateways running, or give their --data"
     )
+
+
+def carry_past(cluster: Cluster, homes: list[Path], copy: Path, attempt: int) -> str:
+    """Adds what the ended gateways have of the attempts up to that to a backup's copy. Names those it had to leave."""
+    files, seed = _files_of(cluster, homes), seed_path(homes[-1].parent.parent, cluster)
+    seeds = [seed] if seed.exists() and _has_past(seed) else []
+    if not (any(files) or seeds or _has_past(copy)):
+        return ""
+    with closing(sqlite3.connect(f"{copy.absolute().as_uri()}?vfs=unix-none", uri=True)) as database:
+        database.execute("PRAGMA locking_mode = EXCLUSIVE")
+        _pack_shares(database, [home / shares.FOLDER for home in homes], [])
+        taker = _Taker(Store(database))
+        held = [taker.from_files(it, attempt) for it in files]
+        taker.from_files(seeds, attempt)
+    return _unread(held)
+
+
+def _files_of(cluster: Cluster, homes: list[Path]) -> list[list[Path]]:
+    """By gateway."""
+    patterns = [str(path_of(Path("*"), glob.escape(cluster.log_id), it)) for it in range(len(cluster.gateways))]
+    return [[it for home in homes for it in home.glob(pattern)] for pattern in patterns]
+
+
+def _unread(held: list[list[Holdings]]) -> str:
+    """The gateways that could not be read, unless the others are sure to have all that a client has been shown."""
+    if 2 * sum(any(it.counts for it in own) for own in held) > len(held):
+        return ""
+    return ", ".join(f"gateway{index}" for index, own in enumerate(held) if not own)
+
+
+def _up_to(attempt: int, held: Holdings) -> Holdings:
+    turns = {number: it for number, it in held.turns.items() if number <= attempt}
+    return Holdings(turns, {name: it for name, it in held.notes.items() if it[0] <= attempt})
+
+
+def _has_past(backup: Path) -> bool:
+    with reading_store(backup) as store:
+        return bool(store)
+
+
+def has_damaged_past(backup: Path) -> bool:
+    with reading_store(backup) as store:
+        if store:
+            store.sift()
+        return bool(store and store.is_damaged)
+
+
+def has_end_of(attempt: int, backup: Path) -> bool:
+    """Whether its gateways had seen that attempt end or die, and had taken its last steps."""
+    with reading_store(backup) as store, suppress(DamagedRow):
+        if store and (note := store.note(_REACHED)):
+            reach: Reach = codec.decoder(Reach).decode(note.data)
+            return reach.attempt == attempt and reach.has_stopped
+    return False
 
 
 def _pack_shares(database: sqlite3.Connection, homes: list[Path], earlier: list[Path]) -> None:
@@ -110,7 +166,7 @@ def unpack_shares(backup: Path, folder: Path, run_id: str) -> None:
 
 def last_attempt_in(backup: Path) -> int:
     """Of its records and tracks. They are copied after the log, so may be of an attempt that the log lacks."""
-    with suppress(sqlite3.Error), reading_store(backup) as store:  # A damaged one is left for the restore to find.
+    with suppress(*_UNREADABLE), reading_store(backup) as store:  # A damaged one is left for the restore to find.
         held = store.holdings() if store else Holdings()
         newest, _ = next(_shares_in(backup), ("0", b""))
         return max([int(newest.partition("-")[0]), *held.turns, *(attempt for attempt, _ in held.notes.values())])
@@ -136,19 +192,20 @@ class _Taker:
             peer.close()
         return [theirs]
 
-    def from_files(self, paths: list[Path]) -> list[Holdings]:
-        held = []
-        try:
-            for path in paths:
-                with reading_store(path) as other:
-                    held.append(theirs := other.holdings() if other else Holdings())
-                    while other and (wanted := lacking(self._ours(theirs), theirs)):
-                        self._store.take(other.give(wanted))
-        except sqlite3.OperationalError:  # The backup's own disk may be full.
-            raise
-        except sqlite3.DatabaseError:
-            return []
-        return held
+    def from_files(self, paths: list[Path], attempt: int = STEP_MAX) -> list[Holdings]:
+        """Takes what is sound, of the attempts up to that. Gives what each file holds, unless any is damaged."""
+        held: list[Holdings] = []
+        for path in paths:
+            for parcel in self._parcels_in(path, attempt, held):
+                self._store.take(parcel)
+        return held if len(held) == len(paths) else []
+
+    def _parcels_in(self, path: Path, attempt: int, held: list[Holdings]) -> Iterator[Parcel]:
+        with suppress(*_UNREADABLE), reading_store(path) as other:
+            while other and (wanted := lacking(self._ours(theirs := _up_to(attempt, other.holdings())), theirs)):
+                yield other.salvage(wanted)
+            if not (other and other.is_damaged):
+                held.append(other.holdings() if other else Holdings())
 
     def _ours(self, theirs: Holdings) -> Holdings:
         ours = self._store.holdings()

@@ -4,6 +4,8 @@ A new turn is one row, however many records it has. Once there are many, they ar
 row for each record. So a write touches few pages, and so does the reading of a long series.
 
 Past the limit the oldest segments go. A note says how far that has reached, so that no other gateway brings them back.
+
+SQLite checks no contents, so each row has a CRC-32, which every read checks. Rows of format 4 have none.
 """
 
 from __future__ import annotations
@@ -12,10 +14,13 @@ import ctypes
 import os
 import shutil
 import sqlite3
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
+from msgspec import DecodeError
 from msgspec.structs import replace
 
 from livesteer.log.disk import sync_folder
@@ -34,6 +39,7 @@ STEP_MAX = 1 << 62
 _PARCEL_BYTES = 4 << 20
 _NOTES_SHARE = 8  # Notes may take all but this part of FREE_BYTES_MIN, since they hold the final maps.
 _SPARE_BYTES_MIN = 1 << 20
+_CRC_BYTES, _UNCHECKED = 4, 0
 _ROW_BYTES = 64  # what SQLite adds to a stretch
 _SEGMENTS_MIN = 16  # in a full store
 _DROPPED = "dropped"  # the note whose version is the last attempt and turn that have gone, and whose data is the step
@@ -47,6 +53,7 @@ _TABLES = (
     "INDEX IF NOT EXISTS past_by_order ON past_stretches (ordered, attempt, first_step, last_step)",
     "INDEX IF NOT EXISTS past_by_segment ON past_stretches (segment)",
 )
+_CHECKED = ("past_turns", "past_segments", "past_notes")  # These have a column `crc`. A stretch's are in its head.
 _COLUMNS = ("head", "head, data, mask", "head, data, mask, rest")
 STEPS, VALUES, WHOLE = range(3)  # how much of a stretch is read
 _decode_turn = codec.decoder(Turn).decode
@@ -56,6 +63,14 @@ _decode_spans = codec.decoder(list[spans.Span]).decode
 
 class DiskFull(OSError):
     """Nothing has been written, and the store can still be used."""
+
+
+class DamagedRow(sqlite3.DatabaseError):
+    def __init__(self) -> None:
+        super().__init__(
+            "the file is damaged. If other gateways have the records, move it away and restart this one. "
+            "If not, a backup and a restore keep all that is sound"
+        )
 
 
 def path_of(folder: Path, log_id: str, gateway: int) -> Path:
@@ -78,13 +93,14 @@ def reading_store(path: Path) -> Iterator[Store | None]:
     """A gateway's file or a backup, which is left as it is. None if it has no past in it."""
     with reading(path) as database:
         has_past = database.execute("SELECT 1 FROM sqlite_master WHERE name = 'past_by_segment'").fetchone()
-        yield Store(database) if has_past else None
+        yield Store(database, read_only=True) if has_past else None
 
 
 class Store:
     """After any error but DiskFull, close it and open it again."""
 
-    def __init__(self, database: sqlite3.Connection, bytes_max: int = STEP_MAX) -> None:
+    def __init__(self, database: sqlite3.Connection, bytes_max: int = STEP_MAX, read_only: bool = False) -> None:
+        self.is_damaged = False  # Some of the file's rows are, and so count as not held.
         self._database = database
         self._bytes_max = bytes_max
         self._ownership: Ownership | None = None
@@ -96,12 +112,13 @@ class Store:
         self._recent_bytes = self._sealed_bytes = 0
         for table in _TABLES:
             database.execute(f"CREATE {table}")
+        self._crc = {table: _crc_column(database, table, read_only) for table in _CHECKED}
         self._counts = bool(database.execute("SELECT * FROM past_counts").fetchone())
         notes = database.execute("SELECT name, major, minor FROM past_notes")
         self._notes: dict[str, Version] = {name: (major, minor) for name, major, minor in notes}
-        for id, attempt, last_step, size, turns in database.execute("SELECT * FROM past_segments"):
+        for id, attempt, last_step, size, turns in self._sound("past_segments", "id, attempt, last_step, size, turns"):
             self._list_segment(id, Segment(attempt, _decode_spans(turns), last_step, []), size)
-        for (data,) in database.execute("SELECT data FROM past_turns"):
+        for _, data in self._sound("past_turns", "attempt, data"):
             self._list_turn(_decode_turn(data), len(data))
 
     @classmethod
@@ -147,8 +164,13 @@ class Store:
         return (note.version[0], int(note.data)) if note else None
 
     def note(self, name: str) -> Note | None:
-        found = self._database.execute("SELECT data FROM past_notes WHERE name = ?", (name,)).fetchone()
-        return Note(name, self._notes[name], found[0]) if found else None
+        if name not in self._notes:
+            return None
+        query = f"SELECT data, {self._crc['past_notes']} FROM past_notes WHERE name = ?"
+        found = self._database.execute(query, (name,)).fetchone()
+        if not found or found[1] not in (_UNCHECKED, _crc_of(name, *self._notes[name], found[0])):
+            raise DamagedRow
+        return Note(name, self._notes[name], found[0])
 
     def filled_notes(self, prefix: str) -> list[str]:
         """The names of those that begin so, and have data."""
@@ -167,6 +189,8 @@ class Store:
             (order, attempt, first_step, last_step),
         ):
             stretch = _stretch(*row)
+            if (stretch.order, stretch.attempt) != (order, attempt):
+                raise DamagedRow
             while recent and recent[-1].turn < stretch.turn:
                 yield recent.pop()
             yield stretch
@@ -210,8 +234,7 @@ class Store:
                 size += len(note.data)
         for id, (segment, segment_bytes) in self._segments.items() if wanted.turns else ():
             if is_wanted(segment.attempt, segment.turns):
-                rows = self._database.execute(f"SELECT {_COLUMNS[WHOLE]} FROM past_stretches WHERE segment = ?", (id,))
-                parcel.segments.append(replace(segment, stretches=[_stretch(*it) for it in rows]))
+                parcel.segments.append(replace(segment, stretches=self._stretches_of(id)))
                 size += segment_bytes
         lowest = min([it[0][0] for it in wanted.turns.values()], default=STEP_MAX)
         for turn in self._recent if wanted.turns else ():
@@ -222,7 +245,48 @@ class Store:
 
     def copy_from(self, other: Store) -> None:
         while wanted := lacking(self.holdings(), other.holdings()):
-            self.take(other.give(wanted))
+            self.take(other.salvage(wanted))
+
+    def salvage(self, wanted: Holdings) -> Parcel:
+        """As `give`, for a store that is only read. What turns out to be damaged is no longer held."""
+        try:
+            return self.give(wanted)
+        except sqlite3.DatabaseError:
+            self.sift()
+            return self.give(wanted)
+
+    def sift(self) -> None:
+        """Reads every row of a store that is only read, and stops holding those that are damaged."""
+        for held, read in ((self._notes, self.note), (self._segments, self._stretches_of)):
+            for key in list(held):
+                try:
+                    read(key)  # type: ignore[arg-type]
+                except sqlite3.DatabaseError:
+                    self.is_damaged = True
+                    del held[key]  # type: ignore[arg-type]
+        self._turns = {}
+        for segment, _ in self._segments.values():
+            self._hold(segment.attempt, segment.turns)
+        for turn in self._recent:
+            self._hold(turn.attempt, [(turn.number, turn.number + 1)])
+
+    def _sound(self, table: str, columns: str) -> Iterator[list[Any]]:
+        for *row, crc in self._database.execute(f"SELECT {columns}, {self._crc[table]} FROM {table}"):
+            if crc in (_UNCHECKED, _crc_of(*row)):
+                yield row
+            else:
+                self.is_damaged = True
+
+    def _write(self, table: str, *row: int | str | bytes) -> None:
+        self._database.execute(f"REPLACE INTO {table} VALUES (?{', ?' * len(row)})", (*row, _crc_of(*row)))
+
+    def _stretches_of(self, segment: int) -> list[Stretch]:
+        query = f"SELECT {_COLUMNS[WHOLE]} FROM past_stretches WHERE segment = ?"
+        rows = self._database.execute(query, (segment,)).fetchall()
+        found = [_stretch(*it) for it in rows]
+        if sum([_ROW_BYTES + sum(map(len, it)) for it in rows]) != self._segments[segment][1]:
+            raise DamagedRow
+        return found
 
     def _spare_bytes(self) -> int:
         """Of the file, which dropped rows have left free."""
@@ -252,7 +316,7 @@ class Store:
 
     def _put(self, note: Note) -> None:
         if note.name not in self._notes or note.version > self._notes[note.name]:
-            self._database.execute("REPLACE INTO past_notes VALUES (?, ?, ?, ?)", (note.name, *note.version, note.data))
+            self._write("past_notes", note.name, *note.version, note.data)
             self._notes[note.name] = note.version
 
     def _hold(self, attempt: int, turns: list[spans.Span]) -> None:
@@ -276,7 +340,7 @@ class Store:
         is_large = self._recent_bytes + len(data) > min(SEGMENT_BYTES_MAX, self._bytes_max // _SEGMENTS_MIN)
         if is_large or len(self._recent) >= SEGMENT_TURNS_MAX:
             self._seal()
-        self._database.execute("INSERT INTO past_turns VALUES (?, ?)", (turn.attempt, data))
+        self._write("past_turns", turn.attempt, data)
         self._list_turn(turn, len(data))
 
     def _seal(self) -> None:
@@ -292,17 +356,17 @@ class Store:
         self._recent_bytes = 0
 
     def _add_segment(self, segment: Segment, parts: Iterable[Stretch]) -> None:
-        id, size = max(self._segments, default=0) + 1, 0
+        (last,) = self._database.execute("SELECT max(id) FROM past_segments").fetchone()
+        id, size = (last or 0) + 1, 0
         for it in parts:
             ends = [int.from_bytes(step, "little", signed=True) for step in (it.steps[:8], it.steps[-8:])]
-            columns = codec.encode(replace(it, values=b"", mask=b"", rest=b"")), it.values, it.mask, it.rest
+            columns = _head_of(it), it.values, it.mask, it.rest
             self._database.execute(
                 "INSERT INTO past_stretches VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
                 (id, it.order, it.attempt, *ends, *columns),
             )
             size += _ROW_BYTES + sum(map(len, columns))
-        row = id, segment.attempt, segment.last_step, size, codec.encode(segment.turns)
-        self._database.execute("INSERT INTO past_segments VALUES (?, ?, ?, ?, ?)", row)
+        self._write("past_segments", id, segment.attempt, segment.last_step, size, codec.encode(segment.turns))
         self._list_segment(id, segment, size)
 
     def _drop_oldest(self, others_have: bool) -> None:
@@ -318,7 +382,37 @@ class Store:
             self._database.execute("DELETE FROM past_stretches WHERE segment = ?", (id,))
 
 
-def _stretch(head: bytes, values: bytes = b"", mask: bytes = b"", rest: bytes = b"") -> Stretch:
-    stretch: Stretch = _decode_stretch(head)
-    stretch.values, stretch.mask, stretch.rest = values, mask, rest
+def _crc_column(database: sqlite3.Connection, table: str, read_only: bool) -> str:
+    """What to select for it. A file of format 4 gets the column when it is first opened for writing."""
+    if all(name != "crc" for _, name, *_ in database.execute(f"PRAGMA table_info({table})").fetchall()):
+        if read_only:
+            return str(_UNCHECKED)
+        has_rows = database.execute(f"SELECT 1 FROM {table} LIMIT 1").fetchall()
+        database.execute(f"ALTER TABLE {table} ADD COLUMN crc BLOB DEFAULT {_UNCHECKED if has_rows else 'NULL'}")
+    return "crc"
+
+
+def _crc_of(*columns: object) -> bytes:
+    crc = 0
+    for it in columns:
+        crc = zlib.crc32(it if isinstance(it, bytes | bytearray | memoryview) else f"{it},".encode(), crc)
+    return crc.to_bytes(_CRC_BYTES)
+
+
+def _head_of(it: Stretch) -> bytes:
+    """The stretch with a CRC in place of each large field, so that each depth can be checked. Its own CRC is last."""
+    head = codec.encode(replace(it, values=_crc_of(it.values, it.mask), mask=_crc_of(it.rest), rest=bytes(_CRC_BYTES)))
+    return head[:-_CRC_BYTES] + _crc_of(head[:-_CRC_BYTES])
+
+
+def _stretch(head: bytes, *columns: bytes) -> Stretch:
+    """From the columns of any depth."""
+    try:
+        stretch: Stretch = _decode_stretch(head)
+    except (DecodeError, TypeError, ValueError):
+        raise DamagedRow from None
+    checks = (stretch.rest, (head[:-_CRC_BYTES],)), (stretch.values, columns[:2]), (stretch.mask, columns[2:])
+    if stretch.rest and any([parts and crc != _crc_of(*parts) for crc, parts in checks]):
+        raise DamagedRow
+    stretch.values, stretch.mask, stretch.rest, *_ = *columns, b"", b"", b""
     return stretch

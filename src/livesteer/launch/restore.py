@@ -1,0 +1,101 @@
+"""What `init --resume --from` takes from the run that it replaces, beyond the backup, and what it would lose.
+
+It takes all that is sure to be of the backup's own history. `init` refuses to lose anything else, or to go on where it
+can't tell, until the operator accepts that. journal/restores-lose-nothing-unasked.md gives the reasons.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from livesteer.log import marks
+from livesteer.log.carrying import Carried, carry_log
+from livesteer.log.dropped import commands_dropped, epoch_of
+from livesteer.log.restoring import kept_path, seed_path
+from livesteer.log.settings import was_open
+from livesteer.model.cluster import FILE_NAME, Cluster
+from livesteer.past.backups import carry_past, has_damaged_past, has_end_of
+from livesteer.rank.log.takeover import attempt_in, started_file
+
+
+class Remains:
+    """`former` is the old run's folder and cluster, if they are in reach. `fence` stops its gateways from acking."""
+
+    def __init__(self, backup: Path, former: tuple[Path, Cluster] | None, fence: Callable[[], None] | None) -> None:
+        self.kept = range(0)  # the commands that are taken along
+        self.is_sure = False  # The old log's end is known.
+        self.attempt = attempt_in(started_file(former[0], former[1].run_id)) if former else 0
+        self._backup, self._former, self._fence = backup, former, fence
+        self._was_open = was_open(backup)
+        self._losses: list[str] = []
+
+    async def carry(self, copy: Path) -> None:
+        """Adds them to this copy of the backup."""
+        if has_damaged_past(copy):
+            self._losses.append(f"Some records or tracks in {self._backup} are damaged.")
+        if self._fence:
+            self._fence()
+        carried = await carry_log(*self._former, copy) if self._former else None
+        if carried and self._former and epoch_of(self._former[1]) not in carried.before.control.epochs:
+            self._was_open = False  # An earlier restore has replaced the backup's log, and answered for its end.
+        self.is_sure = bool(carried and carried.is_sure)
+        if self._was_open and not self.is_sure:
+            self._losses.append(
+                f"The run's gateways may have gone on after {self._backup} was taken, and their log can't be read from "
+                "here. So what they have acked or recorded since can't all be named."
+            )
+        if carried and self._former:
+            self.kept = range(carried.before.head + 1, carried.end.head + 1)
+            self._carry_past(*self._former, copy, carried)
+
+    def _carry_past(self, folder: Path, old: Cluster, copy: Path, carried: Carried) -> None:
+        found, control = marks.read_marks(marks.marks_in(folder, old)).values(), carried.end.control
+        roots = {it.data_root for it in found if it.data_root.resolve() != (folder / "runs").resolve()}
+        homes = [it / old.run_id for it in (*roots, folder / "runs")]
+        if not carried.lacks:
+            unread = carry_past(old, homes, copy, control.attempt)
+            has_gone_on = self._was_open or control.attempt > max(
+                carried.before.control.attempt, control.last_old_attempt
+            )
+            if unread and has_gone_on and carried.is_sure and not has_end_of(control.attempt, copy):
+                self._losses.append(
+                    f"Any records and tracks that {self._backup} lacks are on {unread}, whose files are damaged or "
+                    "can't be read from here."
+                )
+            return
+        skips = sorted(carried.theirs.control.skipped - control.skipped) if carried.theirs else []
+        if skips:
+            self._losses.append(f"{self._backup} lacks the later skips of commands {str(skips)[1:-1]}.")
+        # With no further command, nothing can have changed the attempts that the copy knows of.
+        has_every_command = carried.is_sure and all(it.head <= carried.end.head for it in found)
+        is_same_log = control.epochs[-1] == epoch_of(old)
+        if has_every_command and is_same_log and not (carried.theirs or control.skipping):
+            carry_past(old, homes, copy, control.attempt)
+        self._losses.append(
+            f"The run went on after {self._backup} was taken. Its later records and tracks stay behind."
+            if carried.theirs
+            else f"The run went on after {self._backup} was taken, and its log can't be read from here. Any later "
+            "skips are lost, and so may later records and tracks be."
+        )
+
+    def losses(self, seed: Path, new: Cluster, is_done: bool = False) -> list[str]:
+        """Once cluster.json is written, the earlier logs' marks show all that they will ever ack."""
+        return [*self._dropped_commands(seed, new, is_done), *self._losses]
+
+    def _dropped_commands(self, seed: Path, new: Cluster, is_done: bool) -> Iterator[str]:
+        if not self._former:
+            return
+        folder, old = self._former
+        for other, indices in commands_dropped(seed, new, folder, old):
+            when = "" if other is old else f" {'after' if other.restore else 'before'} an earlier restore"
+            if not marks.read_marks(marks.marks_in(folder, other)):
+                cure = f" {seed_path(folder, other)} is a backup that has them."
+            elif other is not old or (is_done and seed.parent == folder):
+                cure = (
+                    f" If that log's disks are sound, end any roles, move {kept_path(folder, other)} back to "
+                    f"{FILE_NAME}, back up again, and start from that."
+                )
+            else:
+                cure = ""
+            yield f"{self._backup} lacks commands {indices[0]} to {indices[-1]}, which were acked{when}.{cure}"
