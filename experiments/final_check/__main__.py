@@ -64,6 +64,7 @@ def report(top: Path, record: Record) -> bool:
     seen |= {
         "partial replies": sum(bool(it.missing) for it in record.replies),
         "exact tracks after a resume": sum(it.attempt > 1 and not it.steps_missed for it in record.tracks),
+        "tracks that were stopped": len({(it.how, it.since_step) for it in record.tracks if "stopped" in it.problem}),
         "refused or withdrawn commands": sum(bool(it.refused) for it in record.commands),
     }
     print(f"{top.name}:", "BROKEN" if broken else f"sound, and all {len(plants.PLANTS)} planted violations were caught")

@@ -193,14 +193,15 @@ class Judge:
         """A track must be exact, but for as many steps as it says that it has missed."""
         is_branch, notes = notes is not None, notes or self.record.tracks
         waves = np.array([wave(step) for step in range(max([it.step for it in notes], default=0) + 1)])
-        born = {it.kind: it.step for it in self.record.commands if it.step}
+        born = {(it.kind, it.step) for it in self.record.commands if it.step}
         for it in notes:
             past, value = waves[it.since_step : it.step + 1], np.ma.filled(it.value, np.nan)
-            if it.since_step != born[it.how] or (it.steps_missed and not it.problem):
+            if (it.how, it.since_step) not in born or (it.steps_missed and not it.problem):
                 yield "it misstates its beginning, or gives no cause for what it lacks", brief(it)
             if "share" in (it.problem or "") and (it.attempt < self.record.lone_attempt or is_branch):
                 yield "it lost shares that every rank had saved", brief(it)
-            if not _fits(it, past, value):
+            is_only_stopped = (it.problem or "").startswith("it was stopped")  # What it lacks then follows its step.
+            if not _fits(Note(**vars(it) | {"steps_missed": 0}) if is_only_stopped else it, past, value):
                 yield "wrong values", brief(it)
 
     def author(self, attempt: int, step: int) -> int:

@@ -12,7 +12,7 @@ import numpy as np
 
 from experiments.final_check.clients import WHOLE, Record
 from experiments.final_check.judge import Judge
-from experiments.final_check.world import AGE, DT
+from experiments.final_check.world import AGE, DT, wave
 
 
 def shift(note: Note, name: str, by: Any) -> None:
@@ -66,6 +66,17 @@ def lose_a_row(record: Record, admits: bool) -> None:
     record.series[-1].gaps += [(step, step)] * admits
 
 
+def lose_shares(record: Record, admits: bool) -> None:
+    """A peak keeps only its last step, in an attempt whose checkpoint every rank had taken."""
+    peak = track(record, "max")
+    peak.value = wave(peak.step)
+    peak.when = np.full_like(peak.value, DT * peak.step)
+    if admits:
+        peak.steps_missed, peak.problem = peak.step - peak.since_step, "a checkpoint's shares were gone"
+        record.lone_attempt = peak.attempt + 1
+    record.tracks = [peak]
+
+
 PLANTS: list[tuple[str, str, Callable[[Record], Any]]] = [
     ("one_step", "a sample of the step before", lambda it: spoil(reply(it, "grid", "window"), -AGE)),
     ("one_step", "a silently missing sample", lambda it: spoil(reply(it, "grid", "window"), np.ma.masked)),
@@ -87,8 +98,8 @@ PLANTS: list[tuple[str, str, Callable[[Record], Any]]] = [
     ("tracks", "a wrong peak", lambda it: spoil(track(it, "max"), -1e-9)),
     ("tracks", "a late arrival", lambda it: shift(track(it, "first"), "value", DT)),
     ("tracks", "a long duration", lambda it: spoil(one := track(it, "duration"), DT * (1 + 2 * one.steps_missed))),
-    ("tracks", "lost shares that go unsaid", lambda it: setattr(it.tracks[-3], "steps_missed", 0)),
-    ("tracks", "shares lost for no cause", lambda it: shift(it, "lone_attempt", 1)),
+    ("tracks", "lost shares that go unsaid", lambda it: lose_shares(it, False)),
+    ("tracks", "shares lost for no cause", lambda it: lose_shares(it, True)),
     ("records", "a wrong row", lambda it: it.series[-1].rows.update({min(it.series[-1].rows): 1.0})),
     ("records", "an unlisted gap", lambda it: (lose_a_row(it, False), it.series.pop(-2))),
     ("records", "a row shown and then lost", lambda it: lose_a_row(it, True)),

@@ -50,8 +50,7 @@ class Trial:
     async def live(self, faults: list[tuple], deadline: float) -> None:
         hosts, owner, run = self.hosts, self.owner, self.owner.run
         await owner.order("define", run["grid"].define(*DEFINED))
-        for how, field in TRACKS.items():
-            await self.insist(how, run["grid"].track, how, field, how=how, shape=(world.SIDE, world.SIDE))
+        await self.order_tracks()
         for name, (question, every) in RECORDS.items():
             await self.insist(name, run.record, name, *question, every=every)
         async with asyncio.TaskGroup() as group:
@@ -63,6 +62,7 @@ class Trial:
                     await (self.injure if number % 3 else self.injure_as_an_alarm_is_due)(fault)
             await self.pause(hosts.random.choice(FAULTS[:8]))
             await self.injure(("restore",))
+            await self.order_tracks()
             await self.await_checkpoint()
             (hosts.top / "kept").mkdir()
             shutil.copy(hosts.top / "checkpoint", hosts.top / "kept")
@@ -81,6 +81,15 @@ class Trial:
         self.record.last_step = (await run.status()).step
         await owner.read_tracks()
         await owner.read_series(0)
+
+    async def order_tracks(self) -> None:
+        """One that a crowded host has made too dear is ordered anew, or the last resumes would have none to keep."""
+        run = self.owner.run
+        listed = {it.name: it for it in await run.orders()}
+        for how in [it for it in TRACKS if it not in listed or listed[it].stopped_step is not None]:
+            if how in listed:
+                await self.insist("forget", run.forget, how)
+            await self.insist(how, run["grid"].track, how, TRACKS[how], how=how, shape=(world.SIDE, world.SIDE))
 
     async def await_checkpoint(self) -> None:
         before = (saved := self.hosts.top / "checkpoint").stat().st_mtime

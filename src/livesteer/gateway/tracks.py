@@ -39,6 +39,10 @@ _TRIES = 3
 _NO_COPY = "the ranks can't answer, and the gateways have no copy of that track; a checkpoint may hold it"
 
 
+class _NotKept(Unavailable):
+    """The ranks have let go of a track since it was looked up, or a resume has gone back behind it."""
+
+
 class Tracks:
     def __init__(
         self, gateway: int, run_state: RunState, queries: Queries, tallies: Tallies, store: TrackStore
@@ -93,6 +97,15 @@ class Tracks:
                 self._fetching -= samples
 
     async def _newest(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
+        while True:
+            try:
+                return await self._look_up(caller, query, asked, deadline)
+            except _NotKept:
+                if self._loop.time() > deadline:
+                    raise
+            await asyncio.sleep(_POLL_S)
+
+    async def _look_up(self, caller: Caller, query: api.Query, asked: api.Tracked, deadline: float) -> Sheet:
         run_state, seen, name = self._run_state, query.seen, asked.name
         await self._until(
             lambda: (
@@ -165,7 +178,7 @@ class Tracks:
                     continue
                 attempt, reader, step = taken.attempt, self._gateway, taken.result["value"]
                 if step is None:
-                    raise BadRequest(f"the track {order.name!r} has just been replaced; ask again")
+                    raise _NotKept(f"the ranks don't have the track {order.name!r} just now; ask again")
             shown = max(run_state.step, seen.step * (seen.attempt == attempt)), max(run_state.applied, seen.index)
             sheet, lacking = await self._collect(order, attempt, reader, step, deadline)
             is_paused = reader == snapshot.AT_REST and order.closed_step is None and not run_state.vitals.ended
