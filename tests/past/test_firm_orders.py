@@ -251,3 +251,19 @@ def test_those_that_go_on_fit_and_none_is_stopped_that_would_have(seed):
     orders = [Order(it, Command("", ALARM, {})) for it in range(len(costs))]
     saved = [costs[it.index] for it in too_dear(orders, costs, fitting)]
     assert -1e-9 < fitting * sum(costs) - sum(costs) + sum(saved) < min(saved)
+
+
+def test_a_stopped_alarm_is_still_called_stopped_once_it_is_forgotten_and_its_file_marks_the_gap(tmp_path):
+    with day() as (world, user):
+        order(user, "alarm", "high", above=30)
+        world.dear["high"] = 0.2
+        world.run(10)
+        [stopped], forgotten = alarms(user), do(user, "forget", "high")
+        world.run(3)
+        [listed] = user.call(lambda run: run.orders(forgotten=True))
+        read(user, "high").save(tmp_path / "high.csv")
+        marks = (tmp_path / "high.csv").read_text().split()[-2:]
+        assert (listed.stopped_step, marks) == (
+            stopped.stopped_step,
+            [f"{stopped.stopped_step},,", f"{forgotten.step - 1},,"],
+        )

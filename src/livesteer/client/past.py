@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import csv
+import heapq
 import os
 from collections.abc import Awaitable, Callable, Mapping
 from numbers import Integral, Real
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -76,14 +78,18 @@ class Series:
         return f"<Series {self.name!r}: {steps}, {len(self.gaps)} gap{'s' * (len(self.gaps) != 1)}>"
 
     def _write_csv(self, path: Path) -> None:
-        """A missing sample is an empty cell. A heading that a spreadsheet would take for a formula gets a quote."""
+        """A missing sample is an empty cell, and a gap has a row of those at its first and last step.
+
+        A heading that a spreadsheet would take for a formula gets a quote.
+        """
         with path.open("w", newline="", encoding="utf-8") as file:
             writer = csv.writer(file)
             writer.writerow(["'" * it.startswith(tuple("=+-@\t\r")) + it for it in self.headings()])
-            rows = self.values.reshape(len(self), len(self.headings()) - 2).tolist()
-            writer.writerows(
-                [*it[:2], *it[2]] for it in zip(self.steps.tolist(), self.times.tolist(), rows, strict=True)
-            )
+            values = self.values.reshape(len(self), width := len(self.headings()) - 2).tolist()
+            rows = ([*it[:2], *it[2]] for it in zip(self.steps.tolist(), self.times.tolist(), values, strict=True))
+            marks = [[step, *[None] * (1 + width)] for step in sorted({step for gap in self.gaps for step in gap})]
+            in_order = heapq.merge(rows, marks, key=itemgetter(0))
+            writer.writerows(in_order)
 
 
 def record(find: compound.Find, name: str, question: tuple[Any, ...], every: Any, every_time: Any) -> dict[str, Any]:

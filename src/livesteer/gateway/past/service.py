@@ -10,6 +10,8 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from livesteer.gateway.past.alarms import Alarms
 from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.book import Book, Placed
@@ -161,7 +163,8 @@ class Past:
         book, listed = self._book, self.bearings.orders
         logged = sorted([it for named in book.by_name.values() for it in named], key=lambda it: it.index)
         live = list(listed.live.values()) if listed.revision else [it.as_order() for it in logged if not it.ended_by]
-        return live, [it.as_order() for it in logged if book.has_ended(it)]
+        stops = {it.index: it.stopped_step for it in (*listed.live.values(), *listed.ended.values())}
+        return live, [replace(it.as_order(), stopped_step=stops.get(it.index)) for it in logged if book.has_ended(it)]
 
     @property
     def _has_records(self) -> bool:
