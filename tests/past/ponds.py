@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import re
 import shutil
 
 import livesteer
 from livesteer.log import CommandLog
 from livesteer.log.memory import MemoryStore
+from livesteer.log.script import WholeLog
 from tests.past.test_records import do
 from tests.simulator.test_tracks import Sea
 from tests.simulator.world import Shape
@@ -106,7 +108,16 @@ def _start_afresh(world, change, position=None):
         world.start(name)
 
 
-def resume(world, checkpoint, ranks=0, skip=()):
-    world.launch(checkpoint, ranks, skip=skip, revise=range(1, 1000))
+def in_doubt(world, skip):
+    """The firings that the refusal of a resume with these skips would name."""
+    try:
+        WholeLog(world.cluster.run_id, world.disk.records).replay(None, skip, keep=())
+    except livesteer.UsageError as error:
+        return tuple(map(int, re.search(r"keep=\[(.*)\]", str(error))[1].split(",")))
+    return ()
+
+
+def resume(world, checkpoint, ranks=0, skip=(), keep=()):
+    world.launch(checkpoint, ranks, skip=skip, revise=range(1, 1000), keep=keep)
     world.until(world.is_whole, "no resume", 60)
     return world.user(f"user{len(world.users)}").ready()

@@ -76,7 +76,8 @@ class Day:
         self.world.job.kill()
         self.has_had_an_outage = True
         self.world.run(1.5)
-        self._go_on(None, tuple(self._some_pouring()))
+        skip = self._some_pouring()
+        self._go_on(None, (*skip, *ponds.in_doubt(self.world, skip)))
 
     def resume(self):
         world = self.world

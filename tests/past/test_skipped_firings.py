@@ -2,16 +2,14 @@
 
 from __future__ import annotations
 
+from unittest.mock import patch
+
 import pytest
 
-from tests.past.ponds import DEPTH, POND, SHUT, end, pour, reach, resume, water
+from tests.past.ponds import DEPTH, POND, SHUT, Depth, end, in_doubt, pour, reach, restore, resume, water
 from tests.past.test_firm_orders import day, order
 from tests.past.test_records import alarms, do, start
 from tests.simulator.world import World
-
-
-def open_bug(reason):
-    return pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 def test_a_firing_that_was_skipped_alone_stays_out_when_a_later_resume_skips_an_earlier_command():
@@ -27,7 +25,7 @@ def test_a_firing_that_was_skipped_alone_stays_out_when_a_later_resume_skips_an_
             assert water(world.job) > 90
 
 
-@pytest.mark.parametrize("names_both", [False, open_bug("the first firing counts as a cause of the second")])
+@pytest.mark.parametrize("names_both", [False, True])
 def test_firings_that_are_named_with_nothing_else_stay_out(names_both):
     with World(POND) as world:
         user = start(world)
@@ -41,8 +39,9 @@ def test_firings_that_are_named_with_nothing_else_stay_out(names_both):
         assert water(world.job) > 90
 
 
-@pytest.mark.parametrize("skips", [False, open_bug("a rejected firing lets its alarm outlive the forget")])
-def test_a_rejected_firing_does_not_act_in_a_resume(skips):
+@pytest.mark.parametrize("skips", [False, True])
+@pytest.mark.parametrize("keeps", [False, True])
+def test_a_rejected_firing_does_not_act_in_a_resume(skips, keeps):
     with World(POND) as world:
         user = start(world)
         do(user, "alarm", "high", *DEPTH, above=0.5, then=SHUT)
@@ -53,12 +52,13 @@ def test_a_rejected_firing_does_not_act_in_a_resume(skips):
         if user.call(lambda run: run.history())[-1].outcome.status != "rejected":
             pytest.fail("the forget has not overtaken the firing")
         world.job.kill()
-        resume(world, None, skip=(unrelated.index,) * skips)
+        firing = in_doubt(world, [unrelated.index])
+        resume(world, None, skip=(unrelated.index, *firing * (not keeps)) * skips, keep=firing * keeps)
         reach(world, last)
         assert water(world.job) > 90
 
 
-@pytest.mark.parametrize("restarts", [False, open_bug("the action is skipped, and testing anew needs the agent")])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_an_applied_action_survives_an_unrelated_skip(restarts):
     with World(POND) as world:
         user = start(world)
@@ -68,7 +68,7 @@ def test_an_applied_action_survives_an_unrelated_skip(restarts):
         forgotten, before = do(user, "forget", "high"), water(world.job)
         do(user, "alarm", "high", *DEPTH, above=9999)
         world.job.kill()
-        resume(world, None, skip=(unrelated.index,))
+        resume(world, None, skip=(unrelated.index,), keep=in_doubt(world, [unrelated.index]))
         reach(world, opened.step + 30)
         if restarts:
             world.kill("agent0")
@@ -78,7 +78,7 @@ def test_an_applied_action_survives_an_unrelated_skip(restarts):
         assert water(world.job) < before + 15
 
 
-@pytest.mark.parametrize("has_later_command", [False, open_bug("a firing runs ahead only in a branch or after a skip")])
+@pytest.mark.parametrize("has_later_command", [False, True])
 def test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once(has_later_command):
     with day() as (world, user):
         order(user, "alarm", "high", above=30, then=SHUT)
@@ -96,3 +96,34 @@ def test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once(has_later_comman
         resume(world, before)
         reach(world, last + 20)
         assert 30 < water(world.job) < 60
+
+
+def test_a_firing_that_is_skipped_alone_stays_out_though_its_step_is_missed():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=50, then=SHUT)
+        reach(world, pour(user, inflow=1).step + 60)
+        [fired] = alarms(user)
+        world.job.kill()
+        with patch.object(Depth, "merge", lambda _, partials, args: None if 40 < partials[0] < 60 else partials[0]):
+            user = resume(world, None, skip=(fired.index,))
+            reach(world, fired.step + 50)
+        assert water(world.job) > 90 and alarms(user)[0].steps_missed
+
+
+def test_an_alarm_that_has_fired_anew_since_the_backup_is_listed_as_fired():
+    with World(POND) as world:
+        user = start(world)
+        unrelated = pour(user, gate=1)
+        do(user, "alarm", "high", *DEPTH, above=50, then=SHUT)
+        reach(world, (opened := pour(user, inflow=1)).step + 60)
+        world.job.kill()
+        user = resume(world, None, skip=(unrelated.index, alarms(user)[0].index))
+        reach(world, opened.step + 20)
+        position = len(world.disk.records)
+        reach(world, opened.step + 90)
+        [fired] = alarms(user)
+        restore(world, position)
+        user = resume(world, world.job.checkpoints[-1])
+        world.run(1)
+        assert fired.fired and alarms(user) == [fired]

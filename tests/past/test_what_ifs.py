@@ -14,7 +14,7 @@ from livesteer.log.script import WholeLog
 from livesteer.model.entries import Progress
 from livesteer.rank.log import ledger
 from livesteer.wire import codec
-from tests.past.ponds import DEPTH, POND, SHUT, Failing, branch, end, pour, reach, restore, resume, water
+from tests.past.ponds import DEPTH, POND, SHUT, Failing, branch, end, in_doubt, pour, reach, restore, resume, water
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
@@ -125,8 +125,12 @@ def test_a_resume_that_skips_a_cause_does_not_repeat_the_action():
         user = start(world)
         do(user, "alarm", "high", *DEPTH, above=5, then=SHUT)
         reach(world, (cause := pour(user, inflow=1)).step + 20)
+        [fired] = alarms(user)
         world.job.kill()
-        world.launch(skip=(cause.index,))
+        refused = world.launch(skip=(cause.index,), revise=range(1, 1000))
+        world.until(lambda: refused.refusal, "the resume is not refused")
+        assert f"keep=[{fired.index}]" in refused.refusal
+        world.launch(skip=(cause.index, fired.index))
         reach(world, cause.step + 20)
         assert not alarms(user)[0].fired
 
@@ -141,12 +145,12 @@ def test_a_firing_is_skipped_with_its_cause_though_the_attempt_dies_between_them
         reach(world, last := cause.step + 100)
         [fired] = alarms(user)
         world.job.kill()
-        with pytest.raises(livesteer.UsageError, match=f"command {fired.index} is an alarm's firing"):
-            WholeLog(world.cluster.run_id, world.disk.records).replay(None, [cause.index], [])
+        with pytest.raises(livesteer.UsageError, match=f"command {fired.index} is the firing of the alarm 'high'"):
+            WholeLog(world.cluster.run_id, world.disk.records).replay(None, [cause.index], [], [])
         with patch.object(WholeLog, "read", lambda _: WholeLog(world.cluster.run_id, world.disk.records)):
             assert _first_that_fits([], world.folder, [cause.index]) is None  # A branch need not be told.
-        assert world.replay(last, skip=(cause.index,), revise=[fired.index]).ranks[0].pond["gate"] == 9
-        world.launch(skip=(cause.index,))
+        assert world.replay(last, skip=(cause.index,), keep=[fired.index]).ranks[0].pond["gate"] == 9
+        world.launch(skip=(cause.index, fired.index))
         reach(world, cause.step + 30)
         world.job.kill()
         user = resume(world, None)
@@ -163,7 +167,7 @@ def test_an_alarm_that_is_tested_anew_acts_though_no_gateway_is_up_until_after_i
         forgotten = do(user, "forget", "high")
         do(user, "alarm", "high", *DEPTH, above=999)
         world.job.kill()
-        user = resume(world, None, skip=(unrelated.index,))
+        user = resume(world, None, skip=(unrelated.index, *in_doubt(world, [unrelated.index])))
         reach(world, opened.step + 30)
         world.kill("gateway0")
         world.until(lambda: world.job.step > forgotten.step + 10, "the run has stopped")
@@ -253,7 +257,6 @@ def test_a_firing_acts_though_a_restored_log_gives_it_the_index_of_one_that_ran_
         assert 100 < water(world.job) < 105
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an alarm that had fired outlives its logged forget")
 def test_an_alarm_that_first_fires_in_a_what_if_acts_though_no_gateway_is_up_until_after_its_logged_forget():
     with World(POND) as world:
         opened, forgotten = parent_that_shuts_by_hand(world, forgets=True)

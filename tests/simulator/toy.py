@@ -81,9 +81,10 @@ class Job:
         skip: tuple[int, ...],
         replays: bool = False,
         revise: Iterable[int] = (),
+        keep: Iterable[int] = (),
     ) -> None:
         self.world, self.nodes, self.resume, self.skip, self.replays = world, nodes, resume, skip, replays
-        self.revise = tuple(revise)
+        self.revise, self.keep = tuple(revise), tuple(keep)
         self.last_step = 1 << 60
         self.refusal = ""  # why `attach` raised
         self.checkpoints: list[Checkpoint] = []
@@ -190,7 +191,9 @@ class Toy:
         resume = job.resume and job.resume.steering
         try:
             where = {"replay": "disk"} if job.replays else {"folder": world.folder, "node": job.nodes[self.rank]}
-            self.steering = livesteer.attach(self.comm, resume=resume, skip=job.skip, revise=job.revise, **where)
+            self.steering = livesteer.attach(
+                self.comm, resume=resume, skip=job.skip, revise=job.revise, keep=job.keep, **where
+            )
         except UsageError as error:
             job.refusal, self.phase = str(error), "ended"
             return

@@ -162,7 +162,12 @@ class World(contextlib.ExitStack):
         process.create_task(self._start_role(name, process, cluster))
 
     def launch(
-        self, resume: Checkpoint | None = None, ranks: int = 0, skip: tuple[int, ...] = (), revise: Iterable[int] = ()
+        self,
+        resume: Checkpoint | None = None,
+        ranks: int = 0,
+        skip: tuple[int, ...] = (),
+        revise: Iterable[int] = (),
+        keep: Iterable[int] = (),
     ) -> Job:
         """Start an attempt. Its ranks are dealt out over the nodes."""
         self.say(f"launch ranks, from step {resume.step if resume else None}")
@@ -175,6 +180,7 @@ class World(contextlib.ExitStack):
                 skip,
                 False,
                 revise,
+                keep,
             )
         )
         return self.job
@@ -186,12 +192,13 @@ class World(contextlib.ExitStack):
         skip: tuple[int, ...] = (),
         revise: Iterable[int] = (),
         ranks: int = 0,
+        keep: Iterable[int] = (),
     ) -> Job:
         """Run a replay of the log as it is now, to its end. It is not among `jobs`."""
         self.say(f"replay, from step {resume.step if resume else None}")
         with patch.object(WholeLog, "read", lambda _: WholeLog(self.cluster.run_id, list(self.disk.records))):
             nodes = self.cluster.nodes[:1] * ranks or self.cluster.nodes[:2]
-            job = Job(self, nodes, resume, skip, replays=True, revise=revise)
+            job = Job(self, nodes, resume, skip, replays=True, revise=revise, keep=keep)
             job.last_step = last_step
             self.until(lambda: job.ended, "the replay has not ended", 20 + 2 * last_step * self.shape.step_s)
         return job

@@ -69,6 +69,7 @@ class LogServer:
                         reached,
                         request.revise,
                         request.begun,
+                        request.keep,
                     )
                 )
             case tree.Seal():

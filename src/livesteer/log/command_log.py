@@ -262,6 +262,7 @@ class CommandLog(Committed):
         reached: int = -1,
         revise: Sequence[int] = (),
         begun: int = 0,
+        keep: Sequence[int] = (),
     ) -> int:
         """Fences off earlier attempts and returns the new one's number; see resume.py. Repeats share a nonce.
 
@@ -276,7 +277,7 @@ class CommandLog(Committed):
                 draft.control = replace(before, attempt=begun, nonces=())
             try:
                 return await resume.begin_attempt(
-                    draft, self._history, clip(nonce), progress, list(skip), reached, revise
+                    draft, self._history, clip(nonce), progress, list(skip), reached, revise, keep
                 )
             except SteeringError:
                 draft.control = before

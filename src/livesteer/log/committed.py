@@ -131,6 +131,10 @@ class Committed:
         return self._state.control.retested
 
     @property
+    def reopened(self) -> int:
+        return self._state.control.reopened
+
+    @property
     def last_old_attempt(self) -> int:
         """The newest from before this log was restored or branched off, or 0."""
         return self._state.control.last_old_attempt

@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from livesteer.model.cluster import Topology
-from livesteer.model.entries import FORMAT, LOST, Command, Entry, Hold, Outcome, chain, genesis, unknown_kind
+from livesteer.model.entries import FORMAT, LOST, Command, Entry, Hold, Outcome, Progress, chain, genesis, unknown_kind
 from livesteer.model.errors import Unavailable
 from livesteer.model.lineage import Lineage
 
@@ -78,9 +78,9 @@ class Control(Struct, frozen=True, omit_defaults=True):
     # For each attempt since the first track, record or alarm: its number, and the attempt and step of its checkpoint.
     origins: tuple[tuple[int, int, int], ...] = ()
     retested: frozenset[int] = frozenset()  # Alarms' firings that were skipped with what may have caused them.
-    parted: tuple[int, int] | None = (
-        None  # In a branch, the attempts up to this one hold only for the steps before this.
-    )
+    reopened: int = 0  # The entries up to this one are from before the newest skip or branch, and so for other values.
+    # In a branch, the attempts up to this one hold only for the steps before this.
+    parted: tuple[int, int] | None = None
     revoked: frozenset[str] = frozenset()  # the digests of tokens, which no copy of the run's folder can bring back
     of_gap: Lineage | None = None  # as the newest Gap left it, whose entries are from its checkpoint's epochs
 
@@ -91,6 +91,10 @@ class Control(Struct, frozen=True, omit_defaults=True):
         for count, epoch in zip(self.restores[since:], self.epochs[since + 1 :], strict=True):
             lineage = lineage.then(count, epoch)
         return lineage
+
+    def skips_reached_by(self, progress: Progress | None) -> set[int]:
+        """Those that the last attempt came to, if only its checkpoint knows that."""
+        return self.skipping.keys() & progress.skipped if progress and progress.attempt == self.attempt else set()
 
     def kept_from(self, epoch: int) -> float:
         """How many of the entries that the log had in that epoch are still its own."""

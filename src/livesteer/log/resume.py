@@ -4,7 +4,7 @@ Afterwards, replaying the log from the start gives the checkpoint's state at the
 which that can't be made true is refused. A replay goes through the same decisions, and stores nothing.
 
 A skip becomes history only once its attempt has come to the command. Until then the next attempt drops it.
-The firing of each alarm that may have had its cause among the skips is skipped too, and that alarm is tested anew.
+firings.py says what skips mean for alarms.
 """
 
 from __future__ import annotations
@@ -15,14 +15,13 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from msgspec.structs import replace
 
-from livesteer.log.records import Control, Gap
+from livesteer.log import firings
+from livesteer.log.records import Gap
 from livesteer.log.rules import Draft
 from livesteer.model.entries import (
     ALARM,
     BACKLOG_MAX,
     CANCEL,
-    DEFINE,
-    PAUSING,
     RAN,
     RECORD,
     TRACK,
@@ -44,7 +43,6 @@ if TYPE_CHECKING:
 NONCES_MAX = 16
 SKIPPED_MAX = 4096
 MOVES_MAX = 4096
-_CHANGING_NOTHING = (DEFINE, TRACK, RECORD, *PAUSING)
 _ERROR_BYTES_MAX = 512 << 10  # of all the outcomes that a checkpoint brings, since they share one record
 
 
@@ -65,20 +63,22 @@ async def begin_attempt(
     skip: list[int],
     reached: int,
     revise: Sequence[int],
+    keep: Sequence[int],
 ) -> int:
     """`draft` must be empty, because `history` shows only what is stored. The last attempt has `reached` that step."""
     control = draft.control
     if nonce in control.nonces:
         return control.attempt - control.nonces[::-1].index(nonce)
-    skip = with_own_skips(control, progress, skip)
-    skip += sorted(await _firings_after(draft, history, skip) - set(skip))
+    skip = [*skip, *control.skips_reached_by(progress)]
+    retested = await _to_retest(draft, history, progress, skip, keep)
+    skip += sorted(retested - set(skip))
     past = await _read_past(history, progress, skip)
     before = draft.head, draft.saved
     try:
         may_lack = control.restores[-1:] == (draft.head,) and control.whole_epoch != control.epochs[-1]
         if progress and progress.run_id == past.run_id and may_lack:
             past = _catch_up_with(draft, past, progress)
-        fork(draft, past, progress, skip, revise)
+        fork(draft, past, progress, skip, revise, retested)
     except BadRequest:
         (draft.head, draft.saved), draft.control, draft.gap, draft.actions = before, control, None, {}
         raise
@@ -91,58 +91,26 @@ async def begin_attempt(
 async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[int]) -> None:
     """These skips are history at once, so that no attempt of the branch has to be told of them."""
     _check_logged(draft, skip)
-    retested, past = await _firings_after(draft, history, skip), await _read_past(history, None, skip)
-    attempt, parted = draft.control.attempt, draft.control.parted
-    if (
-        step := min(_first_changed(draft, past), parted[1] if parted and parted[0] == attempt else math.inf)
-    ) < math.inf:
-        draft.control = replace(draft.control, parted=(attempt, int(step)))
-    skip = sorted(retested.union(skip))
-    if len(draft.control.skipped.union(skip)) > SKIPPED_MAX:
+    retested = await _to_retest(draft, history, None, skip, None)
+    skip, control = sorted(retested.union(skip)), draft.control
+    if len(control.skipped.union(skip)) > SKIPPED_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
-    skipping = _skipping(draft, await _read_past(history, None, skip))
-    retested |= draft.control.retested & draft.control.skipped
-    draft.control = replace(draft.control, branch=run_id, skipping=skipping, sealed=False, retested=retested)
+    past, parted = await _read_past(history, None, skip), control.parted
+    earlier = parted[1] if parted and parted[0] == control.attempt else math.inf
+    if (step := min(firings.first_changed(draft, past.skipping), earlier)) < math.inf:
+        parted = control.attempt, int(step)
+    control = replace(control, retested=control.retested & control.skipped | retested, reopened=draft.head)
+    draft.control = replace(control, branch=run_id, parted=parted, skipping=_skipping(draft, past), sealed=False)
     draft.save_skips(draft.head)
 
 
-async def _firings_after(draft: Draft, history: History, skip: list[int]) -> frozenset[int]:
-    """Those that may have had their cause among the commands to be skipped."""
-    first = min(set(skip) - draft.control.skipped, default=draft.head)
-    later = [it for it in draft.state.with_orders if it > first]
-    entries = [entry for index in later for entry in await history.entries(index - 1, 1, 0)]
-    return _caused_by(draft, await _read_past(history, None, skip), entries) if entries else frozenset()
-
-
-def check_firings_named(draft: Draft, past: Past, entries: list[Entry], named: Iterable[int]) -> None:
-    """A replay has no gateway to test an alarm anew, so it must be told which actions still follow from its skips."""
-    unnamed = sorted(_caused_by(draft, past, entries) - draft.control.skipped - set(named))
-    for index in [it for it in unnamed if codec.decoder(Command).decode(entries[it - 1].body).parts]:
-        raise BadRequest(
-            f"command {index} is an alarm's firing, which a skipped command may have caused, and a replay can't test "
-            f"alarms. Add it to skip to leave it out, or give revise=[{index}] to repeat it; or use a branch"
-        )
-
-
-def _first_changed(draft: Draft, past: Past) -> float:
-    """The first step that the commands which are to be skipped had changed."""
-    first = math.inf
-    for entry, outcome in past.skipping:
-        command = codec.decoder(Command).decode(entry.body)
-        is_idle = entry.index in draft.state.scheduled or (not command.key and command.name in _CHANGING_NOTHING)
-        if not is_idle and (ran := draft.state.actions.get(entry.index, outcome)) and ran.status in RAN:
-            first = min(first, ran.step or 0)
-    return first
-
-
-def _caused_by(draft: Draft, past: Past, entries: Iterable[Entry]) -> frozenset[int]:
-    """Those of `entries` that are alarms' firings, at a step that the commands which are to be skipped had changed."""
-    with_orders = set(draft.state.with_orders) - draft.control.skipped  # One that was skipped alone stays out.
-    commands = {it.index: codec.decoder(Command).decode(it.body) for it in entries if it.index in with_orders}
-    first = _first_changed(draft, past) if commands else math.inf
-    return frozenset(
-        [at for at, it in commands.items() if not it.key and "alarm" in it.args and it.args["step"] >= first]
-    )
+async def _to_retest(
+    draft: Draft, history: History, progress: Progress | None, skip: list[int], keep: Sequence[int] | None
+) -> frozenset[int]:
+    if not draft.state.with_orders or draft.control.skipped.issuperset(skip):
+        return frozenset()
+    entries = [entry for index in draft.state.with_orders for entry in await history.entries(index - 1, 1, 0)]
+    return firings.to_retest(draft, progress, (await _read_past(history, None, skip)).skipping, entries, keep)
 
 
 def _check_logged(draft: Draft, skip: list[int]) -> None:
@@ -208,7 +176,14 @@ async def _read_past(history: History, progress: Progress | None, skip: list[int
     return Past(history.run_id, digest, outcomes, skipping)
 
 
-def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], revise: Sequence[int] = ()) -> None:
+def fork(
+    draft: Draft,
+    past: Past,
+    progress: Progress | None,
+    skip: list[int],
+    revise: Sequence[int],
+    retested: frozenset[int],
+) -> None:
     """Makes `draft` the start of the next attempt. It changes nothing if it raises."""
     control, attempt = draft.control, draft.control.attempt + 1
     skipped = control.skipped | set(skip)
@@ -237,17 +212,12 @@ def fork(draft: Draft, past: Past, progress: Progress | None, skip: list[int], r
     if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
         origin = (attempt, max(progress.attempt, 1), progress.step) if progress else (attempt, 0, -1)
         control = replace(control, origins=(*control.origins, origin)[-MOVES_MAX:])
-    retested = _caused_by(draft, past, [entry for entry, _ in past.skipping])
+    if skipped != control.skipped and draft.state.with_orders:
+        control = replace(control, reopened=draft.head)
     control = replace(control, retested=control.retested & control.skipped | retested)
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
     draft.save_skips(progress.index if progress else 0)
     draft.save(attempt, _fitted(news))
-
-
-def with_own_skips(control: Control, progress: Progress | None, skip: Iterable[int]) -> list[int]:
-    """Adds those that the last attempt came to, if only its checkpoint knows that."""
-    reached = control.skipping.keys() & progress.skipped if progress and progress.attempt == control.attempt else ()
-    return [*skip, *reached]
 
 
 def _joined(spans: tuple[tuple[int, int], ...], first: int, last: int) -> tuple[tuple[int, int], ...]:

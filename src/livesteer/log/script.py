@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from livesteer.log import resume
+from livesteer.log import firings, resume
 from livesteer.log.records import Damaged
 from livesteer.log.rules import Draft
 from livesteer.log.sqlite_files import check_not_parted, reading
@@ -56,22 +56,32 @@ class WholeLog:
                 f"cannot read {path} as a command log: {error}. Give a run's log-RUN_ID.sqlite, or an exported log"
             ) from error
 
-    def replay(self, progress: Progress | None, skip: Sequence[int], revise: Sequence[int] | None = None) -> Script:
+    def replay(
+        self,
+        progress: Progress | None,
+        skip: Sequence[int],
+        revise: Sequence[int] = (),
+        keep: Sequence[int] | None = None,
+    ) -> Script:
         """What a resume from this checkpoint would be given. Raises UsageError if that would be refused.
 
-        A branch gives no `revise`. It tests its alarms anew, so their firings need not be named.
+        A branch gives no `keep`. It tests its alarms anew, so their firings need not be named.
         """
         entries, index = self._entries, progress.index if progress else 0
         outcomes = [self._state.amend(it) for it in self._outcomes]
         digest = entries[index - 1].hash if 0 < index <= len(entries) else genesis(self.run_id)
-        skip = resume.with_own_skips(self._control, progress, skip)
-        skipping = [(entries[it - 1], next(iter(outcomes[it - 1 : it]), None)) for it in skip if 0 < it <= len(entries)]
-        draft = Draft(self._state)
+        skip, draft = [*skip, *self._control.skips_reached_by(progress)], Draft(self._state)
+
+        def with_outcomes(indices: Iterable[int]) -> list[tuple[Entry, Outcome | None]]:
+            logged = [it for it in indices if 0 < it <= len(entries)]
+            return [(entries[it - 1], next(iter(outcomes[it - 1 : it]), None)) for it in logged]
+
         try:
-            past = resume.Past(self.run_id, digest, outcomes, skipping)
-            if revise is not None:
-                resume.check_firings_named(draft, past, entries, [*skip, *revise])
-            resume.fork(draft, past, progress, list(skip), revise or ())
+            orders = [entries[it - 1] for it in self._state.with_orders]
+            retested = firings.to_retest(draft, progress, with_outcomes(skip), orders, keep)
+            skip += sorted(retested - set(skip))
+            past = resume.Past(self.run_id, digest, outcomes, with_outcomes(skip))
+            resume.fork(draft, past, progress, skip, revise, retested)
         except BadRequest as error:
             raise UsageError(str(error)) from None
         draft.save_skips(draft.head)

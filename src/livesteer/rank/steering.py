@@ -43,6 +43,7 @@ def attach(
     replay: str | Path | None = None,
     skip: Iterable[int] = (),
     revise: Iterable[int] = (),
+    keep: Iterable[int] = (),
     unsteered: bool = False,
     folder: str | Path | None = None,
     node: str | None = None,
@@ -55,13 +56,14 @@ def attach(
     live attempt, so `attach` is refused while an earlier one is still running.
     `resume` is what `checkpoint` returned. `replay` is a log file, to apply with no steering network.
     `skip` names commands, by index, to leave behind, and `revise` those that may end otherwise than the log says.
-    $LIVESTEER_SKIP and $LIVESTEER_REVISE add to them, as in 3,7-20. A steered run's checkpoint needs its folder or a
+    `keep` names alarms' firings to repeat, though a skipped command may have caused them. $LIVESTEER_SKIP,
+    $LIVESTEER_REVISE and $LIVESTEER_KEEP add to these, as in 3,7-20. A steered run's checkpoint needs its folder or a
     `replay`, unless `unsteered` or LIVESTEER_UNSTEERED=1 gives up the commands that came after it.
     Only rank 0's arguments count, apart from `node`.
     """
     ranks = adapt(comm)
     try:
-        return Steering(ranks, *open_run(ranks, Wishes(resume, replay, skip, revise, unsteered), folder, node))
+        return Steering(ranks, *open_run(ranks, Wishes(resume, replay, skip, revise, keep, unsteered), folder, node))
     except UsageError:
         release(ranks)
         raise

@@ -343,6 +343,7 @@ class Move(Message):
 
     topology: Topology
     prepares: bool = False  # If True, it only gives its arrays and records to the other gateways that are to stay.
+    probe: str = ""  # If given, it only checks that its data folder has a file of this name.
 
 
 class Begin(Message):
@@ -359,6 +360,7 @@ class Begin(Message):
     if_heard: bool = False  # If True, a gateway that hears nothing of the last attempt leaves this to the others.
     revise: list[int] = []  # The checkpoint may overrule the log about these commands.
     begun: int = 0  # The run's folder knows of this attempt, which a log that has gone back may not.
+    keep: list[int] = []  # These firings are to be repeated, though `skip` may take their causes away.
 
 
 class Seal(Message):

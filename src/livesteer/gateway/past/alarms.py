@@ -6,8 +6,11 @@ gateways can supply it, so the step that fires is the first that anybody can kno
 A firing is a group of the alarm's commands, whose arguments say what was seen. Every gateway submits it under the same
 name, so the log takes it once. It ends the alarm on the ranks.
 
-If a resume or a branch skips the firing along with what may have caused it, the alarm is armed again. If it skips only
-the firing, an alarm that is beyond its limit by the same step has fired, and its action stays skipped.
+If a firing is skipped along with what may have caused it, the alarm is armed again (log/firings.py). If only the firing
+is skipped, an alarm that is beyond its limit by the same step has fired, and its action stays skipped.
+
+After a skip or a branch, the alarms from before it are *reopened*. The ranks repeat such an alarm's `forget`
+without waiting for a gateway, so it is tested to its last step even if that has passed, and may act afterwards.
 """
 
 from __future__ import annotations
@@ -44,12 +47,15 @@ if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _LOOK_S = 0.5  # between tests, unless a value beyond a limit has come
+_PLACES = "ahead", "outlives"
+_PROMPT_STEPS = 10  # An action follows its alarm within so many, if nothing is down.
 
 
 class _Watch(Struct):
     tested_step: int | None = None
     count: int = 0  # of the due step after that
     missed: int = 0
+    within_step: int = -1  # the last that was seen to be within the limit
     value: float | int | None = None  # if that step's was beyond the limit
     trouble: str = ""  # why it could not be tested
     problem: str = ""  # why a step was last missed
@@ -116,18 +122,19 @@ class Alarms:
 
     def firing(self, alarm: Placed) -> dict[str, Any]:
         """What it saw, or nothing. The ranks know of it too, which counts if the log is from an older backup."""
-        log = self._log
-        if not (indices := self._book.firings.get(alarm.index)):
-            order = self._bearings.orders.live.get(alarm.command.args["name"]) if log.epoch else None
-            return order.state if order and order.index == alarm.index else {}
+        log, indices = self._log, self._book.firings.get(alarm.index, [])
         skipped = log.skipped
-        indices = [it for it in indices if not (it in log.retested and (it in skipped or it in log.skipping))]
-        for index in [it for it in indices if it not in skipped][:1]:
+        void = [it for it in indices if it in log.retested and (it in skipped or it in log.skipping)]
+        for index in [it for it in indices if it not in skipped and it not in void][:1]:
             return self._book.commands[index].args | {"index": index}
+        orders = self._bearings.orders
+        for order in (orders.live.get(alarm.command.args["name"]), *orders.ended.values()) if log.epoch else ():
+            if order and order.index == alarm.index and order.state and order.state["index"] not in indices:
+                return order.state
         watch = self._watches.get(alarm.index) if self._attempt == self._bearings.attempt else None
-        if not (indices and watch and watch.value is not None):
+        if not (indices := [it for it in indices if it not in void]) or not watch or watch.value is None:
             return {}
-        if (watch.tested_step or 0) > (logged := self._book.commands[indices[-1]].args)["step"]:
+        if watch.within_step >= (logged := self._book.commands[indices[-1]].args)["step"]:
             return {}
         seen = {"step": watch.tested_step, "value": watch.value, "steps_missed": watch.missed}
         return logged | seen | {"index": indices[-1]}
@@ -153,14 +160,35 @@ class Alarms:
         return api.Alarm(*asked, False, watch.missed, **told)
 
     def _to_test(self) -> list[Placed]:
-        logged = self._book.by_name.values() if self._log.retested else ()
-        ended = [it for named in logged for it in named if self._outlives(it)]
-        return [*self.armed(), *[it for it in ended if self._book.has_ended(it) and not self.firing(it)]]
+        log, book = self._log, self._book
+        began_at = next((step for *_, step in log.origins[-1:]), -1)
+        logged = [it for named in book.by_name.values() for it in named] if log.reopened else []
+        own = [it for it in logged if it.command.name == ALARM and (it.ended_step or 0) > began_at]
+        return [
+            *self.armed(),
+            *[it for it in own if self._is_reopened(it) and book.has_ended(it) and not self.firing(it)],
+        ]
 
-    def _outlives(self, alarm: Placed) -> bool:
-        """Whether it is tested anew, and may act after its logged `forget`. Ranks don't wait for a gateway there."""
-        is_retested = not self._log.retested.isdisjoint(self._book.firings.get(alarm.index, ()))
-        return is_retested and self._book.was_forgotten_earlier(alarm)
+    def _is_reopened(self, alarm: Placed) -> bool:
+        return max(alarm.index, alarm.ended_by) <= self._log.reopened
+
+    async def _place_of(self, alarm: Placed, step: int) -> dict[str, bool]:
+        """Whether a firing goes `ahead` of the commands that are left to repeat, and `outlives` its alarm's `forget`.
+
+        It overtakes a logged `forget` only if the alarm is reopened, and no firing as early has come too late before.
+        It acts even after that `forget` if a live run's firing would have been in time.
+        """
+        is_reopened, outlives = self._is_reopened(alarm), False
+        if alarm.ended_step is not None:
+            earlier = {it: self._book.commands[it].args for it in self._book.firings.get(alarm.index, ())}
+            late = [it["step"] for at, it in earlier.items() if at > alarm.ended_by and not it.keys() & _PLACES]
+            if not is_reopened or min(late, default=STEP_MAX) <= step:
+                return {}
+            outlives = len(late) < len(earlier) or step + _PROMPT_STEPS <= alarm.ended_step
+        may_wait = alarm.command.parts and self._log.attempt > 1
+        waits = await self._recorder.repeats_until() - self._run_state.reached if may_wait else 0
+        is_ahead = waits > (0 if is_reopened else _PROMPT_STEPS)  # A plain resume keeps its order if it can.
+        return {place: True for place, is_so in zip(_PLACES, (is_ahead, outlives), strict=True) if is_so}
 
     async def _test(self) -> None:
         async with self._lock:
@@ -193,7 +221,9 @@ class Alarms:
             first = min([watches[it.index].tested_step or it.step for it in armed])
             news = [it for it in unwritten if it.step >= first]
             source = _WithUnwritten(store, [it for it in news if _lacks(held.get(it.attempt, []), it.number)])
-            for alarm in armed:
+            for alarm in [
+                it for it in armed if not it.ended_step or watches[it.index].tested_step != it.ended_step - 1
+            ]:
                 subject = series.Subject("", alarm.index, alarm.step, lineage)
                 _test_one(source, subject, alarm.command.args, watches[alarm.index], settled, passes_gaps)
 
@@ -205,11 +235,7 @@ class Alarms:
         log, name, client = self._log, alarm.command.args["name"], f"alarm:{alarm.index}"
         seen = {"alarm": name, "order": alarm.index, "step": watch.tested_step, "value": watch.value}
         seen |= {"unit": watch.last.form.unit if watch.last else "", "problem": watch.problem}
-        is_what_if = log.branch or log.skipped or log.skipping
-        if alarm.command.parts and is_what_if and await self._recorder.repeats_until() > self._run_state.reached:
-            seen["ahead"] = True
-        if self._outlives(alarm):
-            seen["outlives"] = True
+        seen |= await self._place_of(alarm, watch.tested_step or 0)
         command = Command("", GROUP, seen | {"steps_missed": watch.missed}, alarm.command.user, client)
         command = replace(command, parts=alarm.command.parts, format=FORMAT, logged_at=time.time())
         for seq in range(1, api.PIPELINE_MAX):
@@ -279,6 +305,8 @@ def _test_stretch(stretch: Stretch, args: dict[str, Any], watch: _Watch) -> None
         found = values[end][hits[end]]
         watch.tested_step, watch.value = steps.item(end), (found.max() if "above" in args else found.min()).item()
     may_select_none = args["args"].get("where")  # Its cells were tested, and none met it.
-    if not may_select_none and (blank := ~shown[:end].any(1)).any():
+    blank = np.zeros(end, bool) if may_select_none else ~shown[:end].any(1)
+    watch.within_step = int(steps[:end][~blank].max(initial=watch.within_step))
+    if blank.any():
         watch.missed, watch.problem = watch.missed + int(blank.sum()), NO_CELL
         watch.trouble = NO_CELL * (not shown[end - 1].any())

@@ -67,10 +67,6 @@ class Book:
             return placed.ended_by <= run_state.applied
         return log.last_step is None or placed.ended_step <= log.last_step or self._bearings.attempt < log.attempt
 
-    def was_forgotten_earlier(self, placed: Placed) -> bool:
-        """In an earlier attempt."""
-        return 0 < placed.ended_by <= self._repeated
-
     async def learn_of(self, index: int) -> None:
         """The ranks may have had an entry by another gateway."""
         if index > self._log.head:

@@ -42,7 +42,9 @@ class LogClient:
         self._patience_s = RESUME_S  # what is left of the time that failed tries may take, or at closing all tries
         self._closing = False
 
-    def begin(self, progress: Progress | None, skip: list[int], revise: list[int], abandons: int) -> tuple[int, Script]:
+    def begin(
+        self, progress: Progress | None, skip: list[int], revise: list[int], keep: list[int], abandons: int
+    ) -> tuple[int, Script]:
         """This attempt's number, and the entries that it must apply at their saved steps."""
         if progress is None and not skip and self._is_first():
             return 1, Script(self.cluster.origin, attempt=1, lineage=Lineage())
@@ -61,7 +63,7 @@ class LogClient:
             newest = self._call(tree.Fetch(_BEYOND_ANY_LOG)).attempt
             try:
                 attempt = self._ask_to_begin(
-                    tree.Begin(nonce, progress, skip, newest, abandons, revise=revise, begun=begun)
+                    tree.Begin(nonce, progress, skip, newest, abandons, revise=revise, begun=begun, keep=keep)
                 ).number
             except UsageError:
                 self._show_the_others(progress)

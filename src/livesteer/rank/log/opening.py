@@ -55,6 +55,7 @@ class Wishes(NamedTuple):
     replay: str | Path | None
     skip: Iterable[int]
     revise: Iterable[int]
+    keep: Iterable[int]
     unsteered: bool
 
 
@@ -128,13 +129,13 @@ class LogSource:
         steered = self._folder and not self._replay
         return AttemptStart(Script(""), cluster=_for_ranks(load_cluster(self._folder or "")) if steered else None)
 
-    def open(self, progress: Progress | None, skip: list[int], revise: list[int]) -> AttemptStart:
+    def open(self, progress: Progress | None, skip: list[int], revise: list[int], keep: list[int]) -> AttemptStart:
         if self._replay:
             from livesteer.log.script import WholeLog
 
             log = WholeLog.read(self._replay)
             progress = _adopt(progress, log.run_id)
-            script = self._with_blobs(log.replay(progress, skip, revise))
+            script = self._with_blobs(log.replay(progress, skip, revise, keep))
             return AttemptStart(script, progress, unsaved=Unsaved.of(log.unsaved()), revise=revise)
         if not self._folder:
             if not progress:
@@ -148,7 +149,7 @@ class LogSource:
         self._client = LogClient(cluster, Path(self._folder))
         progress = _adopt(progress, cluster.origin)
         revise = [*revise, *range(1, cluster.branch.revisable + 1)] if cluster.branch else revise
-        attempt, script = self._client.begin(progress, skip, revise, _abandoned_attempt(cluster.run_id, progress))
+        attempt, script = self._client.begin(progress, skip, revise, keep, _abandoned_attempt(cluster.run_id, progress))
         self.run_folder = RunFolder(Lookout(Path(self._folder), cluster.run_id, attempt), cluster)
         _attached[cluster.run_id] = (weakref.ref(self), attempt, progress.step if progress else -1)
         return AttemptStart(self._with_blobs(script), progress, attempt, _for_ranks(cluster), revise=revise)
@@ -260,7 +261,7 @@ def open_run(
             _refuse_unless(wishes.unsteered or os.environ.get("LIVESTEER_UNSTEERED") == "1", progress)
         if progress and TRACK in progress.duties:
             tracks[TRACK] = progress.duties.pop(TRACK)
-        return source.open(progress, skip, revise)
+        return source.open(progress, skip, revise, _indices("keep", wishes.keep))
 
     node = node or os.environ.get("LIVESTEER_NODE") or socket.gethostname()
     if named and (cluster := _on_first_rank(comm, source.describe).cluster):
