@@ -4,19 +4,23 @@ from __future__ import annotations
 
 import asyncio
 from contextlib import contextmanager
+from functools import partial
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 
 from livesteer import Param, Region
 from livesteer.model.entries import Progress
+from livesteer.rank.boundary import boundary
+from livesteer.rank.commands import applier
 from livesteer.rank.commands.commands import Commands
 from livesteer.wire import codec
 from tests.races.support import steer
 from tests.races.test_stock_writes import Flats, add
 from tests.simulator.seams import watch
 
-WHOLE = (0, 0, 8, 2)
+WHOLE, LEFT, RIGHT = (0, 0, 8, 2), (0, 0, 2, 2), (4, 0, 8, 2)
 # Only the last rank holds any of these.
 WRITES = {"applied": (1, (6, 0, 7, 2)), "partial": (50, (7, 0, 8, 2)), "missed": (1, (7, 0, 7.1, 0.1))}
 
@@ -118,6 +122,70 @@ def test_a_batch_takes_two_reductions_however_long_it_is(written):
         thaw()
         assert statuses_of(user, tickets) == [*WRITES] * 4
     assert len(counts) <= 3 and max(counts) == 2
+
+
+def together(world, user, *adds):
+    """Has the ranks apply these in one batch. Returns their statuses, and how many collectives that took."""
+    first = world.job.ranks[0].steering.index
+    decide = boundary.decide
+
+    def hold(standing, rhythm):
+        if standing.frontier < first + len(adds):
+            standing.frontier = standing.applied
+        return decide(standing, rhythm)
+
+    def send(run, it):
+        return run["mud"].dig(region=WHOLE) if it == "dig" else run["mud"].add("depth", it[0], region=it[1])
+
+    with patch.object(boundary, "decide", hold), collectives(world) as counts:
+        return statuses_of(user, [user.call(partial(send, it=it)) for it in adds]), counts
+
+
+def depths(world):
+    return [it.host["depth"].mean() for it in world.job.ranks]
+
+
+@pytest.mark.parametrize("reduces", [True, False])
+def test_writes_in_a_row_share_one_vote_though_the_mesh_has_an_on_edit(written, reduces):
+    world, user = written(reduces=reduces)
+    assert together(world, user, *[*WRITES.values()] * 3) == ([*WRITES] * 3, [1])
+    assert world.job.ranks[-1].host["depth"].tolist() == [[4, 50]] * 2
+
+
+def test_the_ranks_compare_no_clocks_after_a_batchs_last_handler(written):
+    world, user = written()
+    steer(user, "mud", "dig", region=WHOLE)
+    assert together(world, user, "dig", (1, WHOLE), (1, WHOLE)) == (["applied"] * 3, [2])
+
+
+def test_writes_that_share_a_vote_with_a_rejected_one_apply_once(written, monkeypatch):
+    world, user = written()
+    monkeypatch.setattr(Flats, "refusing", 1)
+    statuses, _ = together(world, user, (1, LEFT), (2, WHOLE), (4, LEFT), (8, RIGHT), (16, WHOLE))
+    assert statuses == ["applied", "rejected", "applied", "applied", "rejected"]
+    assert depths(world) == [6, 1, 9, 9]
+
+
+def test_writes_that_share_a_vote_are_rejected_if_an_array_no_longer_fits(written):
+    world, user = written()
+    world.job.ranks[1].host["depth"] = np.zeros((3, 3))
+    assert together(world, user, (1, WHOLE), (2, LEFT), (4, WHOLE))[0] == ["rejected", "applied", "rejected"]
+    assert not world.job.refusal and depths(world) == [3, 0, 1, 1]
+
+
+def test_writes_too_large_to_keep_apply_one_by_one(written, monkeypatch):
+    world, user = written()
+    monkeypatch.setattr(applier, "_TRIAL_BYTES_MAX", 1)
+    assert together(world, user, (1, LEFT), (2, WHOLE), (4, RIGHT)) == (["applied"] * 3, [3])
+    assert depths(world) == [4, 3, 7, 7]
+
+
+def test_on_edit_sees_each_writes_index_and_the_writes_before_it(written):
+    world, user = written()
+    rank, seen = world.job.ranks[0], []
+    rank.steering._commands.targets["mud#0"].on_edit = lambda *_: seen.append((rank.steering.index, depths(world)[0]))
+    together(world, user, (1, LEFT), (2, LEFT), (4, LEFT))
+    assert seen == [(2, 1), (3, 2), (4, 4)]
 
 
 def test_each_write_of_a_batch_is_rejected_whole_if_on_edit_raises(written, monkeypatch):

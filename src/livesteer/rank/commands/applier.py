@@ -9,6 +9,9 @@ just votes. The vote also *clears* a field in NumPy arrays that has no `on_edit`
 more writes to it need none. A write with no vote leaves its fate open until its batch ends (fates.py). A parameter's
 set ends alike on all ranks, so each knows its fate.
 
+An `on_edit` may refuse any write. So numbers that are written to such a mesh in a row are written *on trial*, and then
+share one vote. The first that any rank could not take is put back with those after it, and they run again one by one.
+
 A command keeps the rules of the log format that it was logged in, so that an old log replays as it ran.
 """
 
@@ -17,7 +20,8 @@ from __future__ import annotations
 import logging
 import struct
 from collections.abc import Callable, Hashable, Mapping, Sequence
-from itertools import islice
+from contextlib import suppress
+from itertools import islice, takewhile
 from typing import Any
 
 import numpy as np
@@ -28,7 +32,7 @@ from livesteer.commands.cells import cuts
 from livesteer.commands.handlers import UNTOUCHED, Staged, check_components
 from livesteer.frames.receipts import end_with
 from livesteer.model import params
-from livesteer.model.entries import FORMAT, RAN, WHOLE_FORMAT, Cause, Command, Fate, Outcome
+from livesteer.model.entries import FATES, FORMAT, RAN, WHOLE_FORMAT, Cause, Command, Fate, Outcome
 from livesteer.model.errors import UsageError
 from livesteer.model.region import Region
 from livesteer.model.shortfall import Shortfall
@@ -51,7 +55,9 @@ from livesteer.wire import codec
 
 VETTED_FORMAT = 3  # From this format on, stock commands are checked on all ranks before any writes.
 _STAGED_FORMAT = 4  # From this format on, writes are staged before the vote, and can end as partial.
-_AT_FIRST, _ALWAYS = 1, 2  # When a write can fail in code that isn't ours: until its binding is proved, or at any time.
+# Why a write can fail in code that isn't ours: its binding is not proved yet, it calls `on_edit`, or it is to a device.
+_UNPROVED, _HOOKED, _REMOTE = 1, 2, 3
+_TRIAL_BYTES_MAX = 32 << 20  # A rank that has overwritten so much on trial writes no more before the vote.
 _PLAIN: dict[Any, tuple[type, ...]] = {
     "float": (float, int),
     "int": (float, int),
@@ -108,6 +114,8 @@ class Applier:
         self._votes = np.frombuffer(self._memory)
         self._several = False  # True if this batch may have more than one command.
         self._by_stock: set[str] = set()  # What this group's stock commands have edited.
+        self._on_trial: list[tuple[Result, Originals | None]] = []
+        self._is_trial_lost = False  # True once one has been in this batch.
 
     def run(self, command: Command, arrays: Arrays, rules: int = FORMAT, firm: Outcome | None = None) -> Result:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
@@ -127,12 +135,55 @@ class Applier:
     def begin_batch(self, several: bool) -> None:
         """`several` is the same on all ranks."""
         self._several = several
+        self._is_trial_lost = False
         self.doubt_bindings()
 
     def doubt_bindings(self) -> None:
         """Call it on all ranks when the solver has had control."""
         self._writable.clear()
         self._cleared.clear()
+
+    def may_try(self, command: Command) -> bool:
+        """Whether it may be written on trial. The same on all ranks."""
+        is_number = command.stock and command.name in ("set", "add") and "ids" not in command.args
+        if self._is_trial_lost or not is_number or command.surveyed or command.blob or command.format < WHOLE_FORMAT:
+            return False
+        return self._watched.get(_field_of(command)) == _HOOKED and self._is_everywhere(command)
+
+    def try_write(self, command: Command) -> bool:
+        """Write on trial. False if this rank can try no more before `end_trial`."""
+        self.rules = self._bindings.rules = command.format
+        if _passes_by(target := self.targets.get(command.key), command):
+            self._on_trial.append((_MISSED, None))
+            return True
+        result, staged = self._examine(command, (), False, {})
+        originals = None
+        if staged and staged.writes and isinstance(target, Mesh) and not target.has_remote:
+            result = self._handle(command, (), staged, {}, False, originals := Originals())
+        elif result is not _ABSENT and (not staged or staged.writes):
+            return False
+        self._on_trial.append((result, originals))
+        return result.fate != "failed" and sum([it.nbytes for _, it in self._on_trial if it]) < _TRIAL_BYTES_MAX
+
+    def end_trial(self, count: int) -> list[Result]:
+        """Collective, for `count` writes. Gives the results of those that stand, which are the first few or all."""
+        fates = [FATES.index(result.fate) for result, _ in self._on_trial]
+        self._comm.minimum(votes := np.array(fates + [0] * (count - len(fates)), np.float64))
+        standing = takewhile(("applied", "partial", "missed").__contains__, [FATES[int(it)] for it in votes.tolist()])
+        self._bindings.end_bounds()
+        return [replace(self._on_trial.pop(0)[0], fate=fate, decided=True) for fate in standing]
+
+    def put_back_trial(self, is_lost: bool) -> None:
+        """Put back whatever `end_trial` has not let stand. After a lost one, the batch has no other."""
+        self._is_trial_lost = is_lost
+        while self._on_trial:
+            if originals := self._on_trial.pop()[1]:
+                with suppress(Exception):  # `on_edit` has already let these very rows be written.
+                    originals.prepare()
+                try:
+                    originals.put_back_cells()
+                except Exception as failure:
+                    self._failures.hold(failure, spoils=True)
 
     def vet_action(self, parts: Sequence[Command], objection: str) -> Result | None:
         """Why a schedule can't be kept. `objection` is the same on all ranks. Collective."""
@@ -192,8 +243,9 @@ class Applier:
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
         target = self.targets.get(command.key)
         staged: Staged | None
+        may_clear = self._several and self._watched.get(_field_of(command), 0) < _HOOKED
         if (
-            not (self._several or command.surveyed)
+            not (may_clear or command.surveyed)
             and self._form_of(command) in self._found
             and _passes_by(target, command)
         ):
@@ -210,7 +262,7 @@ class Applier:
         key, field, _ = _field_of(command)
         known = name, self._incarnations.get(name, 0)
         is_write = field is not None and not isinstance(target, Parameters) and key not in self._holders
-        if is_write and self._several and self._watched.get(_field_of(command)) != _ALWAYS:
+        if is_write and may_clear and self._watched[_field_of(command)] < _HOOKED:
             self._cleared[key, field] = known
         return self._perform(command, arrays, staged, agreed, found)
 
@@ -304,7 +356,7 @@ class Applier:
             if part.stock and isinstance(target, Fielded):
                 binding = target.bound.get(part.args.get("field", ""))
                 unproved = target.has_remote or (binding is not None and binding.writes_may_fail)
-                watched = _ALWAYS if target.on_edit is not None or target.has_remote else _AT_FIRST * unproved
+                watched = _REMOTE if target.has_remote else _UNPROVED * unproved if target.on_edit is None else _HOOKED
             may_fail = unproved and staged.writes if staged else watched
             cast += [
                 vote_for(finding.fate, rank),

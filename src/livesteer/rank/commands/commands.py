@@ -14,8 +14,9 @@ import logging
 import math
 from binascii import crc_hqx
 from collections import deque
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from functools import partial
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -58,7 +59,7 @@ from livesteer.rank.commands.action_debts import ActionDebts
 from livesteer.rank.commands.applier import VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.commands.firings import Firings
 from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
-from livesteer.rank.commands.overruns import Stopwatch
+from livesteer.rank.commands.overruns import Stopwatch, runs_handler
 from livesteer.rank.commands.pauses import Pauses
 from livesteer.rank.commands.plans import Plans
 from livesteer.rank.commands.reactions import Reactions
@@ -78,6 +79,7 @@ from livesteer.wire.receipts import ACTIONS, ENTRIES, Receipt
 logger = logging.getLogger(__name__)
 NOTHING: frozenset[str] = frozenset()
 _PACE_SLACK = 1.25  # Steps may have become so much quicker since a gateway found room for an order.
+_TRIAL_WRITES_MAX = 32
 
 
 class Commands:
@@ -486,13 +488,52 @@ class Commands:
             if self._reactions.has_run and not has_waited and self._must_wait_for_turn():
                 self._reactions.is_exhausted = True
                 break
-            command = self._apply_entry()
+            command = self._apply_writes(last) or self._apply_entry()
             if self._reactions.is_exhausted and not self._draining:
                 last = 0
             if command and not (command.key or self._draining) and self._outruns_pace(command):
                 last = 0
-            if watch and command and self.ledger.applied < last:
-                last *= not watch.is_up_after(command)
+            if watch and command and runs_handler(command) and any(map(runs_handler, self._commands_until(last))):
+                last *= not watch.is_up()
+
+    def _commands_until(self, last: int) -> Iterator[Command]:
+        return (decode_command(it.body) for it in islice(self.ledger.pending, max(last - self.ledger.applied, 0)))
+
+    def _apply_writes(self, last: int) -> Command | None:
+        """Apply the next entries with one vote, if there are several that can share it. Returns the last of them."""
+        if last < self.ledger.applied + 2 or len(writes := self._writes_to_try(last)) < 2:
+            return None
+        costs_s, results = [], []
+        try:
+            for index, write in enumerate(writes, self.ledger.applied + 1):
+                self._acting = index
+                goes_on = self._applier.try_write(write)
+                costs_s.append(self._outcomes.lap_s())
+                if not goes_on:
+                    break
+            results = self._applier.end_trial(len(writes))
+        finally:
+            self._applier.put_back_trial(len(results) < len(writes))
+            self._acting = 0
+        command = None
+        self._reactions.ignores_stop = False
+        for write, result, cost_s in zip(writes, results, costs_s, strict=False):
+            self._reactions.run(write.effects)
+            command = self._apply_entry(result=result, cost_s=cost_s)
+        return command
+
+    def _writes_to_try(self, last: int) -> list[Command]:
+        """The next entries, as far as they are new, due, and run nothing of the solver's but `on_edit`."""
+        writes = []
+        count = 0 if self._repeats.steps else min(last - self.ledger.applied, _TRIAL_WRITES_MAX)
+        for entry in islice(self.ledger.pending, count):
+            if entry.index in self.payloads.skipped or not self._applier.may_try(write := decode_command(entry.body)):
+                break
+            is_held = self._attempt > 1 and not self._is_past(self._repeats.held_until(entry))
+            if is_held or not self._reactions.by_effect.keys().isdisjoint(("applied", *write.effects)):
+                break
+            writes.append(write)
+        return writes
 
     def _must_wait_for_turn(self) -> bool:
         """Whether the next entry needs a reaction that has had its turns, and a later step can take it."""
@@ -523,8 +564,8 @@ class Commands:
         known = pace.step_s and first and first.step < self.timeline.step_before
         return not known and self._schedules.may_overload(pace)
 
-    def _apply_entry(self, overdue: bool = False) -> Command | None:
-        """Returns it, unless it is repeated at its saved step."""
+    def _apply_entry(self, overdue: bool = False, result: Result | None = None, cost_s: float = 0.0) -> Command | None:
+        """Returns it, unless it is repeated at its saved step. With a `result`, it has already run, in `cost_s`."""
         saved = self._repeats.take() if self._repeats.steps else None
         if saved and self._repeats.is_old_closing(saved) and saved.status != "skipped":
             self._outcomes.warn_of_closing(saved, overdue, self._closing)
@@ -558,7 +599,7 @@ class Commands:
             result = self._order(index, command, saved)
         elif not command.key and "alarm" in command.args and (ending := self._fire(index, command)):
             result = ending
-        else:
+        elif result is None:
             arrays = self.payloads.take(index, command.uploads) if command.blob or command.parts else ()
             result = self._run(command, arrays, saved, self._rules_of(index, command))
         self._repeated_at = self.timeline.step if saved else self._repeated_at
@@ -568,6 +609,7 @@ class Commands:
         if saved and saved.closing and saved.status in FINAL and not self._repeats.is_old_closing(saved):
             receipt.step, receipt.time = saved.step or 0, saved.time  # It changes nothing, so it may be passed later.
         receipt.closing = saved.closing if saved else self._closing
+        receipt.cost_s = cost_s
         self._outcomes.note(receipt, saved)
         if index in self._repeats.skipping and index <= self._repeats.last_saved:
             self._outcomes.note_revision(receipt)

@@ -62,9 +62,13 @@ class Outcomes:
     def start_timing(self) -> None:
         self._lapped_at = perf_counter() - self._comm.blocked_s
 
-    def note(self, receipt: Receipt, saved: Outcome | None) -> None:
+    def lap_s(self) -> float:
+        """The time that this rank has worked since the last lap."""
         lapped_at, self._lapped_at = self._lapped_at, perf_counter() - self._comm.blocked_s
-        receipt.cost_s = max(self._lapped_at - lapped_at, 0.0)
+        return max(self._lapped_at - lapped_at, 0.0)
+
+    def note(self, receipt: Receipt, saved: Outcome | None) -> None:
+        receipt.cost_s += self.lap_s()
         self._fates.note(receipt)
         if saved:
             self.repeated.append((receipt, saved))

@@ -24,10 +24,8 @@ class Stopwatch:
         self._blocked_s = comm.blocked_s
         self._until_s = clock.held_s() + allowed_s
 
-    def is_up_after(self, command: Command) -> bool:
-        """Collective. A rank that was ahead has waited for the last, and a further batch would only add a wait."""
-        if not runs_handler(command):
-            return False
+    def is_up(self) -> bool:
+        """Collective, between handlers. A rank that was ahead has waited, and a further batch would only add a wait."""
         self._handlers += 1
         if self._handlers > _FIRST and self._handlers % _EVERY:
             return False

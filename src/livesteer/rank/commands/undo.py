@@ -75,6 +75,10 @@ class Originals:
     def value_names(self) -> set[str]:
         return {f"{owner.spec.name}.{name}" for owner, values in self._values.items() for name in values}
 
+    @property
+    def nbytes(self) -> int:
+        return sum([cells.nbytes for write in self._writes for _, cells in write.before])
+
     def keep_rows(self, owner: Fielded, field: str, values: Any, rows: Any) -> None:
         if _Field(owner, field, id(owner.table)) not in self._whole:
             self.keep_cells(owner, field, values, None if rows is None else _row_numbers(values, rows), None)
