@@ -67,6 +67,23 @@ def test_neither_a_parameters_reaction_nor_one_handler_on_many_objects_escapes(b
     assert 0 < world.job.ranks[0].spent.total() < 0.05 * 20 + 3 * Dear.cost_s
 
 
+@pytest.mark.parametrize("call", [("knobs", "sweep", {"times": 0}), ("weir", "set", {"height": 1})])
+def test_no_action_pays_for_the_reaction_to_a_series(boot, call):
+    class Tidal(Pumping):
+        cost_s = 0.05
+
+        def declare(self):
+            super().declare()
+            self.steering.parameters("weir", effects=("react",), height=livesteer.Param(0.0))
+
+    world = boot(toy=Tidal, **SMALL)
+    user, steps = world.user("ann").ready(), range(200, 1000, 20)
+    plans = [done(user, lambda run, at=at: run.schedule(*call, at_step=at)) for at in steps]
+    done(user, lambda run: run["grid"].follow("limit", [0, 1000], [0, 1000]))
+    world.until(lambda: world.job.step > 1020, "the actions are still to come", 120)
+    assert ended(user, plans) == {"applied": list(steps)}
+
+
 def test_one_slow_call_rejects_nothing(boot):
     class Compiling(Toiling):
         cost_s = property(lambda self: 0.015 if len(self.spent) > 1 else 3.0)
@@ -76,6 +93,31 @@ def test_one_slow_call_rejects_nothing(boot):
     plans = schedule(user := world.user("ann").ready(), "wait", steps := range(200, 600, 40))
     world.run(20)
     assert ended(user, plans) == {"applied": list(steps)}
+
+
+def stalling(calls):
+    """In those calls, one rank stands still for 1 s."""
+
+    class Stalling(Toiling):
+        cost_s = property(lambda self: 1.0 if self.rank and (self.step - 200) / 40 in calls else 0.005)
+
+    return Stalling
+
+
+def test_a_few_freezes_inside_a_quick_handler_reject_nothing(boot):
+    world = boot(toy=stalling((1, 3, 5)), **SMALL)
+    world.run(1)
+    plans = schedule(user := world.user("ann").ready(), "wait", steps := range(200, 600, 40))
+    world.run(22)
+    assert ended(user, plans) == {"applied": list(steps)}
+
+
+def test_a_handler_that_blocks_at_every_other_call_is_not_excused_for_long(boot):
+    world = boot(toy=stalling(range(0, 30, 2)), **SMALL)
+    world.run(1)
+    schedule(world.user("ann").ready(), "wait", range(200, 1400, 40))
+    world.run(45)
+    assert 1 < world.job.ranks[1].spent.total() < 7
 
 
 @pytest.mark.parametrize("slow_calls", [1, 2])

@@ -60,25 +60,12 @@ def watch_calls(monkeypatch: pytest.MonkeyPatch, module: ModuleType) -> set[str]
 
 
 FRUITFUL = (191, *range(65, 97))  # These are tried early, since they reach the rarest branches.
-REFUSED_SEED = 21  # It has a test of its own.
-
-
-def trials(seeds):
-    return (trial(it) for it in seeds if it != REFUSED_SEED)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 970: the patch is now another rank's")
-def test_a_handler_may_fail_again_on_the_rank_that_now_has_its_patch():
-    result = trial(REFUSED_SEED)
-    if result.kind == "cure" and "command 53 " in result.detail and "or on other ranks" in result.detail:
-        pytest.fail(result.detail)
-    assert not result.kind, result.detail
 
 
 def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_branches(monkeypatch):
     unreached = [watch_calls(monkeypatch, it) for it in (undo, schedules, plans, pauses)]
     marks = set()
-    for result in trials(dict.fromkeys([*range(SEEDS_MIN + 1), *FRUITFUL, *range(SEEDS_MAX)])):
+    for result in map(trial, dict.fromkeys([*range(SEEDS_MIN + 1), *FRUITFUL, *range(SEEDS_MAX)])):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
         marks |= result.marks
         missing = (RARE - marks).union(*unreached)
@@ -89,7 +76,7 @@ def test_runs_resumes_and_replays_agree_with_the_history_and_reach_the_rare_bran
 
 @pytest.mark.parametrize("part", range(PARTS))
 def test_they_agree_in_all_the_seeds_that_the_rare_branches_might_have_needed(part):
-    for result in trials(range(SEEDS_MIN + 1 + part, SEEDS_MAX, PARTS)):
+    for result in map(trial, range(SEEDS_MIN + 1 + part, SEEDS_MAX, PARTS)):
         assert not result.kind, f"see `python -m tests.simulator --programs --tell {result.seed}`\n{result.detail}"
 
 

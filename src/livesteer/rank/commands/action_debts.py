@@ -2,7 +2,8 @@
 
 An action can't wait for credit, so one whose kind is too far in debt is rejected at its moment. A kind is one user's
 calls of the same commands, so nobody loses an action to another's. The dearest call of each is left out of the
-reckoning: it may have compiled something, or its rank may have been stopped.
+reckoning: it may have compiled something. So are a few *stalls*, in which no rank computed much, unless one follows
+another. Nothing else tells a rank that was stopped from a handler that blocks.
 
 All ranks hold the same numbers.
 """
@@ -27,15 +28,19 @@ logger = logging.getLogger(__name__)
 _SLACK = 3.0  # A kind that costs up to so many times its price may owe as many times what schedules are accepted for.
 # Of what actions have left unused, this part lets them owe more, up to so many seconds of the budget.
 _SAVED_PART, _SAVED_S_MAX = 0.25, 30.0
+# A stall takes so long, and so many times any rank's CPU time. So many are left out until all has been paid for.
+_STALL_S_MIN, _STALL_FACTOR, _STALLS_MAX = 0.1, 20, 4
 _UNCOMPARED_MAX = 16  # stock writes, before the ranks compare their times
 _BATCHES = 16  # The lead that a meeting loses is a mean over about so many.
 
 
 class _Debt(Struct, gc=False):
     user: str
-    dearest_s: float = 0.0
+    dearest_s: float = 0.0  # with the stalls that are left out
     owed_s: float = 0.0  # for the other calls
     excess_s: float = 0.0  # by which those have cost more than their prices, with slack
+    stalls: int = 0
+    has_stalled: bool = False  # in its last call
     warned: bool = False
 
     @property
@@ -67,10 +72,10 @@ class ActionDebts:
         self._batches = 0  # since the ranks last settled their accounts
         self._meeting_s = self._saved_s = 0.0
         self._unpaid_s = 0.0  # of this batch's meeting
-        self._began = 0.0, 0.0  # by `_clocks`
+        self._began = 0.0, 0.0, 0.0  # by `_clocks`
         self._reductions = 0  # then
-        # Actions that have yet to be compared, with their times by `_clocks`.
-        self._ran: list[tuple[Command, float, float]] = []
+        # Actions that have yet to be compared, with their times by `_clocks`, as votes.
+        self._ran: list[tuple[Command, float, float, float]] = []
 
     def begin_batch(self, pace: Pace) -> None:
         if pace is not self._pace:
@@ -117,8 +122,8 @@ class ActionDebts:
         (action,) = schedule.parts
         has_met = self._comm.reductions > self._reductions  # A parameter's `set` has, if it has caused a reaction.
         if self._pace.budget and (has_met or not sets_parameters(action)):
-            took_s, work_s = map(sub, self._clocks(), self._began)
-            self._ran.append((schedule, took_s, work_s))
+            took_s, work_s, cpu_s = map(sub, self._clocks(), self._began)
+            self._ran.append((schedule, took_s, -work_s, -min(cpu_s, work_s)))  # MPI spins while it waits.
             if runs_handler(action) or len(self._ran) >= _UNCOMPARED_MAX:
                 self.compare()
 
@@ -127,16 +132,21 @@ class ActionDebts:
         ran, self._ran = self._ran, []
         if not ran:
             return
-        self._comm.minimum(votes := np.array([it for _, took_s, work_s in ran for it in (took_s, -work_s)]))
-        for (schedule, _, _), (took_s, work_s) in zip(ran, votes.reshape(-1, 2).tolist(), strict=True):
+        self._comm.minimum(votes := np.array([it for _, *times_s in ran for it in times_s]))
+        for (schedule, *_), (took_s, work_s, cpu_s) in zip(ran, votes.reshape(-1, 3).tolist(), strict=True):
             cost_s = max(took_s, -work_s) + self._unpaid_s
             self._unpaid_s = 0.0
             debt = self._debts.setdefault(_kind_of(schedule), _Debt(schedule.user))
-            debt.owed_s += (counted_s := min(cost_s, debt.dearest_s))
             self.spent_s += cost_s
+            had_stalled, debt.has_stalled = debt.has_stalled, cost_s > max(_STALL_S_MIN, _STALL_FACTOR * -cpu_s)
+            if debt.has_stalled and not had_stalled and debt.stalls < _STALLS_MAX:
+                debt.stalls += 1
+                debt.dearest_s += cost_s
+                continue
+            debt.owed_s += (counted_s := min(cost_s, debt.dearest_s))
             debt.dearest_s = max(debt.dearest_s, cost_s)
             debt.excess_s += counted_s - _SLACK * schedule.parts[0].cost_us / 1e6
 
-    def _clocks(self) -> tuple[float, float]:
+    def _clocks(self) -> tuple[float, float, float]:
         """The second leaves out waits for other ranks, and for a core."""
-        return clock.now_s(), clock.held_s() - self._comm.blocked_s
+        return clock.now_s(), clock.held_s() - self._comm.blocked_s, clock.cpu_s()

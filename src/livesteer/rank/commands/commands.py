@@ -63,7 +63,7 @@ from livesteer.rank.commands.overruns import Stopwatch, runs_handler
 from livesteer.rank.commands.pauses import Pauses
 from livesteer.rank.commands.plans import Plans
 from livesteer.rank.commands.reactions import Reactions
-from livesteer.rank.commands.schedules import Moment, Pace, Schedules
+from livesteer.rank.commands.schedules import Moment, Pace, Schedules, sets_parameters
 from livesteer.rank.commands.timeline import Timeline
 from livesteer.rank.commands.verdicts import Result, refusal
 from livesteer.rank.log.deletions import Deletions
@@ -241,7 +241,7 @@ class Commands:
             self._firings.find(last)
         if self._has_next(last) or self._due_actions() or (self._firings.waiting and self._firings.due(self.step)):
             self._run_batch(last, allowed_s)
-        if self._reactions.owed:
+        if self._reactions.owed and not (self.is_last or self.pauses.standing):
             _native.without_traps(self._react_to_series, ())
         if self.failures.held is not None and not self.is_last:
             self._raise_held()
@@ -260,6 +260,10 @@ class Commands:
         self._fates.write(self.timeline.time)
 
     def take_effects(self) -> frozenset[str]:
+        """Collective, once this step can have no more commands. Until then, one may share the series' reactions."""
+        if self._reactions.owed:
+            _native.without_traps(self._react_to_series, ())
+            self._raise_held()
         if not self._reactions.effects:
             return NOTHING
         effects, self._reactions.effects = frozenset(self._reactions.effects), set()
@@ -810,7 +814,11 @@ class Commands:
         self.debts.compare()
 
     def _run_if_afforded(self, index: int, schedule: Command) -> None:
-        if index in self._repeats.actions:  # It must end as it did before.
+        (action,) = schedule.parts
+        if self._reactions.owed:
+            self._react_to_series(action)
+        rides_on_series = sets_parameters(action) and self._reactions.are_owed(action.effects)
+        if rides_on_series or index in self._repeats.actions:  # A repeat must end as it did before.
             self._run_action(index, schedule)
         elif reason := self.debts.objection(schedule):
             self._outcomes.note_action(index, refusal(Cause.SCHEDULE, reason))

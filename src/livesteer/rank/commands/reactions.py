@@ -33,6 +33,10 @@ class Reactions:
     def lacks_turn(self, declared: Sequence[str]) -> bool:
         return any([self._turns[it] >= self.by_effect[it][1] for it in ("applied", *declared) if it in self._turns])
 
+    def are_owed(self, declared: Sequence[str]) -> bool:
+        """Whether all the reactions to such a command are to run anyway."""
+        return bool(self.owed) and all([it in self.owed for it in ("applied", *declared) if it in self.by_effect])
+
     @property
     def has_run(self) -> bool:
         return bool(self._turns)
