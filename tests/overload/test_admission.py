@@ -561,3 +561,15 @@ def test_a_modest_client_is_served_beside_its_own_users_connections_that_each_as
     for seconds in (5, 10):
         model.run(seconds, (modest, 2, 2 * CHEAP_S), (callers(50_000), 3 * CHEAP_RATE, CHEAP_S))
     assert len(of(model.waits, modest)) > 10 and not of(model.refusals, modest)
+
+
+ONE_OF_THEM = unmet("bug 1330: a connection that keeps asking gets no more than each of the crowd's")
+
+
+@pytest.mark.parametrize("user", ["bo", pytest.param("user", id="the crowd's own", marks=ONE_OF_THEM)])
+def test_a_client_that_keeps_asking_beside_a_crowd_is_answered_four_times_a_second(user):
+    model, eager = Model(), callers(1, user)
+    loads = (eager, 20, 5e-3), (callers(200), 2000, 5e-3)
+    model.run(10, *loads)
+    model.run(10, *loads)
+    assert len(of(model.waits, eager)) >= 40
