@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from functools import partial
+from itertools import count, repeat
 from random import Random
 from types import SimpleNamespace
 
@@ -10,6 +11,7 @@ import pytest
 
 from livesteer.launch.losses import EMPTY_FACTOR, PATIENT_STEPS, ROUND_S, Answer, Losses, to_probe
 from livesteer.launch.plan import count_up_from, plan_cluster
+from livesteer.launch.pulse import Pulse
 from livesteer.launch.topology import hosts_by_kind, plan_replacement, slots_on
 from livesteer.model.cluster import Cluster, Layout, LogPlace
 from livesteer.model.errors import UsageError
@@ -26,13 +28,20 @@ def laid_out(spares: int = 2) -> Cluster:
 
 
 def watch(
-    losses: Losses, seconds: float, state: str, troubles: dict[str, Answer], unheard: str = "lost", step: int = 0
+    losses: Losses,
+    seconds: float,
+    state: str,
+    troubles: dict[str, Answer],
+    unheard: str = "lost",
+    step: int = 0,
+    pulses=None,
 ):
     cluster = laid_out()
     nodes = [NodeStatus(it, [], None, unheard if it in troubles else "ok") for it in cluster.nodes]
     status = SimpleNamespace(state=state, step=step, nodes=nodes, stations={"station0": "ok"}) if state else None
     for _ in range(round(seconds / ROUND_S)):
-        losses.take_round(cluster, status, {it: troubles.get(it, Answer.ACCEPTED) for it in to_probe(cluster, status)})
+        answers = {it: troubles.get(it, Answer.ACCEPTED) for it in to_probe(cluster, status)}
+        losses.take_round(cluster, status, answers, pulse=pulses and next(pulses))
     return cluster, status
 
 
@@ -178,3 +187,30 @@ def test_with_no_spare_only_ranks_that_are_heard_show_that_the_steps_have_stoppe
     watch(losses := Losses(LOST_S), ROUND_S, "", {})
     seen = watch(losses, 3600.0, state, {"c2": Answer.NONE})
     assert losses.lost(*seen, is_idle=False, has_spare=False) == ["c2"] * (state == "stalled")
+
+
+@pytest.mark.parametrize("state", ["unreachable", "waiting"])
+def test_a_run_that_is_heard_only_through_the_folder_is_not_ended_while_it_steps(state):
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    silence, beats = dict.fromkeys(laid_out().nodes, Answer.NONE), (it // 2 for it in count())
+    stepping, in_a_long_step = (Pulse(it, it) for it in beats), (Pulse(it, 0) for it in beats)
+    for seconds, pulses in ((600.0, stepping), ((EMPTY_FACTOR - 1) * LOST_S, in_a_long_step)):
+        for _ in range(round(seconds / ROUND_S)):
+            assert losses.lost(*watch(losses, ROUND_S, state, silence, pulses=pulses), is_idle=False) == []
+    assert "c1" in losses.lost(*watch(losses, 2 * LOST_S, state, silence), is_idle=False)
+
+
+@pytest.mark.parametrize("state", ["unreachable", "stalled"])
+def test_a_pulse_delays_no_restart_if_it_has_stopped_or_other_ranks_are_heard_to_stand_still(state):
+    pulses = repeat(Pulse(7, 7)) if state == "unreachable" else (Pulse(it, 7) for it in count())
+    watch(losses := Losses(LOST_S), ROUND_S, "", {}, pulses=iter([Pulse(6, 6)]))
+    assert losses.lost(*watch(losses, LOST_S, state, {"c1": Answer.NONE}, pulses=pulses), is_idle=False) == ["c1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 810: lost nodes and cut ones give the same rounds")
+@pytest.mark.parametrize(("spares", "are_lost"), [(0, True), (2, False)])
+def test_nodes_that_reach_neither_network_nor_folder_are_given_up_only_if_they_are_lost(spares, are_lost, monkeypatch):
+    monkeypatch.setitem(globals(), "laid_out", partial(laid_out, spares=spares))
+    watch(losses := Losses(LOST_S), ROUND_S, "", {})
+    seen = watch(losses, 3600.0, "unreachable", dict.fromkeys(laid_out().nodes, Answer.NONE))
+    assert bool(losses.lost(*seen, is_idle=False, has_spare=bool(spares))) == are_lost

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import asyncio
+import shutil
 import signal
 from contextlib import closing
 
@@ -9,12 +11,14 @@ import pytest
 
 from livesteer.cli import recovery
 from livesteer.launch import topology
+from livesteer.launch.pulse import read_pulse
+from livesteer.launch.tending import Tender
 from livesteer.model.cluster import load_cluster
 from livesteer.model.entries import Command
 from livesteer.past.store import Store, path_of, reading_store
 from livesteer.wire import blobs, codec
 from livesteer.wire.past import Note, Parcel
-from tests.launch.test_moving import Log, gateway, site, tool  # noqa: F401
+from tests.launch.test_moving import Log, ack, gateway, site, tool  # noqa: F401
 from tests.log.test_exports import BLOB, DATA
 from tests.support.deployment import until
 
@@ -123,3 +127,60 @@ def test_a_gateway_leaves_only_once_both_others_have_the_arrays_and_records(site
     tool(site, "replace", "127.0.0.3", NEW)
     site.kill(*jobs[::2])
     assert has_the_data(site, 0) and has_the_data(site, 2)
+
+
+def take_over(site, folder, *options):
+    words = "livesteer", "spare", "--replace", NODE, "--dir", folder, *options
+    job = site.start(name := f"spare{len(options)}", *words, env={"LIVESTEER_NODE": NEW})
+    until(lambda: job.poll() or "serving clients" in site.output(name), "the handover")
+    return job, site.output(name)
+
+
+def test_a_serving_lone_gateway_is_handed_over_only_with_its_own_data_and_tells_its_folder(site):
+    site.init("--nodes", "localhost", "--gateway-hosts", NODE)
+    old = gateway(site, "old")
+    job, said = take_over(site, copy := shutil.copytree(site.folder, site.home / "copy"))
+    assert job.poll() == 2 and "A copy would lack" in said and old.poll() is None
+    assert take_over(site, copy, "--data", site.folder / "runs")[0].poll() is None
+    old.wait()
+    assert load_cluster(site.folder).layout.hosts["gateway"] == [NEW]
+
+
+@pytest.mark.parametrize("station_has", ["the original", "a copy"])
+def test_a_replacement_that_was_made_in_a_copy_is_not_overlooked_in_the_original(site, station_has):
+    site.init("--nodes", "localhost", "--gateway-hosts", NODE)
+    ack(site.folder, 1)
+    own = site.folder if station_has == "the original" else shutil.copytree(site.folder, site.home / "station")
+    site.role("station", "--dir", own, name="station")
+    until(lambda: "serving agents" in site.output("station"), "the station")
+    ack(copy := shutil.copytree(site.folder, site.home / "copy"), 2)
+    take_over(site, copy)
+    until(lambda: load_cluster(own).layout.version, "the station to tell its folder")
+    assert "has acked 3 commands" in tool(site, "backup", site.home / "backup", code=2)
+    assert "still running" in tool(site, "init", "--resume", code=2)
+
+
+def test_the_first_agent_of_a_run_with_spares_leaves_a_pulse(site):
+    site.init("--nodes", NODE, "--spares", NEW)
+    site.role("agent", "--node", NODE)
+    until(lambda: (pulse := read_pulse(site.folder)) and pulse.beat, "a second beat")
+
+
+def test_no_successor_is_given_a_log_that_the_last_gateway_left_behind(site):
+    tool(site, "init", "--nodes", "localhost", "--gateway-hosts", NODE, "--spares", NEW)
+    ack(site.folder, 1)
+    tool(site, "replace", NODE, second := "127.0.0.3")
+    ack(shutil.copytree(site.folder, site.home / "copy"), 2)
+    assert "has never used" in tool(site, "replace", second, NEW, code=2)
+    asyncio.run(Tender(site.folder, None, 1.0, (said := []).append)._replace(second))
+    assert "has never used" in said[0]
+    tool(site, "replace", second, NEW, "--gone")
+
+
+def test_a_spare_that_waits_in_a_copy_of_the_folder_hears_of_its_turn(site):
+    site.init("--nodes", "localhost", "--station-hosts", NODE, "--spares", NEW)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    gateway(site, "gateway")
+    site.start("spare", "livesteer", "spare", "--dir", copy, env={"LIVESTEER_NODE": NEW})
+    tool(site, "replace", NODE, NEW)
+    until(lambda: "serving agents" in site.output("spare"), "the spare's station")

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import json
 import shutil
 
 import pytest
 
 import livesteer
+from livesteer.log import marks
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
 from tests.support import wait_until
@@ -168,3 +170,19 @@ def test_a_restored_log_that_is_out_of_reach_is_not_backed_up_as_it_began(site):
     assert code == 2 and "on its machine" in said
     (seed,) = site.folder.glob("restored-*")
     assert str(seed) in said
+
+
+def test_other_members_disks_in_a_gateways_own_copy_of_the_folder_prove_nothing(site):
+    roles = start(site, 3)
+    given = json.loads((site.folder / "connection.json").read_text())
+    for url in given["gateways"]:
+        with livesteer.connect(url, given["token"], timeout=120) as run:
+            patiently(lambda: run.set_budget(0.1) or True)
+    wait_until(lambda: all("is a voter" in site.output(f"log{it}") for it in range(3)), 120.0)
+    site.end(*roles)
+    copy, cluster = shutil.copytree(site.folder, site.home / "copy"), load_cluster(site.folder)
+    site.must("livesteer", "backup", "backup", "--dir", copy)  # It is whole until some gateway uses it.
+    for host in (1, marks.host_code(cluster, 2)):
+        marks.name_host(marks.marks_in(copy, cluster)[2:], host)
+    code, said = site.call("livesteer", "backup", "backup", "--dir", copy)
+    assert code == 2 and "members [0, 1]" in said

@@ -18,11 +18,13 @@ from livesteer.cli import cluster as role_commands
 from livesteer.cli import launch_options as options
 from livesteer.launch import roles, system, topology
 from livesteer.launch.claims import Claims
+from livesteer.launch.folder import run_folder
 from livesteer.launch.losses import LOST_S_DEFAULT, can_tell, heard_nodes
 from livesteer.launch.restarts import Restarts, StatusWatch
 from livesteer.launch.tending import Tender
 from livesteer.model.cluster import Cluster, load_cluster, same_host
 from livesteer.model.errors import SteeringError, UsageError
+from livesteer.tree.topology import learn
 
 _LOOK_S = 0.1
 _HEARING_S, _STATUS_S = 2.0, 8.0  # for a gateway that has just come back to hear an agent, and to give any status
@@ -52,7 +54,7 @@ def replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -
         which = f"--node {new}" if kind == "agent" else f"--index {index}"
         lines.append(f"  livesteer {kind:7} --supervise {which}  on {new}")
     if ("gateway", 0) in slots and not cluster.log.endpoints:
-        lines.append(f"The gateway needs its log. If that is in a --data folder on {old}, copy the folder first.")
+        lines.append(f"The gateway needs its log. If that is in a --data folder on {old}, copy it there now.")
     elif ("gateway", 0) in slots and len(cluster.gateways) == 1:
         lines.append(role_commands.COPY_DATA)
     click.echo("\n".join(lines))
@@ -66,6 +68,8 @@ def _replace(folder: Path, old: str, new: str, address: str | None, gone: bool) 
         asyncio.run(topology.catch_up(folder, cluster))
     if not same_host(old, new) and (done := [it for it in topology.slots_on(cluster, new) if it in had]):
         return done
+    if not gone:
+        topology.check_successors_log(folder, cluster, old)
     with_node = _loses_node(folder, cluster, old, new, gone)
     planned = topology.plan_replacement(cluster, old, new, with_node, address)
     asyncio.run(topology.spread_data(cluster, planned, gone, partial(click.echo, err=True)))
@@ -133,6 +137,8 @@ def spare(
     for kind in topology.KINDS:
         roles.preload(kind)
     if old and (topology.slots_on(cluster, old) or not topology.slots_on(cluster, host)):
+        if len(cluster.gateways) == 1 and ("gateway", 0) in topology.slots_on(cluster, old):
+            asyncio.run(topology.check_shares_data(cluster, run_folder(folder, cluster, given["data"]) / "gateway0"))
         slots = _replace(folder, old, host, address, gone)
     else:  # An earlier start may have made the replacement.
         slots = topology.slots_on(cluster, host)
@@ -150,9 +156,22 @@ async def _stand_by(folder: Path, cluster: Cluster, host: str, listen: str | Non
             stack.callback((await asyncio.start_server(lambda _, writer: writer.close(), address, layout.port)).close)
         while not topology.slots_on(cluster, host):
             await asyncio.sleep(_LOOK_S)
-            with suppress(UsageError):  # The file system may be away for a moment.
+            with suppress(SteeringError, OSError):  # The file system may be away for a moment.
+                if cluster.home != folder.stat().st_ino:
+                    await _follow_in_a_copy(folder, host)
                 cluster = load_cluster(folder)
     return cluster
+
+
+async def _follow_in_a_copy(folder: Path, host: str) -> None:
+    """Only the roles can bring the news here. A lone gateway's log doesn't come with it, so that is never taken on."""
+    await learn(cluster := load_cluster(folder))
+    if (slots := topology.slots_on(cluster, host)) and (len(cluster.gateways) > 1 or ("gateway", 0) not in slots):
+        with Claims() as claims:
+            claims.folder(folder)
+            topology.update_folder(folder, cluster.topology)
+    else:
+        await asyncio.sleep(topology.FOLDER_EVERY_S)
 
 
 @click.command(context_settings={"allow_interspersed_args": False})

@@ -59,7 +59,14 @@ class Mover:
                 )
 
     async def _hand_over(self, wanted: Topology) -> None:
-        """Gives its arrays and records to the other gateways that stay. That may take many calls."""
+        """Gives its arrays and records to the other gateways that stay. That may take many calls.
+
+        A lone gateway has nobody to give them to. Its successor shows that it shares them, by leaving a file there.
+        """
+        if len(self._cluster.gateways) == 1:
+            for probe in self._stores[1].folder.glob(f"{topology.PROBE}*"):
+                return probe.unlink(missing_ok=True)
+            raise Unavailable(topology.NOT_SHARED)
         if not self._handing or self._handing.done():
             staying = [at for at, it in enumerate(self._cluster.gateways) if it == wanted.gateways[at]]
             self._handing = asyncio.create_task(self._fill(staying) if len(staying) > 1 else self._take_all())

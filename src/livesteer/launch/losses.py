@@ -8,7 +8,7 @@
    long enough. That is brief if the steps stopped as it fell silent, and a spare can take its place. Otherwise it
    is far longer than the run's steps take. With no spare, the gateway must hear other ranks stand still.
    With no status, a silent node only gives up its other roles, so that one
-   can be had.
+   can be had. Steps that the folder's pulse shows count too, and while that beats for unheard ranks, nothing is brief.
 4. No restart comes until a gateway hears every node's agent, or that node has been replaced.
 5. While no spare answers, silence takes as long as emptiness. Haste gains nothing, and this host may be cut off.
 
@@ -23,6 +23,7 @@ from enum import Enum, auto
 from typing import TYPE_CHECKING, TypeGuard
 
 from livesteer.launch import topology
+from livesteer.launch.pulse import Pulse
 from livesteer.model.cluster import Cluster, split_address
 
 if TYPE_CHECKING:
@@ -127,25 +128,36 @@ class Losses:
         self._outlasted: set[str] = set()  # nodes through whose present silence the steps have gone on
         self._still_s: dict[str, float] = {}  # the part of each host's silence since the status last showed steps
         self._pace = _Pace()
+        self._pulse: Pulse | None = None
+        self._is_cut_off = False  # The first node has written to the folder during its present silence.
 
     def expect_roles(self, spare: str) -> None:
         self._starting_s[spare] = 0.0
 
     def take_round(
-        self, cluster: Cluster, status: Status | None, answers: dict[str, Answer], has_heir: bool = False
+        self,
+        cluster: Cluster,
+        status: Status | None,
+        answers: dict[str, Answer],
+        has_heir: bool = False,
+        pulse: Pulse | None = None,
     ) -> None:
-        """An heir is a spare that has a silent node's other roles already."""
+        """An heir is a spare that has a silent node's other roles already. Read `pulse` before asking the hosts."""
         self._answered.update(host for host, it in answers.items() if it is not Answer.NONE)
         listeners = _listeners(cluster)
         self._served.update(host for host in listeners if answers[host] is Answer.ACCEPTED)
         heard = heard_nodes(status)
+        before, self._pulse = self._pulse or pulse, pulse or self._pulse
+        has_voted = bool(pulse and before and pulse.ballots != before.ballots)
         if has_stepped := self._pace.take_round(status):
             self._outlasted.update(self.silent_nodes(cluster))
         silent = {host for host, it in answers.items() if it is Answer.NONE} & self._answered - heard
         self._outlasted &= silent
+        stays_silent = cluster.nodes[0] in silent & self._silent_s.keys()
+        self._is_cut_off = stays_silent and (self._is_cut_off or self._pulse != before)
         # A gateway that hears no rank knows nothing of the steps. Only spares are the operator's word to act on that.
         state, may_guess = status.state if can_tell(status) else "", has_heir or bool(cluster.layout.spares)
-        is_still = not has_stepped and (state in _HALTED or (may_guess and state in _UNHEARD))
+        is_still = not (has_stepped or has_voted) and (state in _HALTED or (may_guess and state in _UNHEARD))
         self._still_s = {host: self._still_s.get(host, 0.0) + ROUND_S for host in silent if is_still}
         empty = [host for host in listeners if answers[host] is Answer.REFUSED and host in self._served]
         nodes = status.nodes if can_tell(status) else []
@@ -164,6 +176,7 @@ class Losses:
         """Gateways' hosts come first, since gateways log the others' replacements. Closed ranks may be saving."""
         patient_s = max(EMPTY_FACTOR * self._lost_s, PATIENT_STEPS * self._pace.step_s)
         nodes, hosts = set(cluster.nodes), cluster.layout.hosts
+        is_only_unheard = self._is_cut_off and status is not None and status.state in _UNHEARD
 
         def is_lost(host: str) -> bool:
             is_silent, empty_s = self._silent_s.get(host, 0.0) >= self._lost_s, self._empty_s.get(host, 0.0)
@@ -171,7 +184,7 @@ class Losses:
             if host in nodes and is_idle:
                 return is_silent or has_failed or empty_s >= self._lost_s
             if host in nodes:
-                is_patient = has_closed or host in self._outlasted or not has_spare
+                is_patient = has_closed or host in self._outlasted or not has_spare or is_only_unheard
                 return is_silent and self._still_s.get(host, 0.0) >= (patient_s if is_patient else _STILL_S)
             return is_silent or has_failed or empty_s >= EMPTY_FACTOR * self._lost_s
 

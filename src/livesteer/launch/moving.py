@@ -27,6 +27,7 @@ import msgspec
 from msgspec.structs import replace
 
 from livesteer.launch.folder import write_json
+from livesteer.launch.topology import check_not_left_behind
 from livesteer.log import marks
 from livesteer.log.opening import log_path
 from livesteer.log.restoring import kept_clusters, restore_number
@@ -45,6 +46,7 @@ class Move:
     """From the folder's run, and from any later restore whose cluster.json has been put aside."""
 
     def __init__(self, folder: Path, old: Cluster, gone: Sequence[str]) -> None:
+        asyncio.run(calls.learn(old))
         later = [it for it in kept_clusters(folder, old.run_id) if restore_number(it) > restore_number(old)]
         self._folder, self._earlier = folder, [old, *later]
         self._gone = gone
@@ -83,14 +85,9 @@ class Move:
         old = self._earlier[0]
         if old.log.endpoints or not old.layout.id or marks.host_code(old, 0) == marks.host_code(new, 0):
             return
-        host, (mark,) = old.layout.hosts["gateway"][0], marks.marks_in(self._folder, old)
-        is_known = any(it.host for it in marks.read_marks([mark]).values())
-        is_given_up = any(same_host(host, it) for it in self._gone)
-        if is_known and marks.is_left_behind(old, 0, mark) and not is_given_up:
-            raise UsageError(
-                f"the gateway on {host} has never used {self._folder}. If it has run with a copy, that has the newest "
-                f"commands, so move the run from there. If it never ran, or its copy is lost, add --gone {host}"
-            )
+        host = old.layout.hosts["gateway"][0]
+        if not any(same_host(host, it) for it in self._gone):
+            check_not_left_behind(self._folder, old, f"--gone {host}")
 
     def after_them(self, new: Cluster) -> Cluster:
         """The clock only helps where the folder has gone back, and so has forgotten a move."""

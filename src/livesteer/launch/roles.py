@@ -37,6 +37,7 @@ END_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 CLOSE_S_MAX, TRIM_S = 10.0, 20.0
 LINGER_S_DEFAULT = 25.0  # Slurm's SIGKILL comes after 30 s
 HEARING_S = 3.0  # for the other roles to dial one that is back, and report
+_TELLING_S_MAX = 5.0  # for a gateway that has been replaced to write that to its folder
 LAST_WORDS_S = 1.5  # for what the ranks say as they close
 
 _MODULES = {
@@ -164,9 +165,11 @@ async def _follow_moves(role: Role, cluster: Cluster) -> None:
     while True:
         await moved.wait()
         moved.clear()
-        if not is_watching:
-            topology.match_folder(folder, cluster, keeps_on=False)
+        # The replacement may have been made in a copy. A thousand agents are spared reading a shared folder.
+        matching = topology.match_folder(folder, cluster, only_a_copy=role.kind == "agent")
         await asyncio.sleep(cluster.heartbeat_s)  # in which it tells its children and clients
+        if role.kind == "gateway":
+            await asyncio.to_thread(matching.join, _TELLING_S_MAX)
         _check_slot(role, cluster)
 
 
@@ -256,13 +259,18 @@ def _bound(role: Role, advertised: str) -> str:
 async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tuple[str, InUse]:
     from livesteer.agent import Agent
     from livesteer.agent.processes import count_running
+    from livesteer.frames import control
     from livesteer.frames.folder import NodeFolder
+    from livesteer.launch.pulse import keep_pulse
 
     agent = Agent(cluster, role.node or "", role.listen)
     folder = NodeFolder(cluster.node_dir(agent.node))
     stack.callback(folder.leave)
     _be_alone(role, folder.path, stack)
     await _start(agent, stack)
+    if agent.node == cluster.nodes[0] and (cluster.layout.spares or cluster.layout.version):
+        ballots = partial(agent.frames.least, control.BALLOTS)
+        stack.callback(asyncio.create_task(keep_pulse(Path(role.folder), cluster, agent.node, ballots)).cancel)
     return f"serving node {role.node}", _asking(lambda: count_running(agent.frames.readers) > 0)
 
 

@@ -27,6 +27,7 @@ from livesteer.launch.claims import Claims
 from livesteer.launch.collecting import wait_until_saved
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.losses import ROUND_S, STEPPING, Answer, Losses, Prober, can_tell, free_port, to_probe
+from livesteer.launch.pulse import read_pulse
 from livesteer.launch.restarts import SURVIVORS_S, Restarts, StatusWatch, is_a_death
 from livesteer.launch.sentinel import Sentinel
 from livesteer.launch.supervisor import describe_exit
@@ -238,10 +239,10 @@ class Tender:
     async def _look(self, status: Status | None) -> None:
         with suppress(SteeringError):
             self._cluster = load_cluster(self._folder)  # A person may have replaced a host.
-        ports = to_probe(self._cluster, status)
+        ports, pulse = to_probe(self._cluster, status), read_pulse(self._folder)
         answers = await asyncio.gather(*(self._ask(*it) for it in ports.values()))
         has_heir = not self._heirs.keys().isdisjoint(self._cluster.nodes)
-        self._losses.take_round(self._cluster, status, dict(zip(ports, answers, strict=True)), has_heir)
+        self._losses.take_round(self._cluster, status, dict(zip(ports, answers, strict=True)), has_heir, pulse)
 
     async def _ask(self, address: str, port: int) -> Answer:
         asking = asyncio.create_task(self._prober.ask(address, port))
@@ -262,6 +263,8 @@ class Tender:
         try:
             with Claims() as claims:
                 claims.folder(self._folder)
+                if host not in self._heirs.values():  # A spare has this folder.
+                    topology.check_successors_log(self._folder, self._cluster, host)
                 await topology.replace_host(self._folder, host, spare, with_node=with_node)
             self._cluster = load_cluster(self._folder)
         except (SteeringError, OSError) as error:

@@ -7,6 +7,7 @@
 5. A gateway logs no replacement of a member unless the others are a quorum without it.
 6. A topology is in the log or the folder before any role hears of it, so no version is ever given twice.
 7. Before a person replaces a gateway, those that stay give each other their arrays and records.
+8. A lone gateway that is serving is handed over only to a host that shares its data folder. Any copy would be stale.
 
 journal/topology.md gives the reasons.
 """
@@ -15,6 +16,7 @@ from __future__ import annotations
 
 import asyncio
 import json
+import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -26,6 +28,7 @@ from msgspec.structs import replace
 from livesteer.launch.claims import Claims
 from livesteer.launch.folder import CONNECTION, HOSTS, run_folder, write_json, write_private
 from livesteer.launch.plan import count_up_from
+from livesteer.log import marks
 from livesteer.log.fence import supersedes
 from livesteer.log.sqlite_files import disown
 from livesteer.model.cluster import FILE_NAME, Cluster, GatewayPlace, Topology, load_cluster, same_host, split_address
@@ -36,7 +39,7 @@ from livesteer.wire import tree
 KINDS = ("log", "gateway", "station", "agent")
 LOGGING_S = 20.0  # for a gateway to log a topology, which may have to wait for an election
 FOLDER_EVERY_S = 0.5
-_GLANCE_S = 0.5
+_GLANCE_S, _PROBE_S = 0.5, 3.0
 _MOVES_KEPT = 64
 
 
@@ -187,10 +190,45 @@ async def spread_data(cluster: Cluster, planned: Topology, is_gone: bool, say: C
         await asyncio.gather(*map(spread_from, staying))
 
 
+def check_not_left_behind(folder: Path, cluster: Cluster, word: str) -> None:
+    """Raises unless the lone gateway's marks are here. `word` is the option that overrules this."""
+    (mark,) = marks.marks_in(folder, cluster)
+    if any(it.host for it in marks.read_marks([mark]).values()) and marks.is_left_behind(cluster, 0, mark):
+        raise UsageError(
+            f"the gateway on {cluster.layout.hosts['gateway'][0]} has never used {folder}. If it has run with a copy, "
+            f"that has the newest commands, so go on from there. If it never ran, or its copy is lost, add {word}"
+        )
+
+
+def check_successors_log(folder: Path, cluster: Cluster, old: str) -> None:
+    """For a replacement of `old`, whose successor would open any log that is in the folder."""
+    has_log = any(run_folder(folder, cluster).glob("gateway0/log-*.sqlite")) and not cluster.log.endpoints
+    if has_log and ("gateway", 0) in slots_on(cluster, old):
+        check_not_left_behind(folder, cluster, "--gone to `livesteer replace`")
+
+
+async def check_shares_data(cluster: Cluster, data: Path) -> None:
+    """Raises if the lone gateway answers that it doesn't find a new file in `data`."""
+    probe = data / f"{calls.PROBE}{secrets.token_hex(8)}"
+    with suppress(OSError):
+        probe.touch()
+    try:
+        await calls.call(cluster, cluster.gateways[0].tree, tree.Move(cluster.topology, prepares=True), _PROBE_S)
+    except OSError as error:
+        if str(error) == calls.NOT_SHARED:
+            raise UsageError(
+                f"the gateway is still serving, and doesn't keep its data in {data}. A copy would lack its newest "
+                "commands, records and revocations. Give its --data if this host shares that. Otherwise run `livesteer "
+                "replace` in the gateway's folder, which ends it, and only then copy that folder and its --data here"
+            ) from None
+    finally:
+        with suppress(OSError):
+            probe.unlink()
+
+
 async def catch_up(folder: Path, cluster: Cluster) -> None:
     """Finishes a replacement that was logged, and then interrupted. The caller holds the folder's lock."""
-    if not await calls.swap_with_a_gateway(cluster, _GLANCE_S):
-        await asyncio.gather(*(calls.swap(cluster, it, _GLANCE_S) for it in cluster.all_stations))
+    await calls.learn(cluster, _GLANCE_S)
     update_folder(folder, cluster.topology)
 
 
@@ -200,16 +238,13 @@ async def _log_waits_for(cluster: Cluster, member: int | None) -> bool:
     return member is not None and await others.wait_only_for(cluster, member)
 
 
-def match_folder(folder: Path, cluster: Cluster, keeps_on: bool) -> None:
-    """Gives a role and its folder the newer of their topologies, on a thread since the folder may hang.
-
-    A role that does so only once leaves a shared folder alone, or a thousand agents would all read it.
-    """
+def match_folder(folder: Path, cluster: Cluster, keeps_on: bool = False, only_a_copy: bool = False) -> Thread:
+    """Gives a role and its folder the newer of their topologies, on a thread since the folder may hang."""
     loop = asyncio.get_running_loop()
 
     def match() -> None:
         with suppress(SteeringError, OSError, RuntimeError), Claims() as claims:
-            if keeps_on or cluster.home != folder.stat().st_ino:
+            if not only_a_copy or cluster.home != folder.stat().st_ino:
                 loop.call_soon_threadsafe(cluster.adopt, (stored := load_cluster(folder)).topology)
                 if supersedes(stored, cluster):
                     loop.call_soon_threadsafe(cluster.supersede)
@@ -226,7 +261,8 @@ def match_folder(folder: Path, cluster: Cluster, keeps_on: bool) -> None:
             time.sleep(FOLDER_EVERY_S)
             match()
 
-    Thread(target=work, name="run's folder", daemon=True).start()
+    (thread := Thread(target=work, name="run's folder", daemon=True)).start()
+    return thread
 
 
 def update_folder(folder: Path, topology: Topology) -> None:

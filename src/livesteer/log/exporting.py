@@ -62,6 +62,7 @@ async def export_run(
     commands that the log here lacks. If a gateway says that it has, nothing is written.
     """
     cluster = with_credentials_in(Path(folder), load_cluster(folder))
+    await _ask_stations(cluster)
     heeded = marks_in(Path(folder), cluster)
     homes = [Path(it) / cluster.run_id for it in (data, Path(folder) / "runs") if it]
     folders = [found for home in homes for found in sorted(home.glob(f"*/{blobs.FOLDER}"))]
@@ -90,6 +91,22 @@ class _Source(NamedTuple):
     acked: int | None = None  # It must hold so many commands, by a running gateway's word.
     doubt: str = ""  # It says why the store may lack some, if no gateway could tell.
     has_ended: bool = False  # Every gateway's host has answered that it isn't there.
+
+
+async def _ask_stations(cluster: Cluster) -> None:
+    """Adopts what they know of a lone gateway's replacement, which may have been made in a copy of the folder."""
+
+    def ask(address: str) -> object:
+        with suppress(OSError):
+            told = [tree.Hello(""), tree.Moved(cluster.topology)]
+            return link.exchange(address, told, decoder, _GATEWAYS_S, secure.tree_keys(cluster))
+        return None
+
+    decoder = codec.decoder(tree.Moved | tree.Beat)
+    stations = cluster.all_stations if cluster.layout.id and len(cluster.gateways) == 1 else []
+    for answer in await asyncio.gather(*(asyncio.to_thread(ask, it) for it in stations)):
+        if isinstance(answer, tree.Moved):
+            cluster.adopt(answer.topology)
 
 
 async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | None, str, bool]:
@@ -154,9 +171,10 @@ async def _open_etcd(
         if not (disks := stopped.find_disks(cluster, [Path(it) for it in (data, folder / "runs", folder) if it])):
             raise Unavailable(f"{error}, and none has its disk here; give a member's --data, on its machine") from None
     copy, unread = await stack.enter_async_context(stopped.furthest(cluster, disks, room))
+    unread = sorted(marks.only_copied(folder, cluster).union(unread))
     if acked is not None or 2 * len(unread) < len(cluster.log.peers) or marks.are_current(folder, cluster):
         return _Source(copy, acked, doubt, has_ended)
-    doubt = f"the disks of log members {unread} were not read. Start the members, and back up again"
+    doubt = f"the disks of log members {unread} were not read, or are old copies. Start the members, and back up again"
     return _Source(copy, doubt=doubt)
 
 

@@ -31,6 +31,7 @@ class Mark(Struct, frozen=True, array_like=True):
     place: bytes  # where the log was, for the operator
     data: bytes = b""  # the gateway's data folder, unless that holds the log
     host: int = 0  # the gateway's `host_code`; formats 1 to 4 have none
+    inode: int = 0  # of the file that it was written to, by which a copy is known
 
     @property
     def data_root(self) -> Path:
@@ -72,7 +73,16 @@ def is_left_behind(cluster: Cluster, gateway_index: int, path: Path) -> bool:
 def are_current(folder: Path, cluster: Cluster) -> bool:
     """Whether every gateway leaves its marks here, so that they show all that has been acked."""
     paths = marks_in(folder, cluster)[: len(cluster.gateways)]
-    return all(path.exists() and not is_left_behind(cluster, index, path) for index, path in enumerate(paths))
+    are_here = all(path.exists() and not is_left_behind(cluster, index, path) for index, path in enumerate(paths))
+    return are_here and not only_copied(folder, cluster)
+
+
+def only_copied(folder: Path, cluster: Cluster) -> set[int]:
+    """If the folder was copied in mid-run for some gateways' use, the others. Their files here are of that time."""
+    paths = marks_in(folder, cluster)
+    is_copy = {path: it.inode not in (0, path.stat().st_ino) for path, it in read_marks(paths).items()}
+    users = {at for at, path in enumerate(paths) if not is_copy.get(path, True) or is_left_behind(cluster, at, path)}
+    return {*range(len(paths))} - users if users and any(is_copy.values()) else set()
 
 
 def read_marks(paths: Iterable[Path]) -> dict[Path, Mark]:
@@ -120,15 +130,16 @@ class MarkFile:
         self.path, self._data = path, os.fsencode(data)[-_DATA_BYTES_MAX:]
         self._place = os.fsencode(place)[len(self._data) - _PLACE_BYTES_MAX :]
         self._fd: int | None = None
-        self._slot = 0
+        self._slot = self._inode = 0
         self.is_new = False
 
     def write(self, position: int, link: bytes, head: int) -> None:
-        body = msgspec.msgpack.encode(Mark(position, link, head, self._place, self._data, self._host))
-        body = (len(body).to_bytes(2) + body).ljust(_SLOT_BYTES - TAG_BYTES, b"\0")
         if self._fd is None:
             self.path.parent.mkdir(mode=0o700, exist_ok=True)
             self._fd, self.is_new = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600), True
+            self._inode = os.fstat(self._fd).st_ino
+        body = msgspec.msgpack.encode(Mark(position, link, head, self._place, self._data, self._host, self._inode))
+        body = (len(body).to_bytes(2) + body).ljust(_SLOT_BYTES - TAG_BYTES, b"\0")
         os.pwrite(self._fd, body + tag(body), self._slot * _SLOT_BYTES)
         self._slot ^= 1
 

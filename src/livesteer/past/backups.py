@@ -17,6 +17,7 @@ from pathlib import Path
 from msgspec import DecodeError
 
 from livesteer.log.disk import sync_folder, sync_tree
+from livesteer.log.marks import only_copied
 from livesteer.log.restoring import seed_path
 from livesteer.log.sqlite_files import reading
 from livesteer.model.cluster import Cluster
@@ -41,7 +42,7 @@ async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: l
 
     The last home is in the run's folder. This may be called again, if the `earlier` backup has changed meanwhile.
     """
-    held = []
+    held, copied = [], only_copied(homes[-1].parent.parent, cluster)
     with closing(sqlite3.connect(f"{backup.as_uri()}?vfs=unix-none", uri=True)) as database:
         _pack_shares(database, [home / shares.FOLDER for home in homes], earlier)
         store = Store(database)
@@ -49,7 +50,8 @@ async def add_past(cluster: Cluster, homes: list[Path], backup: Path, earlier: l
             raise UsageError(f"{earlier[0]} is damaged, and may hold more than the run; keep it, and name a new file")
         taker = _Taker(store)
         for index, files in enumerate(_files_of(cluster, homes)):
-            held.append(await taker.from_gateway(Peer(cluster, index)) or taker.from_files(files))
+            own = await taker.from_gateway(Peer(cluster, index))
+            held.append(own or taker.from_files(files) * (index not in copied))
         if (seed := seed_path(homes[-1].parent.parent, cluster)).exists():  # A gateway may have failed to load it.
             taker.from_files([seed])
     if not (unread := _unread(held)):
@@ -70,7 +72,8 @@ def carry_past(cluster: Cluster, homes: list[Path], copy: Path, attempt: int) ->
         database.execute("PRAGMA locking_mode = EXCLUSIVE")
         _pack_shares(database, [home / shares.FOLDER for home in homes], [])
         taker = _Taker(Store(database))
-        held = [taker.from_files(it, attempt) for it in files]
+        copied = only_copied(homes[-1].parent.parent, cluster)
+        held = [taker.from_files(it, attempt) * (index not in copied) for index, it in enumerate(files)]
         taker.from_files(seeds, attempt)
     return _unread(held)
 

@@ -81,6 +81,7 @@ class Copies:
     def __init__(self, cluster: Cluster, index: int, folder: Path, is_from_start: bool) -> None:
         """`is_from_start` says that the run has recorded nothing yet."""
         self._is_from_start = is_from_start
+        self.folder = folder  # of the gateway's data
         self.holdings = Holdings()  # on this disk
         self.problem = ""  # why nothing more can be kept
         self.failure = ""  # the same, unless all that is wrong is a lack of room

@@ -16,6 +16,7 @@ from livesteer.wire.link import Link, dial
 
 CALL_EVERY_S = 0.5
 HANDING_OVER = "it is still copying its large arrays and records to the other gateways"
+PROBE, NOT_SHARED = "probe-", "its data folder has no probe from its successor"
 _answers = codec.decoder(tree.Moved | tree.Denied)
 
 
@@ -62,6 +63,12 @@ async def swap_with_a_gateway(cluster: Cluster, timeout_s: float = 1.0) -> str |
     finally:
         for task in asking:
             task.cancel()
+
+
+async def learn(cluster: Cluster, timeout_s: float = 2.0) -> None:
+    """Adopts any replacement that the running roles know of. It may have been made in another copy of the folder."""
+    if cluster.layout.id and not await swap_with_a_gateway(cluster, timeout_s):
+        await asyncio.gather(*(swap(cluster, it, timeout_s) for it in cluster.all_stations))
 
 
 def answer(cluster: Cluster, caller: Link, request: Any) -> None:
