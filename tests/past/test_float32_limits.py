@@ -28,3 +28,14 @@ def test_a_film_at_the_limit_is_not_beyond_it():
                 do(user, "alarm", f"{view}{limit * 1e4:.0f}", "film", view, {"field": "h"} | args, above=limit)
         world.run(2)
         assert sorted((it.above, bool(it.fired)) for it in alarms(user)) == 3 * [(0.0009, True)] + 3 * [(0.001, False)]
+
+
+def test_a_limit_beside_a_choice_or_a_defined_name_is_compared_alike():
+    quiet = [("max(h, 0)", 0.001), ("wet", 0.001), ("max(h, 0.7)", 0.7)]  # As a float32, 0.7 is less.
+    with World(Shape(toy=Film)) as world:
+        user = start(world)
+        do(user, "define", "film", "wet", "abs(h)")
+        for number, (field, limit) in enumerate([*quiet, ("wet", 0.0009)]):
+            do(user, "alarm", f"a{number}", "film", "max", {"field": field}, above=limit)
+        world.run(2)
+        assert sorted((it.name, bool(it.fired)) for it in alarms(user)) == [(f"a{it}", it == 3) for it in range(4)]

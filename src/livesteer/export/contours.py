@@ -13,7 +13,7 @@ from livesteer.export.files import PathLike, write_whole
 from livesteer.model import crs
 from livesteer.model.coordinates import NUMBERS
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import beside_float32, names_float32
+from livesteer.model.expressions import all_beside_float32, names_float32
 from livesteer.model.geojson import naming
 from livesteer.model.params import check_array
 from livesteer.model.spec import ObjectSpec, Param
@@ -59,7 +59,7 @@ def contours(
     is_of_times = picture.get("how", "max") not in ("max", "min")  # as some tracks are
     is_float32 = not is_of_times and names_float32(spec, picture.get("field", facts.get("field")))
     is_float32 |= np.asarray(picture["value"]).dtype == np.float32
-    traced = list(map(beside_float32, levels)) if is_float32 else levels
+    values, traced = (all_beside_float32(values), all_beside_float32(levels)) if is_float32 else (values, levels)
     passes = sum([np.count_nonzero(np.diff(values > level, axis=axis)) for level in traced for axis in (0, 1)])
     if passes > VERTICES_MAX:
         raise BadRequest(f"the contours would have over {VERTICES_MAX} vertices; ask for fewer samples or levels")

@@ -109,8 +109,22 @@ def within_masks(spec: ObjectSpec, where: Formula | None, masks: Iterable[str]) 
 
 
 def names_float32(spec: ObjectSpec, text: Any) -> bool:
-    """Only its declaration says so, since replies hold such a field's values as float64."""
-    return isinstance(text, str) and text in spec.fields and spec.fields[text].dtype == "float32"
+    """Whether it is a float32 field, or only chooses among those and numbers. Replies hold its values as float64."""
+    if not isinstance(text, str):
+        return False
+    if text in spec.fields and spec.fields[text].dtype == "float32":
+        return True
+    try:
+        return (builder := _Builder(spec)).are_single([builder.parse(text)])
+    except BadRequest:  # A solver's own view may mean anything by its `field`.
+        return False
+
+
+@np.errstate(all="ignore")
+def all_beside_float32(values: Any) -> np.ndarray:
+    """`beside_float32` of each. A choice such as `max(depth, 0.3)` gives its numbers unrounded."""
+    rounded = (values := np.asanyarray(values, np.float64)).astype(np.float32)
+    return np.where(np.isfinite(rounded) & (rounded != 0), rounded, values)
 
 
 def beside_float32(value: float) -> float:
@@ -248,7 +262,7 @@ class _Builder:
             squares = [self._terms[it] for it in first[1:]]
             if all(it[0] is Op.MULTIPLY and it[1] == it[2] for it in squares):
                 return self._place(Op.NORM, squares[0][1], squares[1][1])
-        if Op.LESS <= op <= Op.UNEQUAL and self._are_single(operands):
+        if Op.LESS <= op <= Op.UNEQUAL and self.are_single(operands):
             operands = tuple(map(self._rounded, operands))
         elif Op.LESS <= op <= Op.UNEQUAL and (first[0] == "number") != (last[0] == "number"):
             order = 1 if last[0] == "number" else -1
@@ -286,7 +300,7 @@ class _Builder:
         """Empty unless the term is a stored field."""
         return self._spec.fields[term[1]].dtype if term[0] == "field" and not self._spec.fields[term[1]].derive else ""
 
-    def _are_single(self, places: Sequence[int]) -> bool:
+    def are_single(self, places: Sequence[int]) -> bool:
         return self._choices.issuperset(places) and not self._singles.isdisjoint(places)
 
     def _place(self, *term: Any) -> int:
@@ -296,7 +310,7 @@ class _Builder:
             if term[0] == "number" or (term[0] != "field" and self._fixed.issuperset(term[1:])):
                 self._fixed.add(place)
             among = term[1:][-2:] if term[0] in _CHOOSING else ()
-            if self._stored_type(term) == "float32" or self._are_single(among):
+            if self._stored_type(term) == "float32" or self.are_single(among):
                 self._singles.add(place)
             if place in self._fixed or place in self._singles or (among and self._choices.issuperset(among)):
                 self._choices.add(place)

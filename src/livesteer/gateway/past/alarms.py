@@ -35,7 +35,7 @@ from livesteer.gateway.recorder import Recorder
 from livesteer.log import Refused, Submission
 from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, Command
 from livesteer.model.errors import SteeringError, Unavailable
-from livesteer.model.expressions import beside_float32
+from livesteer.model.expressions import all_beside_float32
 from livesteer.past import series, spans
 from livesteer.past.peers import Copies
 from livesteer.past.store import STEP_MAX, VALUES, Store
@@ -78,8 +78,9 @@ class _WithUnwritten:
 
 def beyond(args: dict[str, Any], values: Any) -> Any:
     """False for NaN. The limit is rounded by the field's type, which may not be the array's."""
-    limit = args["above" if "above" in args else "below"]
-    limit = np.float64(beside_float32(limit) if "float32" in args else limit)
+    limit: Any = np.float64(args["above" if "above" in args else "below"])
+    if "float32" in args:
+        values, limit = all_beside_float32(values), all_beside_float32(limit)
     return values > limit if "above" in args else values < limit
 
 
