@@ -50,6 +50,28 @@ def test_a_series_that_has_run_out_cannot_be_cancelled(boot):
     assert done(user, lambda run: run.cancel(plan.index)).status == "rejected"
 
 
+class Thirsty(Tidal):
+    """It uses its input up at every step."""
+
+    def between_steps(self):
+        self.used, self.sea["tide"] = self.sea["tide"], 0.0
+        super().between_steps()
+
+
+@pytest.mark.parametrize("before", [5, 0])
+def test_a_solver_that_uses_its_input_up_gets_the_end_value_until_a_cancel(boot, before):
+    world = boot(toy=Thirsty)
+    user = world.user("ann").ready()
+    now = steer(user, "sea", "set", tide=0)
+    end = now.time * (now.step + 40) / now.step
+    plan = done(user, lambda run: run.follow("sea", "tide", [end, end + 1e-6], [before, 2]))
+    run_to(world, now.step + 80)
+    assert {it.used for it in world.job.ranks} == {2}
+    cancel = done(user, lambda run: run.cancel(plan.index))
+    run_to(world, cancel.step + 5)
+    assert cancel.status == "applied" and {it.used for it in world.job.ranks} == {0}
+
+
 class Regridding(Tidal):
     def declare(self):
         super().declare()

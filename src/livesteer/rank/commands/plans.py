@@ -9,7 +9,7 @@ from collections.abc import Container, Mapping
 import numpy as np
 from msgspec.structs import replace
 
-from livesteer.model.entries import PLAN_POINTS_MAX, RAN, Cause, Command, Plan
+from livesteer.model.entries import PLAN_POINTS_MAX, RAN, WHOLE_FORMAT, Cause, Command, Plan
 from livesteer.model.spec import name_in
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.commands.series_clock import SeriesClock
@@ -46,7 +46,10 @@ def stretch_at(plan: Plan, time: float) -> tuple[bool, float]:
 
 
 class Plans:
-    """A parameter has one at most. A plan whose series has ended keeps no points, and takes no time."""
+    """A parameter has one at most. A plan whose series has ended keeps no points, and takes no time.
+
+    A series ends once its last value has stood for a step. So a solver that uses the value up goes on getting it.
+    """
 
     def __init__(
         self,
@@ -100,7 +103,8 @@ class Plans:
         plan = self.running[index]
         ((name, before),) = plan.command.args.items()
         value = value_at(plan, time)
-        if time >= memoryview(plan.times).cast("d")[-1]:
+        has_stood = value == before and not anyway
+        if time >= memoryview(plan.times).cast("d")[-1] and (has_stood or plan.command.format < WHOLE_FORMAT):
             plan.times = plan.values = b""
             del self.running[index]
         # Ranks must have the same effects even if their clocks have just parted.
