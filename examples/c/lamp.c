@@ -72,6 +72,7 @@ static int64_t quench(void *data) {
     int64_t touched = 0;
     double to;
     livesteer_get(LIVESTEER_ARGUMENTS, "to", &to);
+    livesteer_edit("plate", "heat");
     for (int t = 0; t < tiles; t++) {
         int n = side(t), any = 0;
         for (int c = 0; c < n * n; c++) at[c][0] = centre(t, 0, c % n), at[c][1] = centre(t, 1, c / n);

@@ -47,6 +47,7 @@ contains
     integer :: i, j
     call livesteer_get(LIVESTEER_ARGUMENTS, "at", at)
     call livesteer_get(LIVESTEER_ARGUMENTS, "height", height)
+    call livesteer_edit("water", "level")
     do concurrent (j=first:last, i=1:nx)
       q(1, i, j) = q(1, i, j) + height*max(0.0_dp, 1 - hypot((i - 0.5_dp)*dx - at(1), (j - 0.5_dp)*dx - at(2)))
     end do

@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from tests.embed.support import HERE, config, run
+from tests.support import unmet
 
 
 @pytest.fixture
@@ -37,6 +38,19 @@ def test_a_number_in_c_is_a_float_unless_it_is_declared_otherwise(connect, defau
 def test_a_command_in_c_may_call_its_argument_anything(connect, name):
     with declaring(connect, name=name) as client:
         assert client["model"].command("relax", **{name: 0.25}).wait().status == "applied"
+
+
+def test_a_handler_in_c_reads_a_bool_that_only_its_default_declares(connect):
+    with declaring(connect) as client:
+        outcome = client["model"].command("open", gently=True).wait()
+        assert (outcome.status, outcome.pieces) == ("applied", 2), outcome.error
+
+
+@pytest.mark.parametrize("says", [True, pytest.param(False, marks=unmet("bug 1262: nothing has seen the write"))])
+def test_what_a_failed_handler_in_c_has_written_is_put_back(connect, says):
+    with connect("spilling.c", "cc", *config("--cflags")) as client:
+        outcome = client["water"].command("spill", says=says).wait()
+        assert (outcome.status, outcome.changed, client["water"].max("level").value) == ("failed", (), 0)
 
 
 SAVING = pytest.mark.parametrize("flag", ["-O2", "-fno-automatic"])

@@ -81,7 +81,7 @@ def values(text: str | None, defaults: Sequence[float]) -> dict[str, Param]:
 def check_holds(kind: str, name: str, param: Param, value: float) -> None:
     """A variable of this kind must hold every value that the declaration lets in, whatever the present one is."""
     room = _SIZED[kind]
-    if param.type != "bool" and not all(
+    if not isinstance(value, bool) and not all(
         bound is not None and room.low <= bound <= room.high for bound in (param.low, param.high)
     ):
         raise UsageError(f"{name} may be given a value that does not fit in 32 bits; declare it with type = '{kind}'")

@@ -146,7 +146,7 @@ int livesteer_bind_patches(const char *mesh, const char *field, livesteer_type t
 #define LIVESTEER_ALL (-1)
 int livesteer_bind_strided(const char *object, const char *field, int patch, livesteer_type type, void *data,
                            int axes, const int64_t *shape, const int64_t *strides_bytes);
-/* Call it before writing to a static field. */
+/* Call it before writing to a static field. In a handler, call it for any field, so that a failure is put back. */
 int livesteer_edit(const char *object, const char *field);
 
 /* A field on a GPU, or anywhere else that only the solver can reach. It needs no binder, and outlasts layouts.
