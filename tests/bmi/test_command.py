@@ -143,3 +143,30 @@ def test_a_mistake_is_named(tmp_path, words, message):
     assert start(tmp_path, *words).wait(120)
     said = (tmp_path / "said").read_text()
     assert message in said and "Traceback" not in said
+
+
+def test_a_resume_makes_its_steps_as_the_run_did(tmp_path):
+    with steered(tmp_path, "--updates=3", ZOO, "zoo") as run:
+        assert run["inputs"].set(rain=7).wait().status == "applied"
+    values = pickle.loads((tmp_path / "zoo").read_bytes())
+    again = "--resume", "--until", str(values["time"]), ZOO, "zoo"
+    assert start(tmp_path, *again).wait(120) == 0
+    np.testing.assert_equal(pickle.loads((tmp_path / "zoo").read_bytes()), values)
+    assert start(tmp_path, "--updates=2", *again).wait(120)
+    assert "this run has --updates 3" in (tmp_path / "said").read_text()
+
+
+def test_the_status_says_so_while_the_model_refuses_a_series(tmp_path):
+    def refusals():
+        return [it for it in run.status().problems if "did not take rain" in it]
+
+    with steered(tmp_path, ZOO, "zoo") as run:
+        for is_cancelled in (True, False):  # The job can be stopped all the same.
+            while True:
+                now = run["inputs"].values().time
+                if (plan := run["inputs"].follow("rain", [now + 50, now + 51], [1, -1])).wait().status == "applied":
+                    break
+            wait_until(refusals)
+            if is_cancelled:
+                assert run.cancel(plan).wait().status == "applied"
+                wait_until(lambda: not refusals())

@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import itertools
 import math
+import os
 import signal
 import sys
 import time
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from pkgutil import resolve_name
 from typing import Any
 
@@ -21,15 +23,32 @@ from livesteer.model.errors import UsageError
 from livesteer.rank.steering import attach
 
 
-def steer(model: Any, until: float | None, updates: int, pace: float | None, crs: str | None) -> None:
+def _updates_of_run(given: int | None, attempt: int) -> int:
+    """The log names steps, so every attempt must make them alike. The run's folder remembers how."""
+    if not (folder := os.environ.get("LIVESTEER_DIR")):
+        return given or 1
+    path, kept = Path(folder, "bmi-updates"), 0
+    with suppress(FileNotFoundError, ValueError):
+        kept = int(path.read_text()) if attempt > 1 else 0
+    if kept and given and given != kept:
+        raise UsageError(f"this run has --updates {kept}, and with {given} its commands would apply at other times")
+    if not kept:
+        path.write_text(str(given or 1))
+    return kept or given or 1
+
+
+def steer(model: Any, until: float | None, updates: int | None, pace: float | None, crs: str | None) -> None:
     """Run a model that has been initialised to its end."""
     clock = Clock(model, float(optional(model, "get_end_time", math.inf)) if until is None else until)
     if clock.is_over:
         raise UsageError(f"the model starts at {clock.now} and ends at {clock.end}; give a later --until")
     say = partial(click.echo, err=True)
     with attach() as steering:
+        updates = _updates_of_run(updates, steering.attempt)
         steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
-        effects: frozenset[str] = frozenset()
+        stops: list[int] = []
+        steering.react("stop", lambda: stops.append(steering.step), sys.maxsize)  # `apply` may raise at every step.
+        refusal = ""
         for step in itertools.count(1):
             began = time.monotonic()
             for _ in range(updates):
@@ -40,13 +59,16 @@ def steer(model: Any, until: float | None, updates: int, pace: float | None, crs
                 time.sleep(max(began + pace - time.monotonic(), 0.0))
             if step == 1:  # Some models give their variables their sizes only now.
                 scalars = declare(steering, model, say, crs=crs, time_unit=unit_from(model, "get_time_units"))
-            is_last, effects = clock.is_over or "stop" in effects, frozenset()
+            is_last, effects = clock.is_over or bool(stops), frozenset[str]()
             steering.agree(0.0)
             for it in scalars if is_last or steering.looking else ():
                 it.fetch()
-            with suppress(ModelRefused):  # That command has failed, and the run goes on.
-                effects = steering.apply(step, clock.now, last=is_last)
-            for it in scalars if effects else ():
+            try:
+                effects, refusal = steering.apply(step, clock.now, last=is_last), ""
+            except ModelRefused as error:  # The run goes on. A command has failed, but a series has no outcome left.
+                refusal = refusal or f"since step {step}, {error}"
+            steering._publisher.report("bmi", refusal)
+            for it in scalars if effects or refusal else ():
                 it.fetch()
             steering.publish(step, clock.now)
             if clock.is_over and not math.isclose(clock.now, clock.end):
@@ -57,7 +79,7 @@ def steer(model: Any, until: float | None, updates: int, pace: float | None, crs
 
 @click.command()
 @click.option("--until", type=float, metavar="TIME", help="End at this model time, and not at the model's own end.")
-@click.option("--updates", type=click.IntRange(1), default=1, metavar="N", help="Calls of update in each step.")
+@click.option("--updates", type=click.IntRange(1), metavar="N", help="Calls of update in each step. A resume keeps it.")
 @click.option("--pace", type=click.FloatRange(0, 3600), metavar="S", help="Make each step last at least this long.")
 @click.option("--crs", help="The grids' coordinate system, such as EPSG:27700.")
 @click.argument("model", metavar="MODULE:CLASS")

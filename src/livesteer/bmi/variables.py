@@ -119,17 +119,19 @@ class Scalars:
             self._parameters[it.name] = self._fetched[it.name] = it.as_value()
 
     def send(self) -> None:
-        """Those that commands have changed."""
-        try:
-            for it in self._variables:
+        """Those that commands have changed. One that is refused holds back no other."""
+        refusals = []
+        for it in self._variables:
+            try:
                 if not np.array_equal(new := self._parameters[it.name], self._fetched[it.name], equal_nan=True):
                     it.set(new)
                     if not np.array_equal(it.get(), np.array(new, it.dtype).ravel(), equal_nan=True):
                         raise ValueError("get_value does not give what set_value was given")
-        except Exception as error:
-            raise ModelRefused(f"the model did not take {it.name}: {error!r}") from error
-        finally:
-            self.fetch()
+            except Exception as error:
+                refusals.append(f"the model did not take {it.name}: {error!r}")
+        self.fetch()
+        if refusals:
+            raise ModelRefused("; ".join(refusals))
 
 
 def declare(steering: Steering, model: Any, say: Callable[[str], object], **options: Any) -> list[Scalars]:
