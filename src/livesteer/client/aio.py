@@ -455,7 +455,7 @@ class Run:
         submit.seen = session.seen
         submit.withdraws = True
         order = PendingCommand(submit, len(data) + size, session.loop.time() + timeout_s, session.loop.create_future())
-        order.ticket = Ticket(order, session, self.timeout)
+        order.ticket = order.acked.ticket = Ticket(order, session, self.timeout)  # type: ignore[attr-defined]
         session.submit(order, partial(_bulk().upload, session, arrays, timeout_s) if arrays else None)
         return order.acked
 

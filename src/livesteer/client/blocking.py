@@ -14,7 +14,7 @@ import weakref
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from inspect import isawaitable
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any
 
 import uvloop
@@ -31,6 +31,7 @@ from livesteer.wire import api
 
 CATALOGUE_AGE_S_MAX = 0.5
 REFRESH_S = 1.0
+_CANCEL_S = 5.0  # Another thread may be stopping the loop.
 
 
 class Worker:
@@ -61,15 +62,20 @@ class Worker:
             tasks.append(_started(self._loop, function, args, named))
             tasks[0].add_done_callback(results.put)
 
-        with self._lock:
-            if not self._stop.alive:
-                raise Unavailable("this connection has been closed; connect again")
-            self._loop.call_soon_threadsafe(start)
         try:
+            with self._lock:
+                if not self._stop.alive:
+                    raise Unavailable("this connection has been closed; connect again")
+                self._loop.call_soon_threadsafe(start)
             task = results.get()
-        except BaseException:  # The user has pressed Ctrl-C.
-            with suppress(RuntimeError):
-                self._loop.call_soon_threadsafe(lambda: tasks[0].cancel())
+        except Unavailable:
+            raise
+        except BaseException as error:  # The user has pressed Ctrl-C. A command that has been sent may still apply.
+            if isinstance(sent := self._cancel(tasks) or getattr(function, "__self__", None), ticket.Ticket):
+                error.ticket = Ticket(self, sent)  # type: ignore[attr-defined]
+                error.add_note(
+                    "The command may yet apply. Ask this error's `ticket`, or the history, before resending."
+                )
             raise
         try:
             return task.result()
@@ -79,6 +85,20 @@ class Worker:
             if isinstance(error.ticket, ticket.Ticket):
                 error.ticket = Ticket(self, error.ticket)
             raise
+
+    def _cancel(self, tasks: list[asyncio.Future[Any]]) -> Any:
+        """Returns the ticket, if the call was a command. The loop may have yet to start it."""
+        found: SimpleQueue[Any] = SimpleQueue()
+
+        def cancel() -> None:
+            for task in tasks:
+                task.cancel()
+            found.put(tasks and getattr(tasks[0], "ticket", None))
+
+        with suppress(RuntimeError, Empty):
+            self._loop.call_soon_threadsafe(cancel)
+            return found.get(timeout=_CANCEL_S)
+        return None
 
     def stop(self) -> None:
         with self._lock:

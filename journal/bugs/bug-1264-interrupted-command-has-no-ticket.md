@@ -1,0 +1,23 @@
+# Bug 1264: an interrupted command had no ticket, and applied all the same
+
+State: partly fixed
+
+A model found it, testing the clients. Release cdf9a99a has it too.
+
+**How.** With a frozen gateway, Ctrl-C or `asyncio.wait_for` ended the call. The error had no `ticket`, so by the manual the command would never apply. It was sent again, and applied twice.
+
+**Cause.** Only the library's own errors were given tickets.
+
+**Fix.** Whatever interrupts a blocking command or its `wait` gets the ticket, and a note. In asyncio, the command's future has the ticket.
+
+**What is left.** `wait_for` makes its `TimeoutError` after the library's last chance to run, so that can't have a ticket. The finder's script still shows this half.
+
+| Not built | Why |
+|---|---|
+| Withdraw a cancelled command | Its first copy is ahead on the same connection, so the gateway logs that first |
+| Answer a cancellation with `Unavailable` | A task that retries on that error could never be cancelled |
+| Take the next equal command for a repeat | Two equal `add`s may both be meant |
+
+**Test.** `tests/client/test_interruptions.py` failed before. Its case of asyncio's own error is expected to fail.
+
+**Cost.** None.
