@@ -101,6 +101,7 @@ Start with the key decisions. The other entries follow by subject, with the most
 - [Which steps an order owes](owed-steps.md)
 - [Alarms and tracks are never thinned](firm-orders.md)
 - [Alarms in a branch](alarms-in-a-branch.md)
+- [Firings and skips](firings-and-skips.md)
 
 ## Commands
 

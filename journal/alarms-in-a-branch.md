@@ -12,13 +12,13 @@ The options were weighed on paper. Only the last was built.
 | Save the action under the alarm's own index | A skip of one firing would undo the action of the next |
 | Run the firing as an action, ahead of its entry | Chosen. Actions already have saved steps outside the order of entries, so the ballot is unchanged |
 
-**Ahead.** A gateway marks a firing only if the run is a branch or has a skip, and is behind. A plain resume must repeat its past, so there a late firing still waits.
+**Ahead.** A gateway marks a firing if the run is behind, by [these rules](firings-and-skips.md).
 The ranks run it in a step's first batch, after the scheduled actions. Its entry later does nothing, and clients are given the action's outcome.
 The first version took a firing that its checkpoint already held for a new one, and so ended with it `rejected`. The test's resume from after the action showed that.
 
 **Tested anew.** A branch skips every firing from the first step that a skipped command had changed. The log lists those as `retested`.
 A firing that is skipped alone is not among them, and stays fired with no action. Otherwise nobody could ask what the action was worth, or get past one that crashes the solver.
-A resume with `skip` [does the same](bugs/bug-761-resume-repeats-a-firing-with-no-cause.md).
+A resume with `skip` did the same, and now [must be told](firings-and-skips.md).
 
 **People's commands** can be of any kind, and actions can't. So a branch refuses them while it is over 32 steps behind, and says until when. A resume holds them back, as before.
 

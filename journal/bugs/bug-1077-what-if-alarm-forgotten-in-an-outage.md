@@ -1,6 +1,6 @@
 # Bug 1077: an alarm that first fires in a what-if can lose its action
 
-State: open
+State: fixed
 
 A model found it, testing the fix of [bug 1076](bug-1076-retested-alarm-loses-its-action.md). Release cdf9a99a has it too.
 
@@ -8,6 +8,8 @@ A model found it, testing the fix of [bug 1076](bug-1076-retested-alarm-loses-it
 
 **Cause.** `Alarms._outlives` holds only for an alarm whose earlier firing is tested anew.
 
-**Fix.** None has been tried. Simply dropping that condition would fire an alarm that had passed its limit just before its `forget` in the shared past. It should hold from the first step that a skip changes, which the log keeps only for branches.
+**Fix.** [One rule for firings](../firings-and-skips.md). The log says which alarms a skip or a branch has reopened. Each is tested to its last step, and acts after its `forget` if it passed its limit ten steps or more before. A later firing races the `forget`, as in a live run, and the history shows it as rejected if it loses.
 
-**Test.** The last in `tests/past/test_what_ifs.py` is a strict expected failure.
+**Test.** The last in `tests/past/test_what_ifs.py`, and `tests/past/test_changed_pasts.py`.
+
+**Cost.** One more number in format 5's control record.

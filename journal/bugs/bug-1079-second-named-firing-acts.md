@@ -1,6 +1,6 @@
 # Bug 1079: of two firings that one resume skips, the second acts again
 
-State: open
+State: fixed
 
 A model found it, testing the fix of [bug 761](bug-761-resume-repeats-a-firing-with-no-cause.md), which caused it. Resumes in release cdf9a99a don't have it.
 
@@ -8,7 +8,8 @@ A model found it, testing the fix of [bug 761](bug-761-resume-repeats-a-firing-w
 
 **Cause.** `_first_changed` counts the first action as a possible cause of the second firing, so that is tested anew.
 
-**Fix.** None has been tried. Leaving every named firing out of `retested` would break the rule that one named with its cause is tested anew. Nor can `fork` tell named firings from those that `begin_attempt` has added to `skip`. It needs both lists.
-Until then, skip the later firing in one resume, and the earlier in the next.
+**Fix.** [One rule for firings](../firings-and-skips.md) is decided once, from the skips as they were given. A named firing is tested anew only if something other than a firing is skipped before it.
 
-**Test.** `test_firings_that_are_named_with_nothing_else_stay_out`, in `tests/past/test_skipped_firings.py`, is a strict expected failure.
+**Test.** `test_firings_that_are_named_with_nothing_else_stay_out`, in `tests/past/test_skipped_firings.py`.
+
+**Cost.** None.

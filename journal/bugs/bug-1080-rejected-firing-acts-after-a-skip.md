@@ -1,6 +1,6 @@
 # Bug 1080: a rejected firing acts after an unrelated skip
 
-State: open
+State: fixed
 
 A model found it, testing the fixes of [bug 761](bug-761-resume-repeats-a-firing-with-no-cause.md) and [bug 1076](bug-1076-retested-alarm-loses-its-action.md), which caused it. Release cdf9a99a doesn't have it.
 
@@ -8,6 +8,9 @@ A model found it, testing the fixes of [bug 761](bug-761-resume-repeats-a-firing
 
 **Cause.** `_caused_by` takes a firing whatever its outcome, and `Alarms._outlives` lets any alarm that is tested anew act after its `forget`.
 
-**Fix.** None has been tried. Only a firing that had run should let its alarm outlive the `forget`. A rejected one must still be tested anew, since the skip may trip the alarm sooner, so `retested` alone can't say both.
+**Fix.** [One rule for firings](../firings-and-skips.md). If a firing came too late for its `forget`, a new one at that step or later waits its turn, and is rejected too. The log's order shows which came too late.
+A first version only kept it from outliving the `forget`. It then ran ahead, won the race, and acted.
 
-**Test.** `test_a_rejected_firing_does_not_act_in_a_resume`, in `tests/past/test_skipped_firings.py`, is a strict expected failure.
+**Test.** `test_a_rejected_firing_does_not_act_in_a_resume`, in `tests/past/test_skipped_firings.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Bug 1081: an unrelated skip and an agent's restart lose an applied action
 
-State: open
+State: fixed
 
 A model found it, testing the fix of [bug 761](bug-761-resume-repeats-a-firing-with-no-cause.md), which caused it. Release cdf9a99a doesn't have it.
 
@@ -8,6 +8,9 @@ A model found it, testing the fix of [bug 761](bug-761-resume-repeats-a-firing-w
 
 **Cause.** The logged firing is skipped, and testing the alarm anew needs values that come through that agent.
 
-**Fix.** None has been tried. Repeating the firing wherever values are lacking would bring bug 761 back for those steps.
+**Fix.** [One rule for firings](../firings-and-skips.md). A resume no longer skips an action by itself. It is refused until the firing is in `skip` or `keep`, and a kept one is repeated by the ranks alone.
+An alarm that is tested anew, as in a branch, still misses the steps at which an agent is down, as in any run. Its series lists them as a gap.
 
-**Test.** `test_an_applied_action_survives_an_unrelated_skip`, in `tests/past/test_skipped_firings.py`, is a strict expected failure. It shows a milder form: in the simulator the values arrive once the agent is back, so the action is 210 steps late. Why real processes lose them was not traced, so check a fix with those too.
+**Test.** `test_an_applied_action_survives_an_unrelated_skip`, in `tests/past/test_skipped_firings.py`, which now gives `keep`. The refusal is in `tests/past/test_what_ifs.py`.
+
+**Cost.** Such a resume takes a second launch, and `attach` has one more argument.

@@ -1,6 +1,6 @@
 # Bug 1082: a stopped alarm that a resume brings back acts far too late
 
-State: open
+State: fixed
 
 A model found it, testing the [stopping of dear orders](../firm-orders.md), which opened this way to it. Release cdf9a99a stops no alarm.
 
@@ -8,6 +8,8 @@ A model found it, testing the [stopping of dear orders](../firm-orders.md), whic
 
 **Cause.** `Alarms._fire` lets a firing run ahead only in a branch or after a skip. It assumes that a plain resume has no new firing among the steps that it repeats.
 
-**Fix.** None has been tried. Dropping `is_what_if` is the obvious start, but it changes the order of commands in plain resumes too.
+**Fix.** [One rule for firings](../firings-and-skips.md). In a plain resume, a firing runs ahead if it would otherwise wait over ten steps, and its alarm has no logged `forget`. So it only hastens an action that was to come anyway.
 
-**Test.** `test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once`, in `tests/past/test_skipped_firings.py`, is a strict expected failure.
+**Test.** `test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once`, in `tests/past/test_skipped_firings.py`.
+
+**Cost.** The steps after that action differ from the first attempt's. If a later command then ends otherwise, the resume stops and asks for `revise`.

@@ -8,10 +8,9 @@ A model found it, testing the fix of [bug 749](bug-749-alarms-in-a-branch.md). T
 
 **Cause.** Only a branch adds skips of its own. A replay with `skip` must equal the resume, and has no gateway to test an alarm anew.
 
-**Fix.** A resume skips those firings too, as a branch does, and tests their alarms anew. They become history together with the first of its skips, so that a death between the two can't part them. A replay is refused until each is named in `skip` or `revise`.
-That refusal at first reached `livesteer branch --skip` too, which checks its checkpoint by a replay. A model found that, since the simulator's branches don't go that way.
-Refusing the resume as well was weighed. But a range in `revise`, which messages advise, would then have kept a firing unseen.
+**Fix.** A resume or a replay is refused until each such firing is in `skip` or `keep`. Skipped ones become history together with the first skip, so that a death between the two can't part them.
+The first fix had a resume skip them by itself, and [caused five bugs](../firings-and-skips.md). A replay's refusal at first reached `livesteer branch --skip` too, which checks its checkpoint by a replay.
 
 **Test.** `test_a_resume_that_skips_a_cause_does_not_repeat_the_action` and the next, in `tests/past/test_what_ifs.py`.
 
-**Cost.** The library can't tell which commands are causes. So after an unrelated skip, an action is logged anew, and can apply a step or two from where it had.
+**Cost.** The library can't tell which commands are causes, so an unrelated skip is refused too.
