@@ -5,9 +5,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from livesteer.launch.plan import count_up_from, plan_cluster
 from livesteer.log import member, others
 from livesteer.log.founding import MemberReport
 from livesteer.log.membership import ListedMember, Roll
+from livesteer.log.places import Places
 from livesteer.model.cluster import Cluster, LogPlace
 
 URLS = [f"https://member{it}:1" for it in range(5)]
@@ -54,3 +56,17 @@ async def test_a_member_that_cannot_reach_the_leader_leaves_the_learners_place_t
     joiner._others = others.Others(None, CLUSTER, 1, None)
     reports = {it: MemberReport("running" if it < 3 else "waiting") for it in (0, 2, 3, 4)}
     assert bool(await joiner._join_as_learner(reports)) == reaches_leader
+
+
+@pytest.mark.parametrize("disks", ["-ss", "--srr", "-esrr", "--s", "-se", "--rrr", "--ess"])
+async def test_a_closed_logs_member_may_be_replaced_while_most_disks_are_sound(disks, monkeypatch):
+    """Each member is absent or running, or waits with a sound or an empty disk."""
+
+    async def report_of(_, cluster, index):
+        if disks[index] in "-r":
+            return MemberReport("unreachable" if disks[index] == "-" else "running")
+        return MemberReport("waiting", "sound" if disks[index] == "s" else "empty", places=Places.of(cluster))
+
+    monkeypatch.setattr(others, "report_of", report_of)
+    cluster = plan_cluster(["c"], [f"g{it}" for it in range(len(disks))], ["c"], count_up_from(7400), LogPlace())
+    assert await others.wait_only_for(cluster, 0) == (disks in ("-ss", "--srr", "-esrr"))

@@ -53,14 +53,16 @@ async def report_of(
 
 
 async def wait_only_for(cluster: Cluster, index: int) -> bool:
-    """Whether the log is closed for want of this member alone, and the others' disks are sound."""
+    """Whether the log is closed for want of this member, and most members' disks are sound."""
     async with connect(cluster).session as session:
         asking = [report_of(session, cluster, it) for it in range(len(cluster.log.peers))]
         reports = await asyncio.gather(*asking)
     if reports.pop(index).state != "unreachable":
         return False
-    stopped = [it for it in reports if it.state != "running"]
-    return bool(stopped) and all(it.disk == "sound" and it.places == Places.of(cluster) for it in stopped)
+    stopped = [it for it in reports if it.state in STOPPED]
+    sound = sum(it.state == "running" or it.disk == "sound" for it in reports)  # With no quorum, some run on.
+    have_news = all(it.places == Places.of(cluster) for it in stopped)
+    return bool(stopped) and have_news and 2 * sound > len(cluster.log.peers)
 
 
 async def lacking_for_a_quorum(cluster: Cluster, leaving: Container[int]) -> list[str]:
