@@ -343,7 +343,6 @@ class Move(Message):
 
     topology: Topology
     prepares: bool = False  # If True, it only gives its arrays and records to the other gateways that are to stay.
-    probe: str = ""  # If given, it only checks that its data folder has a file of this name.
 
 
 class Begin(Message):
