@@ -31,6 +31,11 @@ They were weighed on paper, but for the first two, which had been in use.
 
 [The earlier decision](moves-and-tending.md) guessed that a refusal would gain nothing after a lost disk. That is so, but `init` can't tell a lost disk from one that is mounted elsewhere, and the operator can.
 
+## Two wrong guesses
+
+- I took a folder's marks for proof of its log's end. A model, testing the rule, restored in a copy that had been made beside the live backup, and lost 5 of 8 commands. A copy that no gateway has used now proves nothing.
+- I took any later record for a loss. `python -m faults.week` then had a sound move refused, since a closed run logs its refusals. If the backup is of a closed run, and the folder shows no later attempt or command, nothing is lost.
+
 ## What no rule can see
 
 Take a backup of ended gateways to a site that can't read the old folder. Whether the old run is then started again or not, that site has the same bytes. `init` goes on there, and says with which command the log ends. So it does with a backup of format 4 or older, which doesn't say whether it was live.

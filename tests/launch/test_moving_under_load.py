@@ -12,7 +12,8 @@ from livesteer.log.restoring import seed_path
 from livesteer.log.script import WholeLog
 from livesteer.model.cluster import load_cluster
 from livesteer.model.entries import Command
-from livesteer.model.errors import Unavailable
+from livesteer.model.errors import SteeringError, Unavailable
+from livesteer.rank.log.takeover import note_attempt
 from livesteer.wire import blobs, codec, link
 from tests.launch.test_moving import Log, ack, gateway, lose, restore, tool
 from tests.log.test_exports import BLOB, DATA
@@ -138,3 +139,28 @@ def test_a_later_skip_is_not_dropped_unasked(site, is_readable):
     if not is_readable:
         shutil.rmtree(site.folder / "runs")
     assert ("later skips of commands 1." if is_readable else "later skips") in lose(site, site.home / "backup")
+
+
+def test_a_copy_of_the_folder_that_was_made_with_a_live_backup_does_not_vouch_for_it(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    running = gateway(site, "old")
+    tool(site, "backup", site.home / "backup")
+    site.end(running)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    ack(site.folder, 1)
+    site.folder = copy
+    lose(site, site.home / "backup")
+
+
+@pytest.mark.parametrize("attempt", [1, 2])
+def test_what_a_closed_run_logs_after_its_backup_is_no_loss_unless_it_is_resumed(site, attempt):
+    tool(site, "init")
+    with Log(site.folder) as log:
+        log.change(sealed=True)
+        tool(site, "backup", site.home / "backup")
+        with pytest.raises(SteeringError):
+            log.ack()
+    note_attempt(site.folder, load_cluster(site.folder).run_id, attempt)
+    shutil.rmtree(site.folder / "runs")
+    assert restore(site, site.home / "backup")[1] == (attempt == 2)

@@ -11,6 +11,7 @@ import pytest
 
 from livesteer.cli import recovery
 from livesteer.launch import topology
+from livesteer.launch.losses import Answer, Prober
 from livesteer.launch.pulse import read_pulse
 from livesteer.launch.tending import Tender
 from livesteer.model.cluster import load_cluster
@@ -184,3 +185,16 @@ def test_a_spare_that_waits_in_a_copy_of_the_folder_hears_of_its_turn(site):
     site.start("spare", "livesteer", "spare", "--dir", copy, env={"LIVESTEER_NODE": NEW})
     tool(site, "replace", NODE, NEW)
     until(lambda: "serving agents" in site.output("spare"), "the spare's station")
+
+
+def test_a_lone_gateway_that_may_be_serving_goes_to_a_copy_in_no_other_way(site):
+    site.init("--nodes", "localhost", "--gateway-hosts", NODE, "--spares", NEW)
+    old, copy = gateway(site, "old"), shutil.copytree(site.folder, site.home / "copy")
+    assert site.call("livesteer", "replace", NODE, NEW, "--dir", copy)[0] == 2
+    old.send_signal(signal.SIGSTOP)
+    assert "add --gone" in take_over(site, copy)[1]
+    site.start("waiting", "livesteer", "spare", "--dir", copy, env={"LIVESTEER_NODE": NEW})
+    port = load_cluster(copy).layout.port
+    until(lambda: asyncio.run(Prober().ask(NEW, port)) is Answer.ACCEPTED, "the spare")
+    asyncio.run(Tender(site.folder, None, 1.0, (said := []).append)._replace(NODE))
+    assert "waits in a copy" in said[0]

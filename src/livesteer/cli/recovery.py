@@ -18,10 +18,10 @@ from livesteer.cli import cluster as role_commands
 from livesteer.cli import launch_options as options
 from livesteer.launch import roles, system, topology
 from livesteer.launch.claims import Claims
-from livesteer.launch.folder import run_folder
 from livesteer.launch.losses import LOST_S_DEFAULT, can_tell, heard_nodes
 from livesteer.launch.restarts import Restarts, StatusWatch
 from livesteer.launch.tending import Tender
+from livesteer.log.marks import is_unused_copy
 from livesteer.model.cluster import Cluster, load_cluster, same_host
 from livesteer.model.errors import SteeringError, UsageError
 from livesteer.tree.topology import learn
@@ -45,6 +45,8 @@ def replace(folder: Path, old: str, new: str, address: str | None, gone: bool) -
     attempt. If this is interrupted, run it again.
     """
     cluster = load_cluster(folder)
+    if topology.has_lone_gateway(cluster, old) and is_unused_copy(folder, cluster):
+        asyncio.run(topology.check_shares_data(folder, cluster, None, gone))
     slots = _replace(folder, old, new, address, gone)
     if any(same_host(it, new) for it in cluster.layout.spares):
         lines = [f"{new} has taken the place of {old}. Unless `livesteer spare` is running there, start:"]
@@ -137,8 +139,8 @@ def spare(
     for kind in topology.KINDS:
         roles.preload(kind)
     if old and (topology.slots_on(cluster, old) or not topology.slots_on(cluster, host)):
-        if len(cluster.gateways) == 1 and ("gateway", 0) in topology.slots_on(cluster, old):
-            asyncio.run(topology.check_shares_data(cluster, run_folder(folder, cluster, given["data"]) / "gateway0"))
+        if topology.has_lone_gateway(cluster, old):
+            asyncio.run(topology.check_shares_data(folder, cluster, given["data"], gone))
         slots = _replace(folder, old, host, address, gone)
     else:  # An earlier start may have made the replacement.
         slots = topology.slots_on(cluster, host)
@@ -149,11 +151,16 @@ def spare(
 
 async def _stand_by(folder: Path, cluster: Cluster, host: str, listen: str | None) -> Cluster:
     """It holds the host's first port meanwhile, which shows `tend` that it is ready."""
-    layout = cluster.layout
+
+    def greet(_: object, writer: asyncio.StreamWriter) -> None:
+        writer.write(greeting)
+        writer.close()
+
+    layout, greeting = cluster.layout, b"%d" % folder.stat().st_ino
     address = listen or next(layout.addresses.get(it, it) for it in layout.spares if same_host(it, host))
     with ExitStack() as stack:
         with suppress(OSError):  # With its port taken, it can still replace a node.
-            stack.callback((await asyncio.start_server(lambda _, writer: writer.close(), address, layout.port)).close)
+            stack.callback((await asyncio.start_server(greet, address, layout.port)).close)
         while not topology.slots_on(cluster, host):
             await asyncio.sleep(_LOOK_S)
             with suppress(SteeringError, OSError):  # The file system may be away for a moment.

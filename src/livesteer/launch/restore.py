@@ -53,7 +53,11 @@ class Remains:
         found, control = marks.read_marks(marks.marks_in(folder, old)).values(), carried.end.control
         roots = {it.data_root for it in found if it.data_root.resolve() != (folder / "runs").resolve()}
         homes = [it / old.run_id for it in (*roots, folder / "runs")]
-        if not carried.lacks:
+        is_same_log = control.epochs[-1] == epoch_of(old)
+        has_every_command = is_same_log and carried.is_sure and all(it.head <= carried.end.head for it in found)
+        # A run that has closed, and has not been resumed, still logs its refusals of commands.
+        lacks_only_refusals = has_every_command and control.sealed and self.attempt == control.attempt
+        if not carried.lacks or (lacks_only_refusals and not carried.theirs):
             unread = carry_past(old, homes, copy, control.attempt)
             has_gone_on = self._was_open or control.attempt > max(
                 carried.before.control.attempt, control.last_old_attempt
@@ -68,9 +72,7 @@ class Remains:
         if skips:
             self._losses.append(f"{self._backup} lacks the later skips of commands {str(skips)[1:-1]}.")
         # With no further command, nothing can have changed the attempts that the copy knows of.
-        has_every_command = carried.is_sure and all(it.head <= carried.end.head for it in found)
-        is_same_log = control.epochs[-1] == epoch_of(old)
-        if has_every_command and is_same_log and not (carried.theirs or control.skipping):
+        if has_every_command and not (carried.theirs or control.skipping):
             carry_past(old, homes, copy, control.attempt)
         self._losses.append(
             f"The run went on after {self._backup} was taken. Its later records and tracks stay behind."

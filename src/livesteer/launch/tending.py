@@ -261,6 +261,8 @@ class Tender:
         if not (spare := self._spare_for(host)):
             return self._say_once(f"{news}, and no spare is left.")
         try:
+            if topology.has_lone_gateway(self._cluster, host):
+                await topology.check_spare_has(self._folder, self._cluster, spare)
             with Claims() as claims:
                 claims.folder(self._folder)
                 if host not in self._heirs.values():  # A spare has this folder.

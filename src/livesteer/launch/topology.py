@@ -19,7 +19,7 @@ import json
 import secrets
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from threading import Thread
 
@@ -54,6 +54,10 @@ def hosts_by_kind(cluster: Cluster) -> dict[str, list[str]]:
 def slots_on(cluster: Cluster, host: str) -> list[tuple[str, int]]:
     kinds = hosts_by_kind(cluster).items()
     return [(kind, index) for kind, hosts in kinds for index, it in enumerate(hosts) if same_host(it, host)]
+
+
+def has_lone_gateway(cluster: Cluster, host: str) -> bool:
+    return len(cluster.gateways) == 1 and ("gateway", 0) in slots_on(cluster, host)
 
 
 def address_of(cluster: Cluster, kind: str, index: int) -> str:
@@ -120,7 +124,7 @@ async def replace_host(
 ) -> list[tuple[str, int]]:
     """Returns the slots that are to be started on `new`. The caller holds the folder's lock."""
     cluster = load_cluster(folder)
-    is_lone = len(cluster.gateways) == 1 and ("gateway", 0) in slots_on(cluster, old)
+    is_lone = has_lone_gateway(cluster, old)
     deadline = asyncio.get_running_loop().time() + LOGGING_S
     before = slots_on(cluster, new)
     member = dict(slots_on(cluster, old)).get("log")
@@ -207,8 +211,12 @@ def check_successors_log(folder: Path, cluster: Cluster, old: str) -> None:
         check_not_left_behind(folder, cluster, "--gone to `livesteer replace`")
 
 
-async def check_shares_data(cluster: Cluster, data: Path) -> None:
-    """Raises if the lone gateway answers that it doesn't find a new file in `data`."""
+async def check_shares_data(folder: Path, cluster: Cluster, root: Path | None, is_gone: bool) -> None:
+    """Raises if the lone gateway doesn't find a new file under this --data, or is silent and that may be a copy."""
+    data = run_folder(folder, cluster, root) / "gateway0"
+    may_be_copy = marks.is_unused_copy(folder, cluster) or any(
+        marks.are_copies([marks.mark_beside(data / f"log-{cluster.log_id}.sqlite")]).values()
+    )
     probe = data / f"{calls.PROBE}{secrets.token_hex(8)}"
     with suppress(OSError):
         probe.touch()
@@ -218,12 +226,28 @@ async def check_shares_data(cluster: Cluster, data: Path) -> None:
         if str(error) == calls.NOT_SHARED:
             raise UsageError(
                 f"the gateway is still serving, and doesn't keep its data in {data}. A copy would lack its newest "
-                "commands, records and revocations. Give its --data if this host shares that. Otherwise run `livesteer "
-                "replace` in the gateway's folder, which ends it, and only then copy that folder and its --data here"
+                "commands, records and revocations. If this host shares its --data, give that to `livesteer spare`. "
+                "Otherwise run `livesteer replace` in the gateway's folder, and only then copy that and its --data here"
+            ) from None
+        if may_be_copy and not (is_gone or isinstance(error, ConnectionRefusedError)):
+            raise UsageError(
+                "the gateway doesn't answer, and may have gone on since this copy was made. End it, and then copy its "
+                "folder and its --data again. If its host is lost, add --gone"
             ) from None
     finally:
         with suppress(OSError):
             probe.unlink()
+
+
+async def check_spare_has(folder: Path, cluster: Cluster, spare: str) -> None:
+    """A waiting spare tells each caller its folder's inode."""
+    with suppress(OSError, ValueError):
+        async with asyncio.timeout(_PROBE_S):
+            address = cluster.layout.addresses.get(spare, spare)
+            reader, writer = await asyncio.open_connection(address, cluster.layout.port)
+            with closing(writer):
+                if int(await reader.read(64)) != folder.stat().st_ino:
+                    raise UsageError(f"{spare} waits in a copy of the folder, which lacks the lone gateway's log")
 
 
 async def catch_up(folder: Path, cluster: Cluster) -> None:

@@ -44,9 +44,10 @@ class Carried(NamedTuple):
 async def carry_log(folder: Path, old: Cluster, copy: Path) -> Carried:
     """Extends this copy of a backup, which has a scratch folder to itself."""
     found, are_current = marks.read_marks(marks.marks_in(folder, old)).values(), marks.are_current(folder, old)
+    is_used = not marks.is_unused_copy(folder, old)
     with reading(copy) as ours:
         before = _end_of(ours)
-        is_marked = are_current and any(it.position >= before.position for it in found)
+        is_marked = is_used and are_current and any(it.position >= before.position for it in found)
         if is_marked and all(it.is_of(record_in(ours, it.position)) for it in found):
             return Carried(before, before, is_sure=True, lacks=False)
     is_whole = await _export(folder, [it.data_root for it in found], exported := copy.with_name("whole"))
@@ -56,7 +57,7 @@ async def carry_log(folder: Path, old: Cluster, copy: Path) -> Carried:
         theirs, lacks = _extend(ours, copy, path, old) if path else (None, False)
         read_to, end = theirs.position if theirs else 0, _end_of(ours)
         lacks |= any(it.position > read_to and not it.is_of(record_in(ours, it.position)) for it in found)
-    is_sure = is_marked or (is_whole and read_to >= before.position)
+    is_sure = is_marked or (is_used and is_whole and read_to >= before.position)
     return Carried(before, end, is_sure, lacks, theirs if path == exported else None)
 
 

@@ -77,10 +77,20 @@ def are_current(folder: Path, cluster: Cluster) -> bool:
     return are_here and not only_copied(folder, cluster)
 
 
+def are_copies(paths: Iterable[Path]) -> dict[Path, bool]:
+    """For each of these marks, whether it has been copied since it was last written."""
+    return {path: it.inode not in (0, path.stat().st_ino) for path, it in read_marks(paths).items()}
+
+
+def is_unused_copy(folder: Path, cluster: Cluster) -> bool:
+    """Such a folder shows nothing of what the run has done since it was made."""
+    return cluster.home not in (0, folder.stat().st_ino) and all(are_copies(marks_in(folder, cluster)).values())
+
+
 def only_copied(folder: Path, cluster: Cluster) -> set[int]:
     """If the folder was copied in mid-run for some gateways' use, the others. Their files here are of that time."""
     paths = marks_in(folder, cluster)
-    is_copy = {path: it.inode not in (0, path.stat().st_ino) for path, it in read_marks(paths).items()}
+    is_copy = are_copies(paths)
     users = {at for at, path in enumerate(paths) if not is_copy.get(path, True) or is_left_behind(cluster, at, path)}
     return {*range(len(paths))} - users if users and any(is_copy.values()) else set()
 
