@@ -43,7 +43,9 @@ def silence(monkeypatch):
 def tool(site, *words, code=0):
     more = ["--port", free_ports(8)] if words[0] == "init" and "--port" not in words else []
     result = CliRunner().invoke(main, list(map(str, [*words, "--dir", site.folder, *more])))
-    assert code in (result.exit_code, None), (result.output, result.exception)
+    if code is None:
+        code = 2 if "--accept-loss" in result.output else 0
+    assert result.exit_code == code, (result.output, result.exception)
     return result.output
 
 
