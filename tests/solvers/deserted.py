@@ -1,5 +1,6 @@
 """A handler raises on rank 1 before the collective in which rank 0 waits for it. With "slow", there is none."""
 
+import subprocess
 import sys
 import time
 
@@ -21,8 +22,10 @@ steering = livesteer.Steering(adapt(world), AttemptStart(script), LogSource(None
 @steering.parameters("knobs").command
 def dredge(target):
     if world.rank == 1:
+        if "survived" in sys.argv:  # A child keeps the rank's socket to the launcher open until the rank is reaped.
+            subprocess.Popen("while kill -0 $PPID; do echo; sleep 0.05; done", shell=True, close_fds=False)
         raise ValueError("there is no dredger")
-    time.sleep(3) if "slow" in sys.argv else world.Barrier()
+    time.sleep(30) if "slow" in sys.argv else world.Barrier()
 
 
 steering.apply(0)

@@ -93,8 +93,10 @@ def test_a_checkpoint_with_a_kind_of_entry_from_a_later_release_is_refused():
         livesteer.attach(resume=codec.encode(Progress("", 2, 0, b"", kinds=["weather"])))
 
 
-def test_ranks_that_a_failed_handler_has_left_in_its_collective_are_ended():
-    ended = subprocess.run(["mpiexec", "-n", "2", *simulation("deserted")], capture_output=True, text=True, timeout=60)
+@pytest.mark.parametrize("rank", ["alone", "survived"])
+def test_ranks_that_a_failed_handler_has_left_in_its_collective_are_ended(rank):
+    command = ["mpiexec", "-n", "2", *simulation("deserted", rank)]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert ended.returncode and "rank 1 ends the job" in ended.stderr and "no dredger" in ended.stderr
 
 

@@ -9,12 +9,12 @@ where no call of the library's can raise. If its node's board shows one that has
 from __future__ import annotations
 
 import logging
-import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from threading import Event, Thread
 
 from livesteer.model.errors import UsageError
+from livesteer.rank.collectives.failures import end_job
 
 GOING_ON, SAVING, CLOSING, LAST = range(4)  # A rank's vote. LAST is added to its step.
 _PATIENCE_S = 10.0
@@ -48,7 +48,7 @@ def watched(vote: int, others_went_on: Callable[[], bool]) -> Iterator[None]:
             went_on = others_went_on()  # After a checkpoint, one may just have left the meeting first.
             if not met.wait(_PATIENCE_S) and went_on:
                 logger.critical("ending the job, since only some ranks %s; %s", deed, cure)
-                os._exit(1)
+                end_job()
 
     with suppress(RuntimeError):  # No thread starts in an `atexit` function, from Python 3.12.
         Thread(target=watch, daemon=True).start()

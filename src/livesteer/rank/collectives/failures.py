@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import logging
 import os
+import signal
 from threading import Timer
 
 from livesteer.model.errors import UsageError
@@ -57,7 +58,13 @@ class Failures:
             error,
             _PATIENCE_S,
         )
-        os._exit(1)
+        end_job()
+
+
+def end_job() -> None:
+    """Kills this rank. MPICH's launcher can overlook one that only exits, and then leaves the others waiting."""
+    os.kill(os.getpid(), signal.SIGKILL)
+    os._exit(1)  # A container's first process can't kill itself.
 
 
 def describe(failure: BaseException) -> str:
