@@ -31,9 +31,10 @@ They were weighed on paper, but for the first two, which had been in use.
 
 [The earlier decision](moves-and-tending.md) guessed that a refusal would gain nothing after a lost disk. That is so, but `init` can't tell a lost disk from one that is mounted elsewhere, and the operator can.
 
-## Two wrong guesses
+## Wrong guesses
 
 - I took a folder's marks for proof of its log's end. A model, testing the rule, restored in a copy that had been made beside the live backup, and lost 5 of 8 commands. A copy that no gateway has used now proves nothing.
+- I took a folder that holds the run for its newest. The same tester moved a run back to its first folder, and lost the second's commands. Of this folder and the backup's, the one that the run has moved to last now counts.
 - I took any later record for a loss. `python -m faults.week` then had a sound move refused, since a closed run logs its refusals. If the backup is of a closed run, and the folder shows no later attempt or command, nothing is lost.
 
 ## What no rule can see

@@ -164,3 +164,19 @@ def test_what_a_closed_run_logs_after_its_backup_is_no_loss_unless_it_is_resumed
     note_attempt(site.folder, load_cluster(site.folder).run_id, attempt)
     shutil.rmtree(site.folder / "runs")
     assert restore(site, site.home / "backup")[1] == (attempt == 2)
+
+
+def test_a_move_back_to_an_earlier_folder_goes_by_the_later_one(site):
+    tool(site, "init")
+    ack(first := site.folder, 1)
+    tool(site, "backup", backup := site.home / "backup")
+    site.folder = site.home / "second"
+    restore(site, backup)
+    ack(site.folder, 1)
+    tool(site, "backup", backup)
+    ack(site.folder, 1)
+    running = gateway(site, "second")
+    site.folder = first
+    assert "still running" in tool(site, "init", "--resume", "--from", backup, code=2)
+    site.end(running)
+    assert not restore(site, backup)[1] and ack(first, 1) == [4]

@@ -102,18 +102,22 @@ def test_no_record_is_taken_from_a_history_that_the_restored_log_lacks(site, bac
     assert peak_after_restoring(site) == (b"final" if since == "an end" else b"map")
 
 
-@pytest.mark.parametrize("trouble", ["damaged", "out of reach", "out of reach, after the end"])
+UNSEEN = pytest.param("none", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1309"))
+
+
+@pytest.mark.parametrize("trouble", ["damaged", "out of reach", "out of reach, after the end", UNSEEN])
 def test_records_that_a_move_cannot_read_are_not_left_unasked(site, backup, trouble):
     record(site, Note("reached", (1, 18), codec.encode(Reach(1, 9, has_stopped="end" in trouble))))
     running = gateway(site, "old")
     tool(site, "backup", backup)
     site.kill(running)
-    path = record(site, Note("peak", (1, 2), b"final"))
+    path = record(site, *[Note("peak", (1, 2), b"final")] * (trouble != "none"))
     if trouble == "damaged":
         path.write_bytes(path.read_bytes().replace(b"final", b"fatal"))
     else:
         shutil.rmtree(path.parent)
-    assert restore(site, backup)[1] == ("end" not in trouble) and peak_after_restoring(site) == b"map"
+    assert restore(site, backup)[1] == (trouble in ("damaged", "out of reach"))
+    assert peak_after_restoring(site) == b"map"
 
 
 def test_a_damaged_record_is_neither_backed_up_nor_restored_in_silence(site, backup):
@@ -125,3 +129,9 @@ def test_a_damaged_record_is_neither_backed_up_nor_restored_in_silence(site, bac
     with reading_store(site.home / "next") as store:
         assert list(store.holdings().notes) == ["peak"]
     assert "damaged" in lose(site, backup)
+
+
+def test_a_backup_that_failed_for_want_of_records_does_not_pass_for_whole(site, backup):
+    shutil.rmtree(record(site).parent)
+    assert "may lack records" in tool(site, "backup", backup, code=2)
+    lose(site, backup)

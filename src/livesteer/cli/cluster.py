@@ -93,10 +93,9 @@ def init(
     """
     from livesteer.client.places import load_connection
     from livesteer.launch.last_run import put_last_run_back
-    from livesteer.launch.moving import Move, check_source_has_ended
-    from livesteer.launch.restore import Remains
+    from livesteer.launch.moving import Move, check_none_runs, check_source_has_ended, laid_out_after
+    from livesteer.launch.restore import Remains, places_of_run
     from livesteer.log.opening import ETCD_FILES  # which stations and agents never need
-    from livesteer.log.settings import source_of
 
     if source and not resume:
         raise UsageError("--from goes on with the backup's run, so give --resume too")
@@ -110,16 +109,19 @@ def init(
     old = load_cluster(folder) if has_old else None
     given_up = expand_hosts(gone) if gone else []
     move = Move(folder, old, given_up) if old else None
-    former = (folder, old) if old else source_of(source) if source else None
+    places = places_of_run(source, folder, old) if source else []
+    if source:
+        check_none_runs(it for place, it in places if place != folder)
     if source and not old:
-        check_source_has_ended(source, former and former[1], given_up)
-    remains = source and Remains(source, former, move.take_logs if move else None)
+        check_source_has_ended(source, given_up)
+    remains = source and Remains(source, places, move.take_logs if move else None)
     if resume:
         if https is None and not ca and (folder / CONNECTION).exists():
             before = load_connection(folder)
             https, ca = before.gateways[0].startswith("https:"), Path(before.ca) if before.ca else None
+        cluster = laid_out_after([*(move.earlier if move else ()), *(it for _, it in places)], cluster)
         if old and move:
-            cluster = move.after_them(cluster if source else _moved(old, cluster))
+            cluster = cluster if source else _moved(old, cluster)
             keeps_etcd = not source and bool(old.log.endpoints) and old.log.endpoints == cluster.log.endpoints
             move.check(keeps_etcd)
             if not source:

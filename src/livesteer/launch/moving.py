@@ -18,7 +18,7 @@ import secrets
 import socket
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -48,12 +48,12 @@ class Move:
     def __init__(self, folder: Path, old: Cluster, gone: Sequence[str]) -> None:
         asyncio.run(calls.learn(old))
         later = [it for it in kept_clusters(folder, old.run_id) if restore_number(it) > restore_number(old)]
-        self._folder, self._earlier = folder, [old, *later]
+        self._folder, self.earlier = folder, [old, *later]
         self._gone = gone
 
     def check(self, keeps_etcd: bool) -> None:
         """A job that is submitted twice would otherwise take the log from the first, and its clients' addresses too."""
-        slots = [(it, index) for it in self._earlier for index in range(len(it.gateways))]
+        slots = [(it, index) for it in self.earlier for index in range(len(it.gateways))]
         with ThreadPoolExecutor() as threads:
             troubles = list(threads.map(lambda slot: _call(*slot), slots))
         unheard: dict[str, OSError] = {}
@@ -63,7 +63,7 @@ class Move:
                 raise UsageError(f"the run's gateway is still running at {address}; end it, and its job, first")
             names = [*cluster.layout.hosts.get("gateway", [])[index : index + 1], split_address(address)[0]]
             is_given_up = any(same_host(name, host) for name in names for host in self._gone)
-            is_harmless = (keeps_etcd and cluster is self._earlier[0]) or self._log_here(cluster)
+            is_harmless = (keeps_etcd and cluster is self.earlier[0]) or self._log_here(cluster)
             if not is_given_up and isinstance(trouble, _Frozen):
                 raise UsageError(
                     f"the run's gateway at {address} seems to be still running, but frozen or suspended; end it, and "
@@ -82,27 +82,22 @@ class Move:
 
     def check_log_is_here(self, new: Cluster) -> None:
         """For a move that goes on with a lone gateway's log."""
-        old = self._earlier[0]
+        old = self.earlier[0]
         if old.log.endpoints or not old.layout.id or marks.host_code(old, 0) == marks.host_code(new, 0):
             return
         host = old.layout.hosts["gateway"][0]
         if not any(same_host(host, it) for it in self._gone):
             check_not_left_behind(self._folder, old, f"--gone {host}")
 
-    def after_them(self, new: Cluster) -> Cluster:
-        """The clock only helps where the folder has gone back, and so has forgotten a move."""
-        generation = max(int(time.time()), *(it.layout.generation + 1 for it in self._earlier))
-        return replace(new, layout=replace(new.layout, id=f"{generation}-{secrets.token_hex(4)}"))
-
     def take_logs(self) -> None:
         """Those in this folder, so that what is read of them next is all that they will ever have acked."""
-        for log in filter(None, map(self._log_here, self._earlier)):
+        for log in filter(None, map(self._log_here, self.earlier)):
             disown(log.parent)
 
     def fence(self) -> None:
         """Just before cluster.json is written."""
         self.take_logs()
-        for cluster in self._earlier:
+        for cluster in self.earlier:
             if log := self._log_here(cluster):
                 paths = [marks.mark_beside(log), *marks.marks_in(self._folder, cluster)]
                 marks.name_host(paths, marks.host_code(cluster, 0))  # Those of formats 1 to 4 name none.
@@ -145,14 +140,24 @@ def _shows_absence(error: OSError) -> bool:
     return is_another or isinstance(error, ConnectionRefusedError)
 
 
-def check_source_has_ended(backup: Path, source: Cluster | None, gone: Sequence[str]) -> None:
-    """For a restore into a new folder. Without the old folder's cluster, it has no secret to ask the gateways with."""
-    for index, place in enumerate(source.gateways if source else []):
-        if source and not _call(source, index):
+def laid_out_after(earlier: Iterable[Cluster], new: Cluster) -> Cluster:
+    """The clock only helps where the folder has gone back, and so has forgotten a move."""
+    generation = max([int(time.time()), *(it.layout.generation + 1 for it in earlier)])
+    return replace(new, layout=replace(new.layout, id=f"{generation}-{secrets.token_hex(4)}"))
+
+
+def check_none_runs(clusters: Iterable[Cluster]) -> None:
+    """For those of other folders."""
+    for cluster, index in [(it, index) for it in clusters for index in range(len(it.gateways))]:
+        if not _call(cluster, index):
             raise UsageError(
-                f"the run's gateway is still running at {place.tree}, and would ack commands that the restored run "
-                "never sees. End it first. For a copy that runs beside it, use `livesteer branch`"
+                f"the run's gateway is still running at {cluster.gateways[index].tree}, and would ack commands that "
+                "the restored run never sees. End it first. For a copy that runs beside it, use `livesteer branch`"
             )
+
+
+def check_source_has_ended(backup: Path, gone: Sequence[str]) -> None:
+    """For a restore into a new folder, which has no secret with which to ask the old gateways or tell them."""
     for address in live_gateways_in(backup):
         host, port = split_address(address)
         if any(same_host(host, it) for it in gone):

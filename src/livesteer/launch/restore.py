@@ -13,20 +13,31 @@ from livesteer.log import marks
 from livesteer.log.carrying import Carried, carry_log
 from livesteer.log.dropped import commands_dropped, epoch_of
 from livesteer.log.restoring import kept_path, seed_path
-from livesteer.log.settings import was_open
+from livesteer.log.settings import source_of, was_open
 from livesteer.model.cluster import FILE_NAME, Cluster
 from livesteer.past.backups import carry_past, has_damaged_past, has_end_of
 from livesteer.rank.log.takeover import attempt_in, started_file
 
+Place = tuple[Path, Cluster]
+
+
+def places_of_run(backup: Path, folder: Path, old: Cluster | None) -> list[Place]:
+    """This folder and the backup's, as far as they hold the run. That to which it has moved last comes first."""
+    places = [(folder, old)] if old else []
+    if (source := source_of(backup)) and not (old and (old.run_id != source[1].run_id or folder.samefile(source[0]))):
+        places.append(source)
+    return sorted(places, key=lambda it: -it[1].layout.generation)
+
 
 class Remains:
-    """`former` is the old run's folder and cluster, if they are in reach. `fence` stops its gateways from acking."""
+    """Of the run in the first of `places`, if there are any. `fence` stops its gateways from acking."""
 
-    def __init__(self, backup: Path, former: tuple[Path, Cluster] | None, fence: Callable[[], None] | None) -> None:
+    def __init__(self, backup: Path, places: list[Place], fence: Callable[[], None] | None) -> None:
         self.kept = range(0)  # the commands that are taken along
         self.is_sure = False  # The old log's end is known.
-        self.attempt = attempt_in(started_file(former[0], former[1].run_id)) if former else 0
-        self._backup, self._former, self._fence = backup, former, fence
+        self.attempt = max([attempt_in(started_file(folder, it.run_id)) for folder, it in places], default=0)
+        self._backup, self._places, self._fence = backup, places, fence
+        self._former = places[0] if places else None
         self._was_open = was_open(backup)
         self._losses: list[str] = []
 
@@ -65,7 +76,7 @@ class Remains:
             if unread and has_gone_on and carried.is_sure and not has_end_of(control.attempt, copy):
                 self._losses.append(
                     f"Any records and tracks that {self._backup} lacks are on {unread}, whose files are damaged or "
-                    "can't be read from here."
+                    "can't be read from here. There are none if the simulation had ended before that backup succeeded."
                 )
             return
         skips = sorted(carried.theirs.control.skipped - control.skipped) if carried.theirs else []
@@ -83,12 +94,10 @@ class Remains:
 
     def losses(self, seed: Path, new: Cluster, is_done: bool = False) -> list[str]:
         """Once cluster.json is written, the earlier logs' marks show all that they will ever ack."""
-        return [*self._dropped_commands(seed, new, is_done), *self._losses]
+        dropped = [it for place in self._places for it in self._dropped_commands(*place, seed, new, is_done)]
+        return [*dict.fromkeys(dropped), *self._losses]
 
-    def _dropped_commands(self, seed: Path, new: Cluster, is_done: bool) -> Iterator[str]:
-        if not self._former:
-            return
-        folder, old = self._former
+    def _dropped_commands(self, folder: Path, old: Cluster, seed: Path, new: Cluster, is_done: bool) -> Iterator[str]:
         for other, indices in commands_dropped(seed, new, folder, old):
             when = "" if other is old else f" {'after' if other.restore else 'before'} an earlier restore"
             if not marks.read_marks(marks.marks_in(folder, other)):

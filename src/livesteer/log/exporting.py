@@ -22,7 +22,7 @@ from livesteer.log.marks import marks_in
 from livesteer.log.opening import etcd_name, etcd_store, log_path, with_credentials_in
 from livesteer.log.records import decode_record, first_link, tag_of
 from livesteer.log.restoring import seed_path
-from livesteer.log.settings import pack_settings
+from livesteer.log.settings import note_lack, pack_settings
 from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted
 from livesteer.log.state import BLOB_KEY, State
@@ -219,6 +219,8 @@ async def _copy(
                 (target := Target(path, run_id)).check_records(copy, copied.branched_at)
                 lacking = await asyncio.to_thread(arrays.pack_into, copy, with_arrays, packed.digests(path))
                 lacking_past = await add_past(copy, [path] * bool(target.last)) if add_past and copied.has_past else ""
+                if lacking_past or source.doubt:
+                    note_lack(copy)
                 target.check_tables(copy)
                 if target.give_way_to(copy):
                     break

@@ -25,6 +25,12 @@ def pack_settings(path: Path, folder: Path, cluster: Cluster, is_live: bool, has
         database.executemany("INSERT INTO settings VALUES (?, ?)", rows)
 
 
+def note_lack(path: Path) -> None:
+    """A backup that may lack something counts as one of a run that may have gone on."""
+    with closing(sqlite3.connect(f"{path.as_uri()}?vfs=unix-none", uri=True)) as database, database:
+        database.execute("INSERT INTO settings VALUES (?, 1)", (_OPEN,))
+
+
 def live_gateways_in(path: Path) -> list[str]:
     """Their addresses, if the backup was taken while any was running."""
     return _values(path, _GATEWAY)
