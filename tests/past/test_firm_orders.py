@@ -26,6 +26,7 @@ from tests.simulator.cores import CoreWorld, Costs
 from tests.simulator.seams import watch
 from tests.simulator.test_budget import BUDGET
 from tests.simulator.traffic import Stream, Team, measure, probe
+from tests.support import unmet
 
 STEP_S = 0.05
 
@@ -218,6 +219,19 @@ def test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_or
         with watch(Boundary, "_announce", before=lambda *_: DearPond.spend("upkeep")):
             world.run(30)
         assert bool(alarms(user)[0].stopped_step) != by_a_client
+
+
+@unmet("bug 1072: neither an acked schedule nor an alarm that fits its half gives way")
+def test_an_alarm_and_the_upkeep_that_a_client_causes_fit_the_budget_together():
+    with day() as (world, user):
+        order(user, "alarm", "high", above=1)
+        world.dear["high"] = 0.024
+        world.run(2)
+        user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=10**6))
+        world.dear["upkeep"] = 0.04
+        with watch(Boundary, "_announce", before=lambda *_: DearPond.spend("upkeep")):
+            world.run(20)
+            assert measure(world, 10).added < BUDGET
 
 
 def test_a_wait_that_only_moves_from_the_solvers_reduction_to_a_meeting_stops_nothing(monkeypatch):

@@ -95,17 +95,22 @@ def test_one_slow_call_rejects_nothing(boot):
     assert ended(user, plans) == {"applied": list(steps)}
 
 
-def stalling(calls):
-    """In those calls, one rank stands still for 1 s."""
+def stalling(calls, spins=False):
+    """In those calls, one rank stands still for 1 s. The other `spins` meanwhile if the handler has a collective."""
 
     class Stalling(Toiling):
         cost_s = property(lambda self: 1.0 if self.rank and (self.step - 200) / 40 in calls else 0.005)
 
+        def _spend(self, computing):
+            self.process.cpu_s += spins and not self.rank and (self.step - 200) / 40 in calls
+            super()._spend(computing)
+
     return Stalling
 
 
-def test_a_few_freezes_inside_a_quick_handler_reject_nothing(boot):
-    world = boot(toy=stalling((1, 3, 5)), **SMALL)
+@pytest.mark.parametrize("spins", [False, True])
+def test_a_few_freezes_inside_a_quick_handler_reject_nothing(boot, spins):
+    world = boot(toy=stalling((1, 3, 5), spins), **SMALL)
     world.run(1)
     plans = schedule(user := world.user("ann").ready(), "wait", steps := range(200, 600, 40))
     world.run(22)

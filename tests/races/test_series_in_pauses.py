@@ -19,7 +19,7 @@ def following(boot):
 
 def check_replay(world, step):
     live, replayed = [[it for it in job.ranks[0].heard if it[0] == step] for job in (world.job, world.replay(step))]
-    assert live == replayed and len(live) == 1
+    assert live and live == replayed
 
 
 @pytest.mark.parametrize("then", ["set", "proceed", "nothing"])
@@ -28,6 +28,7 @@ def test_in_a_pause(following, then):
     step = done(user, lambda run: run.pause(5)).step + 3
     done(user, lambda run: run.advance(3))
     world.run(1)
+    assert world.job.ranks[0].turns[-1] == step  # Clients are looking at this step.
     if then == "set":
         assert steer(user, "sea", "set", tide=20).step == step
     if then != "nothing":

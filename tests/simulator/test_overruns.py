@@ -9,6 +9,7 @@ from tests.simulator.test_budget import BUDGET
 from tests.simulator.test_orders import done
 from tests.simulator.toy import PATCHES
 from tests.simulator.traffic import Stream, Team, measure
+from tests.support import unmet
 
 SHORT_STEPS = Costs(step_s=0.002, orders_s=5e-5, upkeep_s=3e-5, binding_s=0)
 ORDERED_S = 8e-5  # at every step while an order is in force. Upkeep is then 2.6%; real runs had 2.4 to 4.1.
@@ -38,3 +39,13 @@ def test_short_steps_fit_the_budget(gauge):
             world.user("ann").call(lambda run: done(run.record("gauge", "row", "probe", place)))
         world.run(20)  # Orders may run ahead at first.
         assert measure(world, 10).added < BUDGET
+
+
+@unmet("bug 942: a record runs ahead of the budget before it leaves steps out")
+def test_a_gauge_fits_the_budget_of_short_steps_from_the_start():
+    with CoreWorld(SHORT_STEPS, "", True, nodes=1, ranks_per_core=1) as world:
+        world.enter_context(watch(Boundary, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S)))
+        world.boot()
+        place = {"field": "level", "at": (1, 0.5)}
+        world.user("ann").call(lambda run: done(run.record("gauge", "row", "probe", place)))
+        assert measure(world, 5).added < BUDGET

@@ -2,7 +2,7 @@
 
 An action can't wait for credit, so one whose kind is too far in debt is rejected at its moment. A kind is one user's
 calls of the same commands, so nobody loses an action to another's. The dearest call of each is left out of the
-reckoning: it may have compiled something. So are a few *stalls*, in which no rank computed much, unless one follows
+reckoning: it may have compiled something. So are a few *stalls*, in which some rank stood still, unless one follows
 another. Nothing else tells a rank that was stopped from a handler that blocks.
 
 All ranks hold the same numbers.
@@ -28,8 +28,8 @@ logger = logging.getLogger(__name__)
 _SLACK = 3.0  # A kind that costs up to so many times its price may owe as many times what schedules are accepted for.
 # Of what actions have left unused, this part lets them owe more, up to so many seconds of the budget.
 _SAVED_PART, _SAVED_S_MAX = 0.25, 30.0
-# A stall takes so long, and so many times any rank's CPU time. So many are left out until all has been paid for.
-_STALL_S_MIN, _STALL_FACTOR, _STALLS_MAX = 0.1, 20, 4
+# A stall takes so long, and a rank stands still for this part of it. So many are left out until all is paid for.
+_STALL_S_MIN, _STALLED_PART, _STALLS_MAX = 0.1, 0.9, 4
 _UNCOMPARED_MAX = 16  # stock writes, before the ranks compare their times
 _BATCHES = 16  # The lead that a meeting loses is a mean over about so many.
 
@@ -122,8 +122,8 @@ class ActionDebts:
         (action,) = schedule.parts
         has_met = self._comm.reductions > self._reductions  # A parameter's `set` has, if it has caused a reaction.
         if self._pace.budget and (has_met or not sets_parameters(action)):
-            took_s, work_s, cpu_s = map(sub, self._clocks(), self._began)
-            self._ran.append((schedule, took_s, -work_s, -min(cpu_s, work_s)))  # MPI spins while it waits.
+            took_s, work_s, still_s = map(sub, self._clocks(), self._began)
+            self._ran.append((schedule, took_s, -work_s, -still_s))
             if runs_handler(action) or len(self._ran) >= _UNCOMPARED_MAX:
                 self.compare()
 
@@ -133,12 +133,12 @@ class ActionDebts:
         if not ran:
             return
         self._comm.minimum(votes := np.array([it for _, *times_s in ran for it in times_s]))
-        for (schedule, *_), (took_s, work_s, cpu_s) in zip(ran, votes.reshape(-1, 3).tolist(), strict=True):
+        for (schedule, *_), (took_s, work_s, still_s) in zip(ran, votes.reshape(-1, 3).tolist(), strict=True):
             cost_s = max(took_s, -work_s) + self._unpaid_s
             self._unpaid_s = 0.0
             debt = self._debts.setdefault(_kind_of(schedule), _Debt(schedule.user))
             self.spent_s += cost_s
-            had_stalled, debt.has_stalled = debt.has_stalled, cost_s > max(_STALL_S_MIN, _STALL_FACTOR * -cpu_s)
+            had_stalled, debt.has_stalled = debt.has_stalled, -still_s > max(_STALL_S_MIN, _STALLED_PART * cost_s)
             if debt.has_stalled and not had_stalled and debt.stalls < _STALLS_MAX:
                 debt.stalls += 1
                 debt.dearest_s += cost_s
@@ -148,5 +148,6 @@ class ActionDebts:
             debt.excess_s += counted_s - _SLACK * schedule.parts[0].cost_us / 1e6
 
     def _clocks(self) -> tuple[float, float, float]:
-        """The second leaves out waits for other ranks, and for a core."""
-        return clock.now_s(), clock.held_s() - self._comm.blocked_s, clock.cpu_s()
+        """The second leaves out waits for ranks and for a core, and the third waits for ranks and CPU time."""
+        now_s, blocked_s = clock.now_s(), self._comm.blocked_s
+        return now_s, clock.held_s() - blocked_s, now_s - blocked_s - clock.cpu_s()

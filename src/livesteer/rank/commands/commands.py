@@ -241,7 +241,7 @@ class Commands:
             self._firings.find(last)
         if self._has_next(last) or self._due_actions() or (self._firings.waiting and self._firings.due(self.step)):
             self._run_batch(last, allowed_s)
-        if self._reactions.owed and not (self.is_last or self.pauses.standing):
+        if self._reactions.owed and not self.is_last:  # A command that sealing brings may share them.
             _native.without_traps(self._react_to_series, ())
         if self.failures.held is not None and not self.is_last:
             self._raise_held()
@@ -260,10 +260,6 @@ class Commands:
         self._fates.write(self.timeline.time)
 
     def take_effects(self) -> frozenset[str]:
-        """Collective, once this step can have no more commands. Until then, one may share the series' reactions."""
-        if self._reactions.owed:
-            _native.without_traps(self._react_to_series, ())
-            self._raise_held()
         if not self._reactions.effects:
             return NOTHING
         effects, self._reactions.effects = frozenset(self._reactions.effects), set()
@@ -348,6 +344,8 @@ class Commands:
         """In the last `apply`: seal the log, apply all that it has acked, and return the effects. Collective."""
         if self.is_last and not self._repeats.steps:  # An attempt that has not caught up leaves the log to `close`.
             self._drain()
+        if self._reactions.owed:
+            _native.without_traps(self._react_to_series, ())
         self._raise_held()
         return self.take_effects()
 
@@ -548,10 +546,13 @@ class Commands:
         return bool(runs_now) and any([self._reactions.lacks_turn(it.effects) for it in command.of_objects])
 
     def _react_to_series(self, coming: Command | None = None) -> None:
-        """Run the reactions that series are owed, but for those that a set of parameters is about to run."""
+        """Run the reactions that series are owed, but for those that a set of parameters is about to run.
+
+        A step that stands is shown before that set comes. No replay knows which did, so none shares after a pause.
+        """
         if coming and not coming.key and coming.name == FOLLOW:
             coming = coming.parts[0]
-        is_set = coming is not None and coming.stock and "field" not in coming.args
+        is_set = coming is not None and coming.stock and "field" not in coming.args and self._kinds.isdisjoint(PAUSING)
         was_applying, self.applying = self.applying, True
         try:
             if (error := self._reactions.pay(("applied", *coming.effects) if coming and is_set else ())) is not None:
