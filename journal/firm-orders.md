@@ -56,3 +56,21 @@ With the machine far busier, the same four read 48, 50, 36 and 26.
 Five files of tests had been given a budget of 100% for their orders, and four are back at the default. Under stress, one small record's two trials there gave from 74 to 392 µs, with room for about 700. So a view that is near the limit is now tried up to five times.
 
 `tests/views/cells/test_on_a_cluster.py` can't be. Its solver declares a new mesh at every 30 ms step, which is 3% of upkeep, and a track of that mesh takes 5.5% more. So a refusal or a stop is the right answer there, and both were seen.
+
+## Whether a lone alarm is stopped needlessly
+
+One alarm on a probe, which is the cheapest, ran on three ranks for ten pairs of steered and bare turns. These are single runs.
+
+| Steps, ms | Budget, % | Added, % | Status, % |
+|---|---|---|---|
+| 2, with no alarm | 30 | 2.8 ± 0.6 | 1.7 |
+| 2 | 30 | 8.3 ± 1.8 | 5.8 |
+| 2 | 5 | 6.4 ± 0.8 | 5.0 |
+| 2, at cdf9a99a | 5 | 7.2 ± 0.8 | 5.2 |
+| 3 | 5 | 5.9 ± 1.0 | 4.1 |
+| 5 | 5 | 5.9 ± 0.6 | 4.5 |
+| 10, on a small region's maximum | 5 | 4.1 ± 0.2 | 3.3 |
+
+So at 2 ms it truly doesn't fit, and only a cheaper turn would let it. None of these was stopped within its 13 s. Up to about 5 ms the fault is rather that an alarm goes on at nearly 6%, which is [bug 942](bugs/bug-942-one-gauge-overruns-short-steps.md).
+
+Orders of 1.4% cost half of the answers because queries have about 3.2 points, of which [about 1.4 are fixed](bugs/bug-941-more-load-gets-fewer-answers.md). [Bug 1033](bugs/bug-1033-loads-that-cost-more-than-the-budget.md) has what was tried.

@@ -37,3 +37,35 @@ A solver that vouched also got its tracks inside its checkpoint, and not in file
 
 The standard load ran at four ranks a core on eight cores of a busy machine, in three alternating pairs. At 8f56213c commands were charged 0.7 points, and 91, 89 and 59% of the queries were served.
 At 15bcfa7f they were charged 1.6 to 2.0, and 72, 69 and 78% were served. Other changes lie between those commits, and were not measured apart.
+
+## Winning half of it back
+
+That loss became [bug 1230](bugs/bug-1230-writes-take-the-queries-budget.md). We counted in each rank, over 20 s of the standard load with 85 commands. Each range is of two to five runs on a shared machine.
+
+| | cdf9a99a | 8de789a1 | With shared votes |
+|---|---|---|---|
+| Commands' reductions | 0 to 3 | 99 to 105 | 60 to 63 |
+| Of those: writes' votes | 1 or 2 | 63 | 37 or 38 |
+| After a rank's first write to a function's array | 1 | 17 | 6 |
+| For `refine`: its handler, its reaction and the clocks | 0 | 19 | 16 to 19 |
+| A rank's CPU ms for answers | 54 to 58 | 54 to 57 | 51 to 54 |
+
+We had suspected the controller too. But given the same eight runs' readings, the old and the new one ended within 0.15 of each other in savings. Settling the accounts has grown by about 0.06 points, in no one place.
+
+These are alternating runs on a machine that ran nothing else. Every run served all queries.
+
+| Queries a second | Commit | Commands, points | Query p99, ms | cdf9a99a beside it: commands | Its p99 |
+|---|---|---|---|---|---|
+| 400 | c3311119, before | 0.72 to 0.93 | 207, 336, 363, 545, 210 | 0.38 to 0.44 | 247, 202, 193, 191, 227 |
+| 400 | 7b1540d1, after | 0.57 to 0.62 | 356, 357, 237, 216 | 0.41 to 0.47 | 214, 373, 323, 322 |
+| 200 | Before | 0.34 to 0.40 | 188 to 217 | 0.21 to 0.25 | 178 to 245 |
+| 200 | After | 0.29 to 0.37 | 195 to 236 | 0.23 to 0.26 | 207 to 230 |
+
+One pair on a busy machine served 95.3% after, and 93.9% at cdf9a99a.
+
+| Option | Result |
+|---|---|
+| Vouch again, and refuse a checkpoint that is not `together` | It would cost nothing, and bring back bug 946. Not built |
+| Stage a batch's writes ahead, and then vote | `on_edit` would run before the earlier writes, and a sum that overlaps one can't be staged. Not built |
+| Let commands gather for four steps | They would miss their own target of two steps. Not built |
+| **Write on trial, vote once, and put back after a refusal** | Chosen. Unless a write is refused or 32 MB are overwritten, the solver sees the same calls in the same order |

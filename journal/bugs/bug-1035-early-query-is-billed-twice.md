@@ -6,6 +6,15 @@ A model found it, when a change of timing made a test fail. Release cdf9a99a has
 
 **Cause.** News of steps is rare while nobody asks, so a gateway goes by its clock in asking the ranks for a later step (`Lanes._is_near`). With steps that vary by a fifth, about one such query in ten is answered a step early. It is then asked and charged again. No update is wrong or lost, and the work is real.
 
-**Fix.** None was tried. Asking later would make updates miss their steps. A view that stands on the nodes is not asked for in this way.
+**Tried.** Asking a quarter of a step later, for a minute of updates at every tenth step in the simulator:
+
+| Steps | Updates | Paid twice: now, and later | Late: now, and later |
+|---|---|---|---|
+| 10 ms | 600 | 20, 27 | 222, 301 |
+| 20 ms | 308 | 9, 3 | 43, 118 |
+| 100 ms | 63 | 10, 1 | 1, 1 |
+| Uneven by half | 133 | 26, 5 | 4, 13 |
+
+A late update is worse than a second bill, so that was dropped. The cure is for the ranks to hold a question until its step, which needs a new word in their ballot. A view that stands on the nodes is not asked for in this way.
 
 **Test.** One case in `tests/races/test_shared_topics.py` is expected to fail.

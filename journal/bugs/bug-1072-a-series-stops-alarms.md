@@ -1,6 +1,6 @@
 # Bug 1072: following a series stopped alarms and tracks
 
-State: fixed
+State: partly fixed
 
 A model found it, testing the fix of [bug 757](bug-757-orders-are-thinned.md), which had caused it.
 
@@ -12,4 +12,5 @@ A model found it, testing the fix of [bug 757](bug-757-orders-are-thinned.md), w
 
 **Test.** `test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_orders`, in `tests/past/test_firm_orders.py`.
 
-**Cost.** Beside such a series, the total can pass 5%. An acked series can't be refused either.
+**Cost.** Beside such a series, the total can pass 5%. An acked series can't be refused either. Both must act at every step, so either one is broken off, which was this bug, or one becomes cheaper.
+`test_an_alarm_and_the_upkeep_that_a_client_causes_fit_the_budget_together` is expected to fail.

@@ -14,4 +14,7 @@ Orders may also run ahead at first. In the simulator, gauges that later settled 
 **What is left.** The tester's script passed three runs of three, but only within its interval: 5.2 ± 0.4, 5.6 ± 0.8 and 5.6 ± 0.8%, on a busy machine on which no gauge at all added 3.6 ± 0.4. The status said 3.6 to 4.0.
 Those runs include the seconds in which a record runs ahead. Counting a step that is left out also still takes about 20 µs, or a point of upkeep, and could be done for several steps at once.
 
+On a quieter machine it later failed, with 5.9 ± 0.5% and a status of 4.5. [A lone alarm](../firm-orders.md#whether-a-lone-alarm-is-stopped-needlessly) adds as much at steps of up to 5 ms, where 55 to 75 µs of each were unseen.
+`test_a_gauge_fits_the_budget_of_short_steps_from_the_start` is expected to fail.
+
 **Cost.** At such steps the gauge leaves most of them out. Its series names the gaps.
