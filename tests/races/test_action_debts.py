@@ -5,9 +5,11 @@ from __future__ import annotations
 import pytest
 
 import livesteer
+from livesteer.rank.log.fates import Fates
 from tests.races.support import restart_ranks
 from tests.races.test_dear_commands import SMALL, Toiling, other_user, schedule
 from tests.races.test_schedules import actions, done, run_to
+from tests.simulator.seams import watch
 from tests.support import unmet
 
 
@@ -82,6 +84,18 @@ def test_no_action_pays_for_the_reaction_to_a_series(boot, call):
     done(user, lambda run: run["grid"].follow("limit", [0, 1000], [0, 1000]))
     world.until(lambda: world.job.step > 1020, "the actions are still to come", 120)
     assert ended(user, plans) == {"applied": list(steps)}
+
+
+def test_no_receipt_has_the_time_of_the_reaction_to_a_series(boot):
+    class Tidal(Pumping):
+        def _spend(self, computing):
+            super()._spend(computing=False)
+
+    world, costs_s = boot(toy=Tidal, **SMALL), []
+    done(user := world.user("ann").ready(), lambda run: run["grid"].follow("limit", [0, 1000], [0, 1000]))
+    with watch(Fates, "note", before=lambda _, receipt: costs_s.append(receipt.cost_s)):
+        done(user, lambda run: run["knobs"].sweep(times=0))
+    assert max(costs_s) < Tidal.cost_s / 2
 
 
 def test_one_slow_call_rejects_nothing(boot):

@@ -11,6 +11,7 @@ from livesteer.rank.commands.applier import Applier
 from tests.races.support import steer
 from tests.simulator.seams import watch
 from tests.simulator.toy import Toy
+from tests.support import unmet
 
 
 class Flats(Toy):
@@ -72,6 +73,14 @@ def test_no_rank_writes_if_on_edit_raises_on_one(boot, monkeypatch):
     ended = add(world.user("ann").ready(), 1, (0, 0, 8, 2))
     assert (ended.status, ended.cause, ended.ranks) == ("rejected", Cause.HANDLER, (1,))
     assert not any(it.host["depth"].any() for it in world.job.ranks)
+
+
+@unmet("bug 1234: only the run calls on_edit for a write that is rejected")
+def test_a_replay_calls_on_edit_as_often_as_the_run(boot, monkeypatch):
+    monkeypatch.setattr(Flats, "refusing", 1)
+    world = boot(toy=Flats)
+    ended = add(world.user("ann").ready(), 1, (0, 0, 8, 2))
+    assert world.replay(ended.step + 1).ranks[0].edits == world.job.ranks[0].edits
 
 
 @pytest.mark.parametrize(("name", "field"), [("mud", "depth"), ("posts", "height")])

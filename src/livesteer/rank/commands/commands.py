@@ -557,6 +557,7 @@ class Commands:
         try:
             if (error := self._reactions.pay(("applied", *coming.effects) if coming and is_set else ())) is not None:
                 self._applier.conclude_reactions(error)
+                self._outcomes.start_timing()  # The next command is not to be priced by them.
         finally:
             self.applying = was_applying
 
