@@ -17,4 +17,7 @@ Those runs include the seconds in which a record runs ahead. Counting a step tha
 On a quieter machine it later failed, with 5.9 ± 0.5% and a status of 4.5. [A lone alarm](../firm-orders.md#whether-a-lone-alarm-is-stopped-needlessly) adds as much at steps of up to 5 ms, where 55 to 75 µs of each were unseen.
 `test_a_gauge_fits_the_budget_of_short_steps_from_the_start` is expected to fail.
 
+**Tried.** With a credit of 1 s in place of 4, the script read 4.7, 4.8 and 4.8% on an idle machine, against 5.4, 5.0 and 5.6 in alternate runs, each within ± 0.5.
+That is not in the code. Records would lose steps to a swell a quarter as long, and that has not been tested. Alarms and tracks would have to keep the longer credit.
+
 **Cost.** At such steps the gauge leaves most of them out. Its series names the gaps.
