@@ -180,3 +180,12 @@ def test_a_move_back_to_an_earlier_folder_goes_by_the_later_one(site):
     assert "still running" in tool(site, "init", "--resume", "--from", backup, code=2)
     site.end(running)
     assert not restore(site, backup)[1] and ack(first, 1) == [4]
+
+
+def test_a_running_etcd_vouches_for_a_live_backup_in_any_copy(site):
+    tool(site, "init", "--etcd", site.etcd()[1])
+    copy, running = shutil.copytree(site.folder, site.home / "copy"), gateway(site, "old")
+    tool(site, "backup", site.home / "backup")
+    site.end(running)
+    site.folder = copy
+    assert not restore(site, site.home / "backup")[1]

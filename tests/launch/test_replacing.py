@@ -17,6 +17,7 @@ from livesteer.launch.tending import Tender
 from livesteer.model.cluster import load_cluster
 from livesteer.model.entries import Command
 from livesteer.past.store import Store, path_of, reading_store
+from livesteer.tree.topology import swap
 from livesteer.wire import blobs, codec
 from livesteer.wire.past import Note, Parcel
 from tests.launch.test_moving import Log, ack, gateway, site, tool  # noqa: F401
@@ -164,7 +165,8 @@ def test_a_replacement_that_was_made_in_a_copy_is_not_overlooked_in_the_original
 def test_the_first_agent_of_a_run_with_spares_leaves_a_pulse(site):
     site.init("--nodes", NODE, "--spares", NEW)
     site.role("agent", "--node", NODE)
-    until(lambda: (pulse := read_pulse(site.folder)) and pulse.beat, "a second beat")
+    until(lambda: (pulse := read_pulse(site.folder, NODE)) and pulse.beat, "a second beat")
+    assert not read_pulse(site.folder, NEW)
 
 
 def test_no_successor_is_given_a_log_that_the_last_gateway_left_behind(site):
@@ -188,7 +190,7 @@ def test_a_spare_that_waits_in_a_copy_of_the_folder_hears_of_its_turn(site):
 
 
 def test_a_lone_gateway_that_may_be_serving_goes_to_a_copy_in_no_other_way(site):
-    site.init("--nodes", "localhost", "--gateway-hosts", NODE, "--spares", NEW)
+    site.init("--nodes", "localhost", "--gateway-hosts", NODE, "--spares", f"{NEW},127.0.0.8")
     old, copy = gateway(site, "old"), shutil.copytree(site.folder, site.home / "copy")
     assert site.call("livesteer", "replace", NODE, NEW, "--dir", copy)[0] == 2
     old.send_signal(signal.SIGSTOP)
@@ -196,5 +198,27 @@ def test_a_lone_gateway_that_may_be_serving_goes_to_a_copy_in_no_other_way(site)
     site.start("waiting", "livesteer", "spare", "--dir", copy, env={"LIVESTEER_NODE": NEW})
     port = load_cluster(copy).layout.port
     until(lambda: asyncio.run(Prober().ask(NEW, port)) is Answer.ACCEPTED, "the spare")
-    asyncio.run(Tender(site.folder, None, 1.0, (said := []).append)._replace(NODE))
-    assert "waits in a copy" in said[0]
+    asyncio.run((tender := Tender(site.folder, None, 1.0, (said := []).append))._replace(NODE))
+    assert "waits in a copy" in said[0] and tender._spare_for(NODE) == "127.0.0.8"
+
+
+@pytest.mark.parametrize("since", ["nothing", "it ran in a copy", "the station restarted"])
+def test_a_station_can_vouch_that_a_wrong_successor_never_ran(site, since):
+    def start_station(name):
+        job = site.role("station", name=name)
+        until(lambda: "serving agents" in site.output(name), "the station")
+        return job
+
+    site.init("--nodes", "localhost", "--gateway-hosts", NODE)
+    ack(site.folder, 1)
+    station = start_station("station")
+    tool(site, "replace", NODE, wrong := "127.0.0.3")
+    until(lambda: asyncio.run(swap(it := load_cluster(site.folder), it.stations[0])), "the station to hear of it")
+    if since == "it ran in a copy":
+        job = gateway(site, "wrong", "--dir", shutil.copytree(site.folder, site.home / "copy"))
+        until(lambda: "is linked" in site.output("station"), "a link")
+        site.kill(job)
+    elif since == "the station restarted":
+        site.kill(station)
+        start_station("again")
+    tool(site, "replace", wrong, NEW, code=0 if since == "nothing" else 2)

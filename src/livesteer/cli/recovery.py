@@ -71,7 +71,7 @@ def _replace(folder: Path, old: str, new: str, address: str | None, gone: bool) 
     if not same_host(old, new) and (done := [it for it in topology.slots_on(cluster, new) if it in had]):
         return done
     if not gone:
-        topology.check_successors_log(folder, cluster, old)
+        asyncio.run(topology.check_successors_log(folder, cluster, old))
     with_node = _loses_node(folder, cluster, old, new, gone)
     planned = topology.plan_replacement(cluster, old, new, with_node, address)
     asyncio.run(topology.spread_data(cluster, planned, gone, partial(click.echo, err=True)))

@@ -118,6 +118,7 @@ class _Pace:
 
 class Losses:
     def __init__(self, lost_s: float) -> None:
+        self.passed_over: set[str] = set()  # spares that wait in a copy of the folder, and so come last
         self._lost_s = lost_s
         self._answered: set[str] = set()  # hosts whose kernels ever have
         self._served: set[str] = set()  # and whose gateway or station has
@@ -199,4 +200,5 @@ class Losses:
     def spare(self, cluster: Cluster) -> str | None:
         """One that has never answered may only be behind a firewall."""
         sound = [host for host in cluster.layout.spares if not self.is_in_doubt(host)]
+        sound = [host for host in sound if host not in self.passed_over] or sound
         return min(sound, key=lambda host: (host not in self._waiting, host not in self._answered), default=None)

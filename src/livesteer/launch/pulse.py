@@ -17,7 +17,6 @@ from typing import NamedTuple
 from livesteer.model.cluster import Cluster
 
 BEAT_S = 1.0
-_NAME = "pulse"
 
 
 class Pulse(NamedTuple):
@@ -27,9 +26,9 @@ class Pulse(NamedTuple):
     ballots: int  # The ranks hold these while they step, or are paused.
 
 
-def read_pulse(folder: Path) -> Pulse | None:
+def read_pulse(folder: Path, node: str) -> Pulse | None:
     with suppress(OSError, ValueError, TypeError):
-        return Pulse(*map(int, (folder / _NAME).read_bytes().split()))
+        return Pulse(*map(int, _path(folder, node).read_bytes().split()))
     return None
 
 
@@ -40,10 +39,15 @@ async def keep_pulse(folder: Path, cluster: Cluster, node: str, ballots: Callabl
         if node != cluster.nodes[0]:
             return
         if not writer.is_alive():
-            writer = Thread(target=_write, args=(folder / _NAME, Pulse(beat, ballots())), daemon=True)
+            writer = Thread(target=_write, args=(_path(folder, node), Pulse(beat, ballots())), daemon=True)
             with suppress(RuntimeError):  # at the limit of threads
                 writer.start()
         await asyncio.sleep(BEAT_S)
+
+
+def _path(folder: Path, node: str) -> Path:
+    """A node that was replaced while cut off goes on writing."""
+    return folder / f"pulse-{node}"
 
 
 def _write(path: Path, pulse: Pulse) -> None:

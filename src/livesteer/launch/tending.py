@@ -239,7 +239,7 @@ class Tender:
     async def _look(self, status: Status | None) -> None:
         with suppress(SteeringError):
             self._cluster = load_cluster(self._folder)  # A person may have replaced a host.
-        ports, pulse = to_probe(self._cluster, status), read_pulse(self._folder)
+        ports, pulse = to_probe(self._cluster, status), read_pulse(self._folder, self._cluster.nodes[0])
         answers = await asyncio.gather(*(self._ask(*it) for it in ports.values()))
         has_heir = not self._heirs.keys().isdisjoint(self._cluster.nodes)
         self._losses.take_round(self._cluster, status, dict(zip(ports, answers, strict=True)), has_heir, pulse)
@@ -262,11 +262,13 @@ class Tender:
             return self._say_once(f"{news}, and no spare is left.")
         try:
             if topology.has_lone_gateway(self._cluster, host):
+                self._losses.passed_over.add(spare)
                 await topology.check_spare_has(self._folder, self._cluster, spare)
+                self._losses.passed_over.remove(spare)
             with Claims() as claims:
                 claims.folder(self._folder)
                 if host not in self._heirs.values():  # A spare has this folder.
-                    topology.check_successors_log(self._folder, self._cluster, host)
+                    await topology.check_successors_log(self._folder, self._cluster, host)
                 await topology.replace_host(self._folder, host, spare, with_node=with_node)
             self._cluster = load_cluster(self._folder)
         except (SteeringError, OSError) as error:

@@ -204,11 +204,24 @@ def check_not_left_behind(folder: Path, cluster: Cluster, word: str) -> None:
         )
 
 
-def check_successors_log(folder: Path, cluster: Cluster, old: str) -> None:
+async def check_successors_log(folder: Path, cluster: Cluster, old: str) -> None:
     """For a replacement of `old`, whose successor would open any log that is in the folder."""
+
+    async def ask(station: str) -> str:
+        try:
+            await calls.call(cluster, station, tree.Move(cluster.topology), _PROBE_S)
+        except OSError as error:
+            return str(error)
+        return "never ran"
+
     has_log = any(run_folder(folder, cluster).glob("gateway0/log-*.sqlite")) and not cluster.log.endpoints
     if has_log and ("gateway", 0) in slots_on(cluster, old):
-        check_not_left_behind(folder, cluster, "--gone to `livesteer replace`")
+        try:
+            check_not_left_behind(folder, cluster, "--gone to `livesteer replace`")
+        except UsageError:
+            words = await asyncio.gather(*map(ask, cluster.all_stations))
+            if "never ran" not in words or calls.MAY_HAVE_RUN in words:
+                raise
 
 
 async def check_shares_data(folder: Path, cluster: Cluster, root: Path | None, is_gone: bool) -> None:

@@ -50,28 +50,28 @@ async def carry_log(folder: Path, old: Cluster, copy: Path) -> Carried:
         is_marked = is_used and are_current and any(it.position >= before.position for it in found)
         if is_marked and all(it.is_of(record_in(ours, it.position)) for it in found):
             return Carried(before, before, is_sure=True, lacks=False)
-    is_whole = await _export(folder, [it.data_root for it in found], exported := copy.with_name("whole"))
+    is_whole = await _export(folder, [it.data_root for it in found], exported := copy.with_name("whole"), is_used)
     with closing(sqlite3.connect(f"{copy.absolute().as_uri()}?vfs=unix-none", uri=True)) as ours:
         ours.execute("PRAGMA locking_mode = EXCLUSIVE")
         path = next(filter(Path.exists, [exported, seed_path(folder, old)]), None)
         theirs, lacks = _extend(ours, copy, path, old) if path else (None, False)
         read_to, end = theirs.position if theirs else 0, _end_of(ours)
         lacks |= any(it.position > read_to and not it.is_of(record_in(ours, it.position)) for it in found)
-    is_sure = is_marked or (is_used and is_whole and read_to >= before.position)
+    is_sure = is_marked or (is_whole and read_to >= before.position)
     return Carried(before, end, is_sure, lacks, theirs if path == exported else None)
 
 
-async def _export(folder: Path, roots: list[Path], path: Path) -> bool:
+async def _export(folder: Path, roots: list[Path], path: Path, is_used: bool) -> bool:
     """Writes what can be read of the log, if anything can. Returns whether that is sure to be all."""
     for data in dict.fromkeys([None, *roots]):
         try:
-            await export_run(folder, path, data)
+            return await export_run(folder, path, data) or is_used
         except MayLackCommands:
             return False
         except SteeringError:  # It may only lack arrays.
             pass
         if path.exists():
-            return True
+            return is_used
     return False
 
 

@@ -54,8 +54,8 @@ async def export_run(
     data: str | Path | None = None,
     arrays: bool = True,
     add_past: AddPast | None = None,
-) -> None:
-    """Exports the log of the run in `folder`. It needs no running role.
+) -> bool:
+    """Exports the log of the run in `folder`. It needs no running role. Returns whether a running etcd gave it.
 
     `data` is the gateway's --data, or the folder that holds a SQLite log. If a large array is neither there nor on a
     running gateway, the file is written without it, and UsageError says so. It does the same if the run may have acked
@@ -84,6 +84,7 @@ async def export_run(
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
         past = add_past and partial(add_past, cluster, homes)
         await _copy(source, cluster.origin, Path(path), folders, cluster, arrays, past, Path(folder))
+    return source.is_served
 
 
 class _Source(NamedTuple):
@@ -91,6 +92,7 @@ class _Source(NamedTuple):
     acked: int | None = None  # It must hold so many commands, by a running gateway's word.
     doubt: str = ""  # It says why the store may lack some, if no gateway could tell.
     has_ended: bool = False  # Every gateway's host has answered that it isn't there.
+    is_served: bool = False  # It is a running etcd, and so no copy.
 
 
 async def _ask_stations(cluster: Cluster) -> None:
@@ -110,7 +112,7 @@ async def _ask_stations(cluster: Cluster) -> None:
 
 
 async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | None, str, bool]:
-    """The last three fields of a `_Source`. Only the commands beyond the marks are fetched."""
+    """`acked`, `doubt` and `has_ended`. Only the commands beyond the marks are fetched."""
     doubts: list[str] = []
     absent: list[str] = []
     marked = max([it.head for it in marks.read_marks(heeded).values()], default=0)
@@ -164,7 +166,7 @@ async def _open_etcd(
         if cluster.log.peers and await store.etcd.all_refuse():
             raise Unavailable("none of the log's members is running")
         await store.read(1, 1)
-        return _Source(store, acked, doubt, has_ended)
+        return _Source(store, acked, doubt, has_ended, is_served=True)
     except Unavailable as error:
         if not cluster.log.peers:
             raise

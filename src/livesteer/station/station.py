@@ -31,7 +31,8 @@ class Station:
         self._cluster = cluster
         self._index = index
         self._listen = listen
-        self._children = Children(cluster, self, partial(topology.answer, cluster), self._orphaned, self._above_s)
+        self._children = Children(cluster, self, self._answer_caller, self._orphaned, self._above_s)
+        self._may_have_run = {it.tree for it in cluster.gateways}  # Only a lone gateway's addresses matter.
         self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
         self._roster = tree.Roster(0, 0, [], Catalogue())
@@ -57,6 +58,17 @@ class Station:
             for number, place in enumerate(cluster.gateways)
         ]
         cluster.followers.append(self._follow_gateways)
+
+    def _answer_caller(self, caller: Link, request: Any) -> None:
+        """It agrees to a Move if it has called the lone gateway in vain ever since that was named."""
+        if not isinstance(request, tree.Move):
+            return topology.answer(self._cluster, caller, request)
+        is_known = request.topology.gateways == self._cluster.gateways
+        has_never_run = is_known and self._cluster.gateways[0].tree not in self._may_have_run
+        caller.send(
+            tree.Moved(self._cluster.topology) if has_never_run else tree.Denied(topology.MAY_HAVE_RUN, final=False)
+        )
+        caller.close(flush=True)
 
     def _follow_gateways(self) -> None:
         for uplink, place in zip(self._uplinks, self._cluster.gateways, strict=True):
@@ -121,6 +133,7 @@ class Station:
         return tree.Timings(stamp, cell=cell)
 
     def _opened(self, link: Link) -> None:
+        self._may_have_run.add(self._cluster.gateways[0].tree)
         self._feed.add_source(link)
         link.send(self._roster)
         link.send(tree.Report(self._roster.attempt, self._summaries(0, self._reported), self._children.vitals()))

@@ -17,6 +17,7 @@ from livesteer.wire.link import Link, dial
 CALL_EVERY_S = 0.5
 HANDING_OVER = "it is still copying its large arrays and records to the other gateways"
 PROBE, NOT_SHARED = "probe-", "its data folder has no probe from its successor"
+MAY_HAVE_RUN = "that gateway may have run"
 _answers = codec.decoder(tree.Moved | tree.Denied)
 
 
