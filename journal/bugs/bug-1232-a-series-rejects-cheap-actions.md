@@ -6,6 +6,6 @@ A model found it. The fixes of [bug 153](bug-153-schedules-ignore-budget.md) and
 
 **Cause.** A step's first action ran the reactions that the series were owed, and was timed with them. Another model found the same in receipts, by which gateways price commands.
 
-**Fix.** They run before the action or the receipt is timed. A `set` whose reactions are all owed anyway is not timed at all. It costs nothing.
+**Fix.** They run before the action or the receipt is timed, and count as upkeep, as at other steps. Mending the receipt alone was not enough, since gateways divide all of a batch's time between its commands. A `set` whose reactions are all owed anyway is not timed at all. It costs nothing.
 
 **Test.** `test_no_action_pays_for_the_reaction_to_a_series` and the next, in `tests/races/test_action_debts.py`.

@@ -94,8 +94,11 @@ def test_no_receipt_has_the_time_of_the_reaction_to_a_series(boot):
     world, costs_s = boot(toy=Tidal, **SMALL), []
     done(user := world.user("ann").ready(), lambda run: run["grid"].follow("limit", [0, 1000], [0, 1000]))
     with watch(Fates, "note", before=lambda _, receipt: costs_s.append(receipt.cost_s)):
-        done(user, lambda run: run["knobs"].sweep(times=0))
+        for _ in range(6):
+            done(user, lambda run: run["knobs"].sweep(times=0))
+    world.run(3)
     assert max(costs_s) < Tidal.cost_s / 2
+    assert world.roles["gateway0"].run_state.allowance.commands_s < 2 * Tidal.cost_s  # The series' start took one.
 
 
 def test_one_slow_call_rejects_nothing(boot):

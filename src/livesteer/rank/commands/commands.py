@@ -15,6 +15,7 @@ import math
 from binascii import crc_hqx
 from collections import deque
 from collections.abc import Callable, Container, Iterator, Sequence
+from contextlib import nullcontext
 from functools import partial
 from itertools import islice
 from typing import Any
@@ -24,6 +25,7 @@ from msgspec.structs import astuple, replace
 
 from livesteer import _native
 from livesteer.budget.orders import room_us
+from livesteer.budget.sensor import UPKEEP
 from livesteer.frames.writer import FrameWriter
 from livesteer.model.entries import (
     BACKLOG_MAX,
@@ -53,7 +55,7 @@ from livesteer.model.orders import Orders
 from livesteer.model.series import NEEDS_TIME
 from livesteer.model.spec import name_in
 from livesteer.rank.bindings.binding import Bindings
-from livesteer.rank.collectives.comm import Communicator, Counting
+from livesteer.rank.collectives.comm import Counting, Timed
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands.action_debts import ActionDebts
 from livesteer.rank.commands.applier import VETTED_FORMAT, Applier, Arrays
@@ -85,7 +87,7 @@ _TRIAL_WRITES_MAX = 32
 class Commands:
     def __init__(
         self,
-        comm: Communicator,
+        comm: Timed,
         opening: AttemptStart,
         source: LogSource,
         writer: FrameWriter | None,
@@ -555,9 +557,11 @@ class Commands:
         is_set = coming is not None and coming.stock and "field" not in coming.args and self._kinds.isdisjoint(PAUSING)
         was_applying, self.applying = self.applying, True
         try:
-            if (error := self._reactions.pay(("applied", *coming.effects) if coming and is_set else ())) is not None:
+            with self._uncounted.sensor.aside(UPKEEP) if coming else nullcontext():  # It must not be priced by them.
+                error = self._reactions.pay(("applied", *coming.effects) if coming and is_set else ())
+            if error is not None:
                 self._applier.conclude_reactions(error)
-                self._outcomes.start_timing()  # The next command is not to be priced by them.
+                self._outcomes.start_timing()
         finally:
             self.applying = was_applying
 
