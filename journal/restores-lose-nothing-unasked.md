@@ -34,7 +34,7 @@ They were weighed on paper, but for the first two, which had been in use.
 ## Wrong guesses
 
 - I took a folder's marks for proof of its log's end. A model, testing the rule, restored in a copy that had been made beside the live backup, and lost 5 of 8 commands. A copy that no gateway has used now proves nothing.
-- I took a folder that holds the run for its newest. The same tester moved a run back to its first folder, and lost the second's commands. Of this folder and the backup's, the one that the run has moved to last now counts.
+- I took a folder that holds the run for its newest. The same tester moved a run back to its first folder, and lost the second's commands. Of this folder and the backup's, the one in which it has run last now counts. The one that it had moved to last was tried first, and lost records after a rehearsal.
 - I took any later record for a loss. `python -m faults.week` then had a sound move refused, since a closed run logs its refusals. If the backup is of a closed run, and the folder shows no later attempt or command, nothing is lost.
 
 ## What no rule can see

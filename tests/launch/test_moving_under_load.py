@@ -189,3 +189,13 @@ def test_a_running_etcd_vouches_for_a_live_backup_in_any_copy(site):
     site.end(running)
     site.folder = copy
     assert not restore(site, site.home / "backup")[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1310: it may be an archive")
+def test_a_backup_fails_in_a_copy_of_the_folder_that_no_gateway_has_used(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    ack(site.folder, 1)
+    site.folder = copy
+    tool(site, "backup", site.home / "backup", code=2)

@@ -120,6 +120,22 @@ def test_records_that_a_move_cannot_read_are_not_left_unasked(site, backup, trou
     assert peak_after_restoring(site) == b"map"
 
 
+@pytest.mark.parametrize("was_started", [False, True])
+def test_a_rehearsal_of_a_move_does_not_hide_what_the_run_has_recorded_since(site, backup, was_started):
+    first, site.folder = site.folder, site.home / "new"
+    restore(site, backup)
+    if was_started:
+        ack(site.folder, 0)
+    site.folder = first
+    ack(first, 1)
+    running = gateway(site, "old")
+    tool(site, "backup", backup)
+    site.kill(running)
+    record(site, Note("peak", (1, 2), b"final"))
+    site.folder = site.home / "new"
+    assert restore(site, backup)[1] == was_started and (was_started or peak_after_restoring(site) == b"final")
+
+
 def test_a_damaged_record_is_neither_backed_up_nor_restored_in_silence(site, backup):
     path = record(site, Note("other", (1, 2), b"final"))
     tool(site, "backup", backup)

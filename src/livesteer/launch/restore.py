@@ -14,6 +14,7 @@ from livesteer.log.carrying import Carried, carry_log
 from livesteer.log.dropped import commands_dropped, epoch_of
 from livesteer.log.restoring import kept_path, seed_path
 from livesteer.log.settings import source_of, was_open
+from livesteer.log.sqlite_files import reading, record_in
 from livesteer.model.cluster import FILE_NAME, Cluster
 from livesteer.past.backups import carry_past, has_damaged_past, has_end_of
 from livesteer.rank.log.takeover import attempt_in, started_file
@@ -22,11 +23,18 @@ Place = tuple[Path, Cluster]
 
 
 def places_of_run(backup: Path, folder: Path, old: Cluster | None) -> list[Place]:
-    """This folder and the backup's, as far as they hold the run. That to which it has moved last comes first."""
+    """This folder and the backup's, as far as they hold the run. That in which it has run last comes first."""
     places = [(folder, old)] if old else []
     if (source := source_of(backup)) and not (old and (old.run_id != source[1].run_id or folder.samefile(source[0]))):
         places.append(source)
-    return sorted(places, key=lambda it: -it[1].layout.generation)
+    return sorted(places, key=lambda it: (not marks.read_marks(marks.marks_in(*it)), -it[1].layout.generation))
+
+
+def _began_from(backup: Path, position: int, folder: Path, cluster: Cluster) -> bool:
+    if not (seed := seed_path(folder, cluster)).exists():
+        return False
+    with reading(seed) as theirs, reading(backup) as ours:
+        return record_in(theirs, position) == record_in(ours, position)
 
 
 class Remains:
@@ -49,7 +57,8 @@ class Remains:
             self._fence()
         carried = await carry_log(*self._former, copy) if self._former else None
         if carried and self._former and epoch_of(self._former[1]) not in carried.before.control.epochs:
-            self._was_open = False  # An earlier restore has replaced the backup's log, and answered for its end.
+            # An earlier restore that had all of this backup has answered for the end of its log.
+            self._was_open &= not _began_from(self._backup, carried.before.position, *self._former)
         self.is_sure = bool(carried and carried.is_sure)
         if self._was_open and not self.is_sure:
             self._losses.append(
