@@ -127,3 +127,14 @@ def test_an_alarm_that_has_fired_anew_since_the_backup_is_listed_as_fired():
         user = resume(world, world.job.checkpoints[-1])
         world.run(1)
         assert fired.fired and alarms(user) == [fired]
+
+
+def test_a_kept_firing_says_that_its_value_is_from_before_the_skip():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=5, then=SHUT)
+        reach(world, last := (cause := pour(user, inflow=1)).step + 20)
+        world.job.kill()
+        user = resume(world, None, skip=(cause.index,), keep=in_doubt(world, [cause.index]))
+        reach(world, last)
+        assert "before a skip" in alarms(user)[0].problem

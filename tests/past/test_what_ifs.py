@@ -267,3 +267,48 @@ def test_an_alarm_that_first_fires_in_a_what_if_acts_though_no_gateway_is_up_unt
         world.start("gateway0")
         reach(world, forgotten.step + 120)
         assert world.job.ranks[0].pond["inflow"] == 0
+
+
+@pytest.mark.parametrize("is_from_newest", [False, True])
+def test_the_skip_of_an_action_that_ran_ahead_stands_though_its_attempt_dies_before_the_entry(is_from_newest):
+    with World(POND) as world:
+        _, alarm, later = branch_that_has_acted_ahead(world)
+        world.job.kill()
+        resume(world, None, skip=(alarm.index,))
+        reach(world, alarm.step + 40)
+        world.job.kill()
+        user = resume(world, world.job.checkpoints[-1] if is_from_newest else None)
+        reach(world, later.step + 10)
+        assert water(world.job) > 100 and outcome(user, alarm.index).status == "skipped"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1206: nobody tests the last attempt's steps")
+def test_an_alarm_of_a_what_if_acts_though_an_outage_lasts_until_a_resume_from_after_its_forget():
+    with World(POND) as world:
+        opened, forgotten = parent_that_shuts_by_hand(world, forgets=True)
+        resume(world, None)
+        reach(world, opened.step + 15)
+        for name in (stations := [it for it in world.names if it.startswith("station")]):
+            world.kill(name)
+        world.until(lambda: world.job.step > forgotten.step + 30, "the run has stopped")
+        world.job.kill()
+        world.run(5)
+        world.launch(world.job.checkpoints[-1])
+        world.run(5)
+        for name in stations:
+            world.start(name)
+        reach(world, forgotten.step + 250)
+        assert world.job.ranks[0].pond["inflow"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1207: a restored log goes by the checkpoint's index")
+def test_a_restored_log_admits_that_it_lacks_an_action_which_ran_ahead():
+    with World(POND) as world:
+        opened, later = parent_that_shuts_by_hand(world)
+        resume(world, None)
+        position = len(world.disk.records)
+        reach(world, opened.step + 60)
+        restore(world, position)
+        user = resume(world, world.job.checkpoints[-1])
+        reach(world, later.step + 20)
+        assert alarms(user)[0].index in [it.index for it in user.call(lambda run: run.history())]

@@ -131,6 +131,10 @@ class Committed:
         return self._state.control.retested
 
     @property
+    def kept(self) -> frozenset[int]:
+        return self._state.control.kept
+
+    @property
     def reopened(self) -> int:
         return self._state.control.reopened
 

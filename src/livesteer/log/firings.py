@@ -66,5 +66,6 @@ def _refusal(indices: list[int], first: Command) -> BadRequest:
     return BadRequest(
         f"command {indices[0]} is the firing of the alarm {first.args['alarm']!r} at step {first.args['step']}, and "
         f"may have been caused by a skipped command.{others} Give keep=[{listed}] to repeat such an action, or add it "
-        "to skip to leave it out. LIVESTEER_KEEP and LIVESTEER_SKIP do the same"
+        "to skip: a replay then leaves it out, and a resume tests its alarm anew, which may act again. To rule that "
+        f"out, skip the alarm, command {first.args['order']}. LIVESTEER_KEEP and LIVESTEER_SKIP do the same"
     )

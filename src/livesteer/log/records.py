@@ -78,6 +78,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     # For each attempt since the first track, record or alarm: its number, and the attempt and step of its checkpoint.
     origins: tuple[tuple[int, int, int], ...] = ()
     retested: frozenset[int] = frozenset()  # Alarms' firings that were skipped with what may have caused them.
+    kept: frozenset[int] = frozenset()  # Those that a resume has kept, though it skipped what may have caused them.
     reopened: int = 0  # The entries up to this one are from before the newest skip or branch, and so for other values.
     # In a branch, the attempts up to this one hold only for the steps before this.
     parted: tuple[int, int] | None = None

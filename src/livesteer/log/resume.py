@@ -4,6 +4,7 @@ Afterwards, replaying the log from the start gives the checkpoint's state at the
 which that can't be made true is refused. A replay goes through the same decisions, and stores nothing.
 
 A skip becomes history only once its attempt has come to the command. Until then the next attempt drops it.
+That of a firing which had run ahead of its entry is history at once, unless it is skipped with its cause.
 firings.py says what skips mean for alarms.
 """
 
@@ -83,6 +84,8 @@ async def begin_attempt(
         (draft.head, draft.saved), draft.control, draft.gap, draft.actions = before, control, None, {}
         raise
     draft.kinds |= {RECORD, ALARM}.intersection(progress.kinds if progress else ())  # A restored log may lack them.
+    if keep and not control.skipped.issuperset(skip):
+        draft.control = replace(draft.control, kept=control.kept | set(keep).intersection(draft.state.with_orders))
     holds = _holds(draft, reached)
     draft.control = replace(draft.control, nonces=(*control.nonces, nonce)[-NONCES_MAX:], holds=holds)
     return draft.control.attempt

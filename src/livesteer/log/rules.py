@@ -230,6 +230,8 @@ class Draft:
         state = self.state
         control = self.control
         reached = {index: cancelled for index, cancelled in control.skipping.items() if index <= last}
+        ahead = (control.skipping.keys() & state.actions.keys()).intersection(state.with_orders) - control.retested
+        reached |= dict.fromkeys(ahead, 0)  # These firings had run before their turns, so no outcome shows their skips.
         if reached:  # The next attempt must not repeat a firing without its cause.
             reached |= dict.fromkeys(control.retested.intersection(control.skipping), 0)
         left = {index: cancelled for index, cancelled in control.skipping.items() if index not in reached}

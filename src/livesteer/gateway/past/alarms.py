@@ -147,6 +147,8 @@ class Alarms:
         if it := self.firing(alarm):
             index = it["index"] if alarm.command.parts else None
             told = {name: it.get(name, "") for name in told}
+            if index in self._log.kept:
+                told["problem"] = "its firing was kept from before a skip, so this run may not have that value there"
             return api.Alarm(*asked, True, it["steps_missed"], it["step"], it["value"], index, **told)
         if watch.value is None:
             untested = series.lacking_after(subject, watch.last, self._copies.holdings.turns)
