@@ -32,7 +32,6 @@ Models that tested or mended the code noticed these and didn't follow them up. N
 
 [Earlier leads](leads-settled-launch.md) are settled.
 
-- Variables of `netCDF4.MFDataset`, h5netcdf and SciPy are probably scattered as plain arrays.
 - The gather route refuses a bare `?last_kept`, which views accept. `last_kept=1` works.
 - A failed save under two nested scripts whose traps don't wait exits with 0.
 - `solver | gzip` may lose the end of its output after SIGTERM.

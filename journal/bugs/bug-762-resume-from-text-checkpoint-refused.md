@@ -14,6 +14,7 @@ Coarser bins would still have parted the points near their edges, and merged clo
 **Cost.** 27 bytes in the outcome and three more words in the vote, for each of those ids. A repeat whose positions differ takes one more reduction.
 
 **What is left.** A write to more ids is still compared by its digest alone. Outcomes pass through a fixed ring in shared memory, and 4,096 of them go into each checkpoint, so they can't grow with a command's ids. A sample of the ids would pass some renumberings.
+One way is untried: a fixed number of digests, one for each count of decimals. It couldn't check that no other point is as near.
 Keep all digits in the checkpoint, declare `ids=True`, or pass `revise`.
 
 **Test.** `tests/races/test_rounded_checkpoints.py`, whose case of 18 ids is an expected failure.

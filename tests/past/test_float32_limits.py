@@ -5,6 +5,7 @@ import numpy as np
 import livesteer
 from tests.past.test_records import Diarist, alarms, do, start
 from tests.simulator.world import Shape, World
+from tests.support import unmet
 
 
 class Film(Diarist):
@@ -39,3 +40,15 @@ def test_a_limit_beside_a_choice_or_a_defined_name_is_compared_alike():
             do(user, "alarm", f"a{number}", "film", "max", {"field": field}, above=limit)
         world.run(2)
         assert sorted((it.name, bool(it.fired)) for it in alarms(user)) == [(f"a{it}", it == 3) for it in range(4)]
+
+
+@unmet("bug 969: the client lacks the definition")
+def test_contours_of_a_name_that_was_defined_after_the_client_had_looked():
+    with World(Shape(toy=Film)) as world:
+        user = start(world)
+        do(user, "define", "film", "wet", "max(h, 0)")
+        do(user, "track", "film", "peak", "wet", shape=(2, 2))
+        world.run(1)
+        for ask in (lambda run: run["film"].window("wet", shape=(2, 2)), lambda run: run.tracked("film", "peak")):
+            features = user.call(ask).contours([0.0009, 0.001])["features"]
+            assert [bool(it["geometry"]["coordinates"]) for it in features] == [True, False]

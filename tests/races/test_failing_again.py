@@ -9,6 +9,7 @@ from tests.races.support import restart_ranks, steer
 from tests.races.test_agreement import group
 from tests.races.test_failed_groups import STOCK, Site, states
 from tests.races.test_schedules import done, run_to
+from tests.support import unmet
 
 REPAIR = [*STOCK, ("dike", "repair", {})]
 TAKEN_BACK, KEPT = [1] * 4, [2, 2, 2, 1]
@@ -19,10 +20,13 @@ class Repaired(Site):
     """Its handler can be changed between attempts."""
 
     first, why, failing = "", "no stone", (1, 2)
-    may_stop = True
+    may_stop, shift = True, 0
 
     def declare(self):
         super().declare()
+        if self.shift:
+            x = 2 * ((self.rank - self.shift) % 4)
+            self.steering._objects.own["mud"].set_layout(0, (x, 0), (x + 2, 2))
 
         @self.dike.command
         def repair(target):
@@ -35,6 +39,8 @@ class Repaired(Site):
                 self.depth *= 2
             if self.rank in self.failing:
                 raise ValueError(self.why)
+            if self.first == "regrid":
+                self.steering._objects.own["dust"].set_rows([self.rank + 4], [(self.rank, 0.5)])
 
 
 def masses(job):
@@ -81,6 +87,26 @@ def test_on_another_number_of_ranks_it_may_fail_on_others(boot, monkeypatch, how
     world, user = first_attempt(boot, how)
     again(world, monkeypatch, ranks=3, failing=(0,))
     assert newest(user).ranks == (1, 2) and not world.job.refusal and not world.replay(world.job.step).refusal
+
+
+@pytest.mark.parametrize("how", ["alone", "group", "scheduled"])
+@pytest.mark.parametrize("failing", [(2, 3), (1, 3)])
+@unmet("bug 970: the failing ranks are compared")
+def test_it_may_fail_on_other_ranks_if_the_patches_have_been_dealt_otherwise(boot, monkeypatch, how, failing):
+    world, user = first_attempt(boot, how)
+    before = newest(user)
+    again(world, monkeypatch, shift=1, failing=failing)
+    assert not world.job.refusal and newest(user) == before and masses(world.job) == TAKEN_BACK
+    assert not world.replay(world.job.step, ranks=4).refusal
+    again(world, monkeypatch, world.job.checkpoints[-1])
+    assert not world.job.refusal and newest(user) == before
+
+
+def test_pieces_that_its_own_failure_has_left_otherwise_are_no_excuse(boot, monkeypatch):
+    monkeypatch.setattr(Repaired, "first", "regrid")
+    world, _ = first_attempt(boot, "alone")
+    again(world, monkeypatch, failing=(2, 3))
+    assert world.job.ended and "revise=[1]" in world.job.refusal
 
 
 @pytest.mark.parametrize("how", ["alone", "group", "scheduled"])
