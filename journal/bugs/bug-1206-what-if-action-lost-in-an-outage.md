@@ -9,6 +9,6 @@ An agent that is down for long enough does the same with no resume. Only the gap
 
 **Cause.** Probably those steps' values never reach a gateway. `Alarms._to_test` also leaves out an alarm that was forgotten before the checkpoint.
 
-**Fix.** None has been tried. Testing those alarms too needs the first step that the skip changed, or one of the shared past could act.
+**Tried.** Testing those alarms too left the test failing. So the values must be fetched first, which was not tried.
 
 **Test.** `test_an_alarm_of_a_what_if_acts_though_an_outage_lasts_until_a_resume_from_after_its_forget`, in `tests/past/test_what_ifs.py`, is a strict expected failure.
