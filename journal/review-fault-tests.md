@@ -17,6 +17,18 @@ The verdicts are model-labelled, by a model that wrote none of the changes that 
 | `races/test_last_steps.py` | Its six "undecided" cases went with `vouch_for_writes` | **Weaker.** A batch's second write to a field still has no vote. They are back with such a write, and pass |
 | `simulator/test_programs.py`, 8de789a1 | Seeds that reach rare branches are tried early | As strict. The same branches must be reached within the same 200 seeds. Seeds 0 to 15 still come first, and another test runs all the rest |
 
+## From 8de789a1 to 35fd1d26
+
+| Change | Verdict |
+|---|---|
+| 72f781d6: restores need `--accept-loss` | The upgrade step. But its new helper in `launch/test_moving.py` took any exit status. That check is back, and passes |
+| 064632a6: `races/test_series_in_pauses.py` no longer demanded a single reaction | **Weaker.** That is back. Three cases pass, and a `set` in a pause is an expected failure of bug 711 |
+| 42be487c: a resume with a skip names each later firing | The upgrade step. Bug 1081's test now passes by `keep`, so it no longer tests a firing anew across an agent's restart. `past/test_days.py` never uses `keep` |
+| The last check's judge, plants and trial | Stricter for a stopped track's values. A track that was ordered anew may have either birth, so a stale one of that name would pass |
+| 7b1540d1: seed 21 of the generated programs must pass | Stricter, but only its timing changed, so it no longer shows bug 970 |
+| b44f7872, a1bf15f2: the console's readout is read once | As strict: the same places and comparisons |
+| All others | They add cases or assertions, or remove a mark |
+
 ## What had been eased
 
 | Test | Now |

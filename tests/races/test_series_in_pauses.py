@@ -20,9 +20,14 @@ def following(boot):
 def check_replay(world, step):
     live, replayed = [[it for it in job.ranks[0].heard if it[0] == step] for job in (world.job, world.replay(step))]
     assert live and live == replayed
+    if len(live) > 1:
+        pytest.fail(f"the reaction ran {len(live)} times")
 
 
-@pytest.mark.parametrize("then", ["set", "proceed", "nothing"])
+TWICE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 711: the series has had its call")
+
+
+@pytest.mark.parametrize("then", [pytest.param("set", marks=TWICE), "proceed", "nothing"])
 def test_in_a_pause(following, then):
     world, user = following
     step = done(user, lambda run: run.pause(5)).step + 3
