@@ -161,12 +161,50 @@ def test_the_status_says_so_while_the_model_refuses_a_series(tmp_path):
         return [it for it in run.status().problems if "did not take rain" in it]
 
     with steered(tmp_path, ZOO, "zoo") as run:
-        for is_cancelled in (True, False):  # The job can be stopped all the same.
+        for is_cancelled, last in ((True, 1e9), (True, 52), (False, 1e9)):  # The job can be stopped all the same.
             while True:
                 now = run["inputs"].values().time
-                if (plan := run["inputs"].follow("rain", [now + 50, now + 51], [1, -1])).wait().status == "applied":
+                plan = run["inputs"].follow("rain", [now + 50, now + 51, now + last], [1, -1, -1])
+                if plan.wait().status == "applied":
                     break
             wait_until(refusals)
+            wait_until(lambda now=now: run["inputs"].values().time > now + 70)
+            assert refusals()
             if is_cancelled:
-                assert run.cancel(plan).wait().status == "applied"
+                assert (run.cancel(plan) if last > 52 else run["inputs"].set(rain=1)).wait().status == "applied"
                 wait_until(lambda: not refusals())
+
+
+def test_a_refused_end_value_ends_its_series_and_a_refusal_holds_back_later_values(tmp_path):
+    with steered(tmp_path, ZOO, "zoo") as run:
+        inputs = run["inputs"]
+        assert inputs.set(gates=[1, 2, 3], rain=9).wait().status == "failed"
+        assert inputs.values().value["rain"] == 2  # as in the logs of earlier releases
+        while True:
+            end = inputs.values().time + 51
+            if inputs.follow("rain", [end - 1, end], [1, -1]).wait().status == "applied":
+                break
+        wait_until(lambda: inputs.values().time > end + 1)
+        assert inputs.set(gates=[3, 4]).wait().status == "applied"
+
+
+def test_each_run_of_a_folder_keeps_its_own_updates(tmp_path):
+    assert start(tmp_path, "--updates=3", "--until=9", ZOO, "zoo").wait(120) == 0
+    [first] = (tmp_path / "run/runs").iterdir()
+    assert start(tmp_path, "--until=9", ZOO, "zoo").wait(120) == 0
+    assert start(tmp_path, "--resume", "--run", first.name, "--updates=3", "--until=9", ZOO, "zoo").wait(120) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1267: apply raises before it stands")
+def test_a_pause_holds_while_the_model_refuses_a_series(tmp_path):
+    with steered(tmp_path, "--allow-pause", ZOO, "zoo") as run:
+        while True:
+            now = run["inputs"].values().time
+            if run["inputs"].follow("rain", [now + 50, now + 51, 1e9], [1, -1, -1]).wait().status == "applied":
+                break
+        wait_until(lambda: run["inputs"].values().time > now + 52)
+        step = run.pause().wait().step
+        wait_until(lambda: (it := run.status()).state == "paused" or it.step > step + 20)
+        if run.status().step > step + 20:
+            pytest.fail("the run has gone on")
+        run.proceed().wait()

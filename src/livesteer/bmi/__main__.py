@@ -19,6 +19,7 @@ import click
 from livesteer.bmi.calls import optional
 from livesteer.bmi.clock import Clock
 from livesteer.bmi.variables import ModelRefused, declare, unit_from
+from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import UsageError
 from livesteer.rank.steering import attach
 
@@ -27,12 +28,12 @@ def _updates_of_run(given: int | None, attempt: int) -> int:
     """The log names steps, so every attempt must make them alike. The run's folder remembers how."""
     if not (folder := os.environ.get("LIVESTEER_DIR")):
         return given or 1
-    path, kept = Path(folder, "bmi-updates"), 0
+    path, kept = Path(folder, f"bmi-updates-{load_cluster(folder).run_id}"), 0
     with suppress(FileNotFoundError, ValueError):
         kept = int(path.read_text()) if attempt > 1 else 0
     if kept and given and given != kept:
         raise UsageError(f"this run has --updates {kept}, and with {given} its commands would apply at other times")
-    if not kept:
+    if attempt == 1:
         path.write_text(str(given or 1))
     return kept or given or 1
 
@@ -48,7 +49,7 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
         steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
         stops: list[int] = []
         steering.react("stop", lambda: stops.append(steering.step), sys.maxsize)  # `apply` may raise at every step.
-        refusal = ""
+        refusal, refused, plans = "", ("", ""), steering._commands._plans
         for step in itertools.count(1):
             began = time.monotonic()
             for _ in range(updates):
@@ -64,9 +65,11 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
             for it in scalars if is_last or steering.looking else ():
                 it.fetch()
             try:
-                effects, refusal = steering.apply(step, clock.now, last=is_last), ""
+                effects = steering.apply(step, clock.now, last=is_last)
+                refusal *= any([it.place == refused for it in plans.held.values()])
             except ModelRefused as error:  # The run goes on. A command has failed, but a series has no outcome left.
-                refusal = refusal or f"since step {step}, {error}"
+                refusal = refusal * (error.place == refused) or f"at step {step}, {error}"
+                plans.end_if_over(refused := error.place, clock.now)
             steering._publisher.report("bmi", refusal)
             for it in scalars if effects or refusal else ():
                 it.fetch()

@@ -27,6 +27,10 @@ _SUFFIXES = {"node": "", "edge": "_edges", "face": "_faces"}
 class ModelRefused(Exception):
     """The model did not take a parameter's new value."""
 
+    def __init__(self, key: str, name: str, error: Exception) -> None:
+        super().__init__(f"the model did not take {name}: {error!r}")
+        self.place = key, name
+
 
 def unit_from(model: Any, function: str, *arguments: Any) -> str:
     unit = optional(model, function, "", *arguments)
@@ -119,19 +123,17 @@ class Scalars:
             self._parameters[it.name] = self._fetched[it.name] = it.as_value()
 
     def send(self) -> None:
-        """Those that commands have changed. One that is refused holds back no other."""
-        refusals = []
-        for it in self._variables:
-            try:
+        """Those that commands have changed."""
+        try:
+            for it in self._variables:
                 if not np.array_equal(new := self._parameters[it.name], self._fetched[it.name], equal_nan=True):
                     it.set(new)
                     if not np.array_equal(it.get(), np.array(new, it.dtype).ravel(), equal_nan=True):
                         raise ValueError("get_value does not give what set_value was given")
-            except Exception as error:
-                refusals.append(f"the model did not take {it.name}: {error!r}")
-        self.fetch()
-        if refusals:
-            raise ModelRefused("; ".join(refusals))
+        except Exception as error:
+            raise ModelRefused(self._parameters.key, it.name, error) from error
+        finally:
+            self.fetch()
 
 
 def declare(steering: Steering, model: Any, say: Callable[[str], object], **options: Any) -> list[Scalars]:

@@ -85,6 +85,13 @@ class Plans:
         self.running.pop(index, None)
         return self.held.pop(index, None) is not None
 
+    def end_if_over(self, place: tuple[str, str], time: float) -> None:
+        """End a parameter's series if it is past its last point. A last value that is refused would never stand."""
+        for index, plan in list(self.running.items()):
+            if plan.place == place and time >= memoryview(plan.times).cast("d")[-1]:
+                plan.times = plan.values = b""
+                del self.running[index]
+
     def note_run(self, command: Command, result: Result) -> None:
         """End the plans of the parameters that a command has set."""
         parts = command.parts or (command,)
