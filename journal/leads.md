@@ -49,6 +49,10 @@ Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-set
 - Checking whether a token is revoked took a third of a saturated gateway's time.
 - The table of recovery times hasn't been measured again.
 
+## A reaction's edit of a field with a setter
+
+A model, testing commands, reported that it is silently lost. By reading, `Fielded.edit` makes a draft for the setter only inside a handler. It has not been repeated or fixed.
+
 ## Never run
 
 etcd 3.6, real NFS, Slurm on several machines, Firefox and Safari. The simulator has no etcd, so only `python -m faults` has its members.
