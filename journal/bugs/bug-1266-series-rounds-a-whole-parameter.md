@@ -1,6 +1,6 @@
 # Bug 1266: a series of parameters rounded a 64-bit seed
 
-State: open
+State: fixed
 
 A model found it, testing the clients. Release cdf9a99a has it too.
 
@@ -8,9 +8,9 @@ A model found it, testing the clients. Release cdf9a99a has it too.
 
 **Cause.** Named numbers share one array of float64.
 
-**A fix that passed its tests, but is not merged.** A number that float64 would round is masked there. Refusing the series would have hidden the parameters beside it.
+**Fix.** A number that float64 would round is masked there. Refusing the series would have hidden the parameters beside it.
 Rows that an earlier release stored are as they were. So is a plain list that a solver's own view returns, since an alarm would pass over what is masked: such a view should return an array.
 
-**Test.** `tests/past/test_large_numbers.py` is expected to fail.
+**Test.** `tests/past/test_large_numbers.py` failed before.
 
-**Its cost.** Read such a number with `recorded`.
+**Cost.** Read such a number with `recorded`.

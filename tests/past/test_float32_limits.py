@@ -5,7 +5,6 @@ import numpy as np
 import livesteer
 from tests.past.test_records import Diarist, alarms, do, start
 from tests.simulator.world import Shape, World
-from tests.support import unmet
 
 
 class Film(Diarist):
@@ -42,7 +41,6 @@ def test_a_limit_beside_a_choice_or_a_defined_name_is_compared_alike():
         assert sorted((it.name, bool(it.fired)) for it in alarms(user)) == [(f"a{it}", it == 3) for it in range(4)]
 
 
-@unmet("bug 969: the client lacks the definition")
 def test_contours_of_a_name_that_was_defined_after_the_client_had_looked():
     with World(Shape(toy=Film)) as world:
         user = start(world)

@@ -3,7 +3,6 @@
 import livesteer
 from tests.past.test_records import Diarist, do, read, start
 from tests.simulator.world import Shape, World
-from tests.support import unmet
 
 SEED = 2**60 + 1
 
@@ -14,7 +13,6 @@ class Seeded(Diarist):
         self.steering.parameters("noise", mask=livesteer.Param(2**60), seed=livesteer.Param(SEED))
 
 
-@unmet("bug 1266: it is rounded")
 def test_a_number_that_a_series_would_round_is_masked_there_and_whole_in_its_reply():
     with World(Shape(toy=Seeded)) as world:
         user = start(world)

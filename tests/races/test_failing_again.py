@@ -9,7 +9,6 @@ from tests.races.support import restart_ranks, steer
 from tests.races.test_agreement import group
 from tests.races.test_failed_groups import STOCK, Site, states
 from tests.races.test_schedules import done, run_to
-from tests.support import unmet
 
 REPAIR = [*STOCK, ("dike", "repair", {})]
 TAKEN_BACK, KEPT = [1] * 4, [2, 2, 2, 1]
@@ -91,7 +90,6 @@ def test_on_another_number_of_ranks_it_may_fail_on_others(boot, monkeypatch, how
 
 @pytest.mark.parametrize("how", ["alone", "group", "scheduled"])
 @pytest.mark.parametrize("failing", [(2, 3), (1, 3)])
-@unmet("bug 970: the failing ranks are compared")
 def test_it_may_fail_on_other_ranks_if_the_patches_have_been_dealt_otherwise(boot, monkeypatch, how, failing):
     world, user = first_attempt(boot, how)
     before = newest(user)

@@ -57,7 +57,8 @@ def contours(
     x0, y0, x1, y1 = picture["extent"]
     levels = levels.astype(float).tolist()
     is_of_times = picture.get("how", "max") not in ("max", "min")  # as some tracks are
-    is_float32 = not is_of_times and names_float32(spec, picture.get("field", facts.get("field")))
+    field = picture.get("field", facts.get("field"))
+    is_float32 = not is_of_times and ("float32" in picture or names_float32(spec, field))
     is_float32 |= np.asarray(picture["value"]).dtype == np.float32
     values, traced = (all_beside_float32(values), all_beside_float32(levels)) if is_float32 else (values, levels)
     passes = sum([np.count_nonzero(np.diff(values > level, axis=axis)) for level in traced for axis in (0, 1)])

@@ -27,7 +27,7 @@ _TEXTS_AT = _STARTS[1] + KEPT[1] * _ROW.size
 _NUMBERS = {fate: number for number, fate in enumerate(FATES)}
 _CAUSES = (None, *Cause)
 _UNTROUBLED = (-1, -1, 0, 0, 0)
-_decode_text = codec.decoder(tuple[bytes, tuple[str, ...] | None, Shortfall | None, tuple[float, ...]]).decode
+_decode_text = codec.decoder(tuple[bytes, tuple[str, ...] | None, Shortfall | None, tuple[float, ...], int]).decode
 BYTES = _TEXTS_AT + _TEXTS_BYTES
 
 
@@ -61,7 +61,8 @@ class ReceiptRings:
         if not (it.error or it.shortfall or it.positions):
             return 0, 0
         error = it.error.encode(errors="replace")[:_ERROR_BYTES_MAX]
-        text = f"{it.series}.{it.number} ".encode() + codec.encode((error, it.changed, it.shortfall, it.positions))
+        facts = error, it.changed, it.shortfall, it.positions, it.dealt
+        text = f"{it.series}.{it.number} ".encode() + codec.encode(facts)
         at = self._text_at if self._text_at + len(text) <= BYTES else _TEXTS_AT
         self._text_at = at + len(text)
         self._memory[at : self._text_at] = text
@@ -80,7 +81,8 @@ class ReceiptRings:
         receipt.raised = tuple(sorted({own, first} - {-1}))
         receipt.closing, receipt.revises = bool(flags & _CLOSING), bool(flags & _REVISES)
         if length and (text := self._steady(text_at, length)).startswith(label := f"{series}.{number} ".encode()):
-            error, receipt.changed, receipt.shortfall, receipt.positions = _decode_text(text[len(label) :])
+            facts = _decode_text(text[len(label) :])
+            error, receipt.changed, receipt.shortfall, receipt.positions, receipt.dealt = facts
             receipt.error = error.decode(errors="ignore")
         return receipt
 

@@ -12,7 +12,7 @@ from livesteer.model import cover, crs, params
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import DEFINE, TRACK, Command
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import resolve
+from livesteer.model.expressions import float32_mark, resolve
 from livesteer.model.orders import Order
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.units import COORDINATES
@@ -39,6 +39,7 @@ def make(run_state: RunState, call: api.Call) -> Command:
     formula = resolve(spec, args["field"])
     if isinstance(formula.source, bytes):
         args["program"] = formula.source.hex()
+        args |= float32_mark(spec, args["field"])
     plan = windows.plan_of(spec, args)
     if plan.cover == 0:
         raise BadRequest(f"no sample of that region is in the domain of {spec.name}, {list(spec.domain)}")

@@ -172,9 +172,15 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
     undecided: bool = False  # only the step is known, since a rank died before they had compared their fates
     reached: int = 0  # a digest of where the points were that it chose by id, unless their ids are known to last
     positions: tuple[float, ...] = ()  # of those points if they are few, as x, y and z for each
+    dealt: int = 0  # if it failed: a digest of which rank had which patches, cells and points
 
     def reaches_others(self, other: Outcome) -> bool:
         return bool(self.reached and other.reached) and self.reached != other.reached
+
+    def has_ranks_like(self, other: Outcome) -> bool:
+        """Of two failures: whether a rank had the same pieces in both, and so must fail in both or in neither."""
+        is_dealt_alike = self.dealt == other.dealt or not (self.dealt and other.dealt)
+        return self.ranks_in_all == other.ranks_in_all > 0 and is_dealt_alike
 
     def ends_like(self, other: Outcome) -> bool:
         """Whether both leave the solver alike, as far as both say. Steps aren't compared."""
@@ -191,8 +197,7 @@ class Outcome(Struct, frozen=True, omit_defaults=True, gc=False):
         ):
             return False
         named = 1 if None in (self.pieces, other.pieces) else None  # One that lacks some ranks still names the first.
-        comparable = self.ranks_in_all == other.ranks_in_all > 0
-        return not comparable or self.ranks[:named] == other.ranks[:named]
+        return not self.has_ranks_like(other) or self.ranks[:named] == other.ranks[:named]
 
     def as_skipped(self) -> Outcome:
         return replace(self, status="skipped", pieces=0, ranks=(), error="", revised=False)

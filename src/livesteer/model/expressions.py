@@ -120,6 +120,12 @@ def names_float32(spec: ObjectSpec, text: Any) -> bool:
         return False
 
 
+def float32_mark(spec: ObjectSpec, text: Any) -> dict[str, bool]:
+    """For a picture of a definition, which may be newer than the declaration that its client has."""
+    is_defined = spec.defined and isinstance(text, str) and any([name in text for name in spec.defined])
+    return {"float32": True} if is_defined and names_float32(spec, text) else {}
+
+
 @np.errstate(all="ignore")
 def all_beside_float32(values: Any) -> np.ndarray:
     """`beside_float32` of each. A choice such as `max(depth, 0.3)` gives its numbers unrounded."""

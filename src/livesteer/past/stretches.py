@@ -75,6 +75,8 @@ def _part(turn: Turn, due: Due, result: bytes | str) -> _Parted:
     elif isinstance(value, dict) and (numbers := {str(key): it for key, it in value.items() if type(it) in _SCALARS}):
         units = zlib.crc32(codec.encode(rest.get("units")))  # Each column has its own, and none may change.
         form, value = Form("<f8", (len(numbers),), unit, tuple(numbers), ids=units), list(numbers.values())
+        if any(rounded := [type(it) is int and float(it) != it for it in value]):
+            mask = mask or rounded
     else:
         form = Form()
     return _Parted(turn, due, form, value, mask, rest)

@@ -58,6 +58,8 @@ class Sheet(Struct, eq=False):
         right -= (right - left) * (args["shape"][1] % stride / args["shape"][1])
         top -= (top - bottom) * (args["shape"][0] % stride / args["shape"][0])
         result |= {name: args[name] for name in ("name", "object", "field", "how", "unit", "space")}
+        if "float32" in args:
+            result["float32"] = True
         if args["how"] == "duration":  # A unit such as "hours since 2024-01-01" would make it a date.
             result["unit"] = re.split(r"(?i)\s+since\s", args["unit"])[0]
         result |= {name: args[name] for name in ("axis", "offset") if args["offset"] is not None}

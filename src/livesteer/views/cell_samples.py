@@ -17,7 +17,7 @@ from livesteer import _native
 from livesteer.model import cover
 from livesteer.model.cells import CellsPieces
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import resolve
+from livesteer.model.expressions import float32_mark, resolve
 from livesteer.model.params import check, drawn_region
 from livesteer.model.parts import CellsPart
 from livesteer.model.region import Region
@@ -278,6 +278,7 @@ class Window(_Sampling):
 
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         result = self.packed(spec, partials, args, silent) | {"extent": args["frame"]}
+        result |= float32_mark(spec, args["field"])
         result["packed"] += args["shape"], args["dtype"], args["cut"]
         return result if args["packed"] else self.unpack(result)
 

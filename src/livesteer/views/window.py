@@ -10,7 +10,7 @@ from typing import Any, ClassVar
 import numpy as np
 
 from livesteer.model.errors import BadRequest
-from livesteer.model.expressions import resolve
+from livesteer.model.expressions import float32_mark, resolve
 from livesteer.model.grid import Grid
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec, Param
@@ -99,7 +99,7 @@ class Window(PartsView):
         packed = basis.geometry, args["question"], doubts(basis, silent), args["shape"], *args["kind"], args["cut"]
         unit = basis.fields[args["field"]].unit
         result = {"value": None, "extent": args["frame"], "unit": unit, "packed": packed, "blocks": partials}
-        result |= args["plane"]
+        result |= args["plane"] | float32_mark(spec, args["field"])
         return result if args["packed"] else self.unpack(result)
 
     def unpack(self, packed: dict[str, Any]) -> dict[str, Any]:

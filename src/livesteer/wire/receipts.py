@@ -43,6 +43,7 @@ class Receipt(Struct, array_like=True, gc=False):
     shortfall: Shortfall | None = None
     reached: int = 0
     positions: tuple[float, ...] = ()
+    dealt: int = 0
     closing: bool = False
     revises: bool = False
     cost_s: float = 0.0  # The command held no rank for longer than this.
@@ -60,6 +61,7 @@ class Receipt(Struct, array_like=True, gc=False):
             self.error = other.error
         self.cause = self.cause or other.cause
         self.positions = self.positions or other.positions
+        self.dealt = self.dealt or other.dealt
         self.changed = other.changed if self.changed is None else self.changed
         if other.shortfall:
             self.shortfall = other.shortfall + self.shortfall
@@ -96,6 +98,7 @@ class Receipt(Struct, array_like=True, gc=False):
             changed=self.changed,
             reached=self.reached,
             positions=self.positions,
+            dealt=self.dealt,
             shortfall=self.shortfall if whole and self.fate == "partial" else None,
         )
 

@@ -19,6 +19,7 @@ from __future__ import annotations
 
 import logging
 import struct
+import zlib
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from itertools import islice, takewhile
@@ -120,7 +121,7 @@ class Applier:
     def run(self, command: Command, arrays: Arrays, rules: int = FORMAT, firm: Outcome | None = None) -> Result:
         """Collective. `firm` is an earlier attempt's outcome, which this one must repeat."""
         self.rules = self._bindings.rules = rules
-        self._has_put_back = False
+        self._has_put_back = self._bindings.has_new_table = False
         self._bindings.edited.clear()
         self._by_stock.clear()
         if rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
@@ -233,9 +234,19 @@ class Applier:
         """Add what a failure has left edited. Collective."""
         if result.fate != "failed" or not result.decided:
             return result
-        changed = self.verdicts.gather(self._bindings.edited | self._by_stock)
+        changed, dealt = self.verdicts.gather(self._bindings.edited | self._by_stock, self._digest_pieces())
         words = "; what it had written was put back" * self._has_put_back + _sequel(command, result, changed)
-        return replace(result, changed=changed, error=end_with(result.error, words))
+        return replace(result, changed=changed, dealt=dealt, error=end_with(result.error, words))
+
+    def _digest_pieces(self) -> int:
+        """Of those that this rank had when the command began. 0 if they are no longer known."""
+        if self._bindings.has_new_table:
+            return 0
+        digest = 1
+        for _, target in sorted(self.targets.items()):
+            for column in target.row_keys() if isinstance(target, Fielded) else ():
+                digest = zlib.crc32(column.tobytes(), digest)
+        return digest
 
     def _run_one(self, command: Command, arrays: Arrays) -> Result:
         self._writable.clear()  # An earlier group's vote has not called `on_edit`.

@@ -154,7 +154,9 @@ class Outcomes:
 
     def _fails_elsewhere(self, receipt: Receipt, saved: Outcome) -> bool:
         """For two failures that agree about the first rank. Collective."""
-        if saved.status != "failed" or saved.ranks_in_all != self._comm.size or saved.pieces is None:
+        if saved.status != "failed" or saved.pieces is None:
+            return False
+        if not saved.has_ranks_like(replace(saved, ranks_in_all=self._comm.size, dealt=receipt.dealt)):
             return False
         rank = self._comm.rank
         return is_so_anywhere(self._uncounted, (rank in receipt.raised) != may_have_raised(rank, saved.ranks))

@@ -8,6 +8,7 @@ the run goes on. Nothing can fetch them out of a collective of the solver's own,
 from __future__ import annotations
 
 import math
+import zlib
 from collections.abc import Iterable
 
 import numpy as np
@@ -44,6 +45,7 @@ class Result(Struct, frozen=True, gc=False):
     shortfall: Shortfall | None = None
     reached: int = 0
     positions: tuple[float, ...] = ()
+    dealt: int = 0
 
 
 def refusal(cause: Cause, error: str) -> Result:
@@ -105,13 +107,16 @@ class Verdicts:
         raised = (comm.rank, rank) if own.fate == fate else (rank,)
         return Result(fate, True, own.pieces * (fate == "failed"), raised, error, cause)
 
-    def gather(self, names: Iterable[str]) -> tuple[str, ...]:
-        """The first few, in order, of the names that any rank has."""
-        own = {name[:_NAME_CHARS_MAX] for name in names}
+    def gather(self, names: Iterable[str], digest: int) -> tuple[tuple[str, ...], int]:
+        """The first few, in order, of the names that any rank has, and a digest of the ranks' own, or 0 if any is."""
+        comm, own = self._comm, {name[:_NAME_CHARS_MAX] for name in names}
+        votes = np.zeros(comm.size + 1)
+        votes[comm.rank], votes[-1] = -digest, -len(own)
+        comm.minimum(votes)
         known: set[str] = set()
-        while told := from_first(self._comm, codec.encode(sorted(own)) if own - known else None):
+        while votes[-1] and (told := from_first(comm, codec.encode(sorted(own)) if own - known else None)):
             known.update(_decode_names(told[1]))
-        return tuple(sorted(known)[:_CHANGES_NAMED_MAX])
+        return tuple(sorted(known)[:_CHANGES_NAMED_MAX]), zlib.crc32(votes[:-1].tobytes()) if votes[:-1].all() else 0
 
     def on_all(self, here: bool) -> bool:
         self._comm.minimum(votes := np.array([float(here)]))

@@ -323,6 +323,7 @@ class Fielded(Steerable):
 
     def _set_table(self, table: Layout | Rows | Topology) -> None:
         self.table = table
+        self._bindings.has_new_table = True
         self.bounds.clear()
         self.unchanged.clear()
         for shapes in self._shapes.values():
