@@ -72,6 +72,26 @@ def test_a_solver_that_uses_its_input_up_gets_the_end_value_until_a_cancel(boot,
     assert cancel.status == "applied" and {it.used for it in world.job.ranks} == {0}
 
 
+class Gated(Thirsty):
+    def declare(self):
+        super().declare()
+        self.weir = self.steering.parameters("weir", gate=livesteer.Param(0.0))
+
+        @self.weir.command
+        def shut(target):
+            target["gate"] = 0.0
+
+
+def test_a_series_ends_though_the_solver_uses_another_up(boot):
+    world = boot(toy=Gated)
+    user = world.user("ann").ready()
+    done(user, lambda run: run.follow("sea", "tide", [-2, -1], [1, 3]))
+    plan = done(user, lambda run: run.follow("weir", "gate", [-2, -1], [1, 2]))
+    run_to(world, plan.step + 3)
+    run_to(world, steer(user, "weir", "shut").step + 3)
+    assert {(it.used, it.weir["gate"]) for it in world.job.ranks} == {(3, 0)}
+
+
 class Regridding(Tidal):
     def declare(self):
         super().declare()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from bisect import bisect_right
 from collections.abc import Container, Mapping
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -61,6 +62,7 @@ class Plans:
         self.held = dict(sorted(saved.items()))  # by index
         self.running = {index: it for index, it in self.held.items() if it.times}
         self.clock = SeriesClock(comm, self._next_turn)
+        self._unsettled: set[int] = set()  # These are new, or some rank's solver has just assigned their parameters.
         self._targets = targets
         self._incarnations = incarnations
 
@@ -79,6 +81,7 @@ class Plans:
             if it.command.key != f"{(name := name_in(it.command.key))}#{self._incarnations.get(name, 0)}":
                 self.remove(at)  # Its object has been deleted.
         self.held[index] = self.running[index] = plan
+        self._unsettled.add(index)
         self.clock.meet_next()
 
     def remove(self, index: int) -> bool:
@@ -103,14 +106,17 @@ class Plans:
 
     def compare(self, time: float | None, may_part: bool) -> tuple[float | None, bool]:
         """The time to go by, and whether the solver has assigned to a parameter that follows a series. Collective."""
-        return self.clock.read(time, any([self._is_assigned(it) for it in self.running.values()]), may_part)
+        indices = sorted(self.running)
+        time, assigned = self.clock.read(time, [self._is_assigned(self.running[it]) for it in indices], may_part)
+        self._unsettled = set(compress(indices, assigned))
+        return time, bool(self._unsettled)
 
     def move(self, index: int, time: float, anyway: bool) -> Command | None:
         """The `set` that brings a plan's parameter to this time, if its value changes."""
         plan = self.running[index]
         ((name, before),) = plan.command.args.items()
         value = value_at(plan, time)
-        has_stood = value == before and not anyway
+        has_stood = value == before and index not in self._unsettled
         if time >= memoryview(plan.times).cast("d")[-1] and (has_stood or plan.command.format < WHOLE_FORMAT):
             plan.times = plan.values = b""
             del self.running[index]

@@ -36,8 +36,8 @@ class SeriesClock:
         self._turn = self._latest = -math.inf
         self._before: float | None = None
 
-    def read(self, time: float | None, is_assigned: bool, may_part: bool) -> tuple[float | None, bool]:
-        """The time to go by, and whether any rank `is_assigned`. Collective, and `may_part` is alike on all ranks."""
+    def read(self, time: float | None, flags: list[bool], may_part: bool) -> tuple[float | None, list[float]]:
+        """The time to go by, and which `flags` any rank has. Collective, and `may_part` is alike on all ranks."""
         before, self._before = self._before, time
         own = time if time is not None and time == time else -math.inf
         self.has_gone_on_alone = False
@@ -48,15 +48,15 @@ class SeriesClock:
                 self.has_gone_on_alone = True
                 if own > -math.inf:
                     self._latest = min(own, math.nextafter(self._turn, -math.inf))
-                return self._latest, False
-        self._comm.minimum(votes := np.array([own, -own, -is_assigned]))
-        least, most, on_any = (votes * (1, -1, -1)).tolist()
+                return self._latest, []
+        self._comm.minimum(votes := np.array([own, -own, *[-it for it in flags]]))
+        least, most = votes.item(0), -votes.item(1)
         self._alike_steps += 1 if least == most else -math.inf
         self._unmet_steps = 0
         if may_part and math.isfinite(least) and self._alike_steps >= _ALIKE_STEPS_MIN:
             self._turn, self._latest = self._next_turn(least), least
             self._unmet_steps = UNMET_STEPS_MAX * (self._turn > least)
-        return None if least == -math.inf else least, bool(on_any)
+        return None if least == -math.inf else least, votes[2:].tolist()
 
     def meet_next(self) -> None:
         """Call it when there is a new series."""
