@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 769: 687 fixed, 51 partly fixed, 13 open, 16 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 806: 720 fixed, 54 partly fixed, 12 open, 18 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -51,7 +51,7 @@ some of them. Of 769: 687 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [799](bug-799-voter-lost-while-another-rejoins.md) | partly fixed | Acks stop for many seconds if a log member is lost while another rejoins |
 | [802](bug-802-one-disk-and-live-backups.md) | shown to be impossible | Commands are lost with a lone log's disk, or by restoring an older backup |
 | [805](bug-805-whole-log-called-doubtful.md) | partly fixed | A whole log in a shared folder was called doubtful after a move |
-| [809](bug-809-move-drops-commands-acked-after-the-backup.md) | partly fixed | The runbook's move drops commands acked after the backup |
+| [810](bug-810-tend-waits-for-ever-for-a-lost-node.md) | partly fixed | `tend` waits for ever for a lost node |
 | [811](bug-811-correcting-a-move-is-refused.md) | shown to be impossible | Correcting a move is refused |
 | [832](bug-832-false-ghost-flags-spoil-sums.md) | partly fixed | False ghost flags spoil sums on an unstructured mesh |
 | [833](bug-833-unlike-parameters-shown-as-one.md) | partly fixed | Parameters that differ between ranks are shown as one value |
@@ -68,27 +68,31 @@ some of them. Of 769: 687 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [945](bug-945-empty-gather-loses-its-components.md) | partly fixed | An empty gather of a vector field has the shape (0,) |
 | [947](bug-947-a-large-array-holds-up-later-commands.md) | partly fixed | One large array holds up everybody's later commands |
 | [955](bug-955-stateless-requests-mix-steps.md) | shown to be impossible | Plain HTTP can show an older step on a new connection, and a GIS's cache can mix tiles' steps |
-| [969](bug-969-limit-beside-a-float32-expression.md) | open | A float32 film passes an alarm's limit or a contour's level if the field is an expression |
-| [970](bug-970-failure-on-another-rank-stops-a-replay.md) | open | A sound replay stops if a handler fails again, but its patch is now another rank's |
-| [972](bug-972-refired-alarm-listed-as-armed.md) | open | After a restore, an alarm that had fired anew is listed as armed |
-| [973](bug-973-replaced-track-refused-for-good.md) | open | A reading of a track that has just been replaced gets a final error |
+| [976](bug-976-tabs-at-two-gateways-reorder.md) | shown to be impossible | Commands from tabs at two gateways can apply in reverse |
 | [1001](bug-1001-a-series-makes-ranks-meet.md) | partly fixed | One series added 64% to uneven ranks that never call `agree` |
 | [1004](bug-1004-one-request-lengthens-one-step.md) | shown to be impossible | One dear request lengthens one step by more than 5% |
 | [1030](bug-1030-crowd-starves-its-own-token.md) | partly fixed | A crowd of connections starved other clients on its token |
 | [1033](bug-1033-loads-that-cost-more-than-the-budget.md) | open | Some plain loads cost more than the budget, and are partly refused |
 | [1034](bug-1034-greedy-user-lengthens-others-waits.md) | open | A greedy user lengthens others' waits |
 | [1035](bug-1035-early-query-is-billed-twice.md) | open | Some of a subscription's updates are paid for twice |
-| [1077](bug-1077-what-if-alarm-forgotten-in-an-outage.md) | open | An alarm that first fires in a what-if can lose its action |
-| [1079](bug-1079-second-named-firing-acts.md) | open | Of two firings that one resume skips, the second acts again |
-| [1080](bug-1080-rejected-firing-acts-after-a-skip.md) | open | A rejected firing acts after an unrelated skip |
-| [1081](bug-1081-skip-and-agent-restart-lose-an-action.md) | open | An unrelated skip and an agent's restart lose an applied action |
-| [1082](bug-1082-revived-alarm-acts-late.md) | open | A stopped alarm that a resume brings back acts far too late |
+| [1072](bug-1072-a-series-stops-alarms.md) | partly fixed | Following a series stopped alarms and tracks |
 | [1090](bug-1090-write-to-a-kept-copy.md) | partly fixed | A write to a copy that the solver keeps was `applied`, and lost |
 | [1091](bug-1091-http-repeat-applies-in-the-next-run.md) | partly fixed | An HTTP command that was being repeated applied in the folder's next run |
 | [1092](bug-1092-equal-command-under-a-reused-name.md) | shown to be impossible | A second, equal command under a name that recurs is taken for a repeat |
 | [1094](bug-1094-resume-compares-no-values.md) | shown to be impossible | A handler that succeeds again with other results gives another past |
 | [1095](bug-1095-closing-with-no-checkpoint.md) | shown to be impossible | No resume can pass a closing whose checkpoint was never written |
-| [1126](bug-1126-restore-hides-sound-records.md) | partly fixed | A restore hid sound records in silence |
+| [1206](bug-1206-what-if-action-lost-in-an-outage.md) | open | A what-if's alarm loses its action if its steps are lost until its forget |
+| [1207](bug-1207-restore-forgets-an-ahead-firing.md) | open | A restored log doesn't know that it lacks a firing which ran ahead |
+| [1208](bug-1208-orders-time-out-with-no-station.md) | open | `orders()` times out if only a gateway is up |
+| [1230](bug-1230-writes-take-the-queries-budget.md) | partly fixed | Each write's reduction took the standard load's margin |
+| [1234](bug-1234-on-edit-of-a-rejected-write.md) | open | A rejected write calls `on_edit` in the run, and not in a resume or replay |
+| [1262](bug-1262-unannounced-write-of-a-failed-handler.md) | partly fixed | A failed C handler's write stayed, and `changed` was empty |
+| [1264](bug-1264-interrupted-command-has-no-ticket.md) | partly fixed | An interrupted command had no ticket, and applied all the same |
+| [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | open | A pause is `applied`, but the run goes on while a series' reaction raises |
+| [1268](bug-1268-reactions-edit-misses-the-setter.md) | open | With a setter, what a reaction writes through `edit` is lost |
+| [1309](bug-1309-sound-move-needs-the-word.md) | shown to be impossible | A move that loses nothing can need `--accept-loss` |
+| [1310](bug-1310-backup-in-an-unused-copy.md) | open | A stopped run's backup is stale in a copy that no gateway used |
+| [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | open | A client that keeps asking, on an overloaded token, sees few steps |
 
 ## Fixed
 
@@ -664,7 +668,7 @@ some of them. Of 769: 687 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [806](bug-806-sound-checkpoint-called-a-rival.md) | fixed | A second restore refused a sound checkpoint |
 | [807](bug-807-move-goes-on-with-a-log-left-behind.md) | fixed | A move or a backup still took a stale log for the run's |
 | [808](bug-808-tend-kills-a-run-cut-off-from-steering.md) | fixed | `tend` killed a run that had a long step while one node was off the steering network |
-| [810](bug-810-tend-waits-for-ever-for-a-lost-node.md) | fixed | `tend` waits for ever for a lost node |
+| [809](bug-809-move-drops-commands-acked-after-the-backup.md) | fixed | The runbook's move drops commands acked after the backup |
 | [820](bug-820-argument-named-like-an-option.md) | fixed | An argument with the name of an option was dropped |
 | [821](bug-821-region-beyond-the-seam-dropped.md) | fixed | On a globe, the part of a region beyond the seam was dropped |
 | [822](bug-822-forcing-files-misread.md) | fixed | Forcing files were misread, and ordinary ones refused |
@@ -742,7 +746,11 @@ some of them. Of 769: 687 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [966](bug-966-replace-beside-a-gateway-that-is-down.md) | fixed | One of two gateways left with the only arrays while the other was down |
 | [967](bug-967-wordy-note-loses-its-unit.md) | fixed | A note such as `Gauge 12. Time units: hours` was dropped, and `Units: s, m3/s` was refused |
 | [968](bug-968-unlike-parameter-shown-again.md) | fixed | After a command that left ranks unlike, one rank's value was shown for good |
+| [969](bug-969-limit-beside-a-float32-expression.md) | fixed | A float32 film passes an alarm's limit or a contour's level if the field is an expression |
+| [970](bug-970-failure-on-another-rank-stops-a-replay.md) | fixed | A sound replay stops if a handler fails again, but its patch is now another rank's |
 | [971](bug-971-estimate-refuses-queries-in-spikes.md) | fixed | Estimating a frame's cost made 0.3% of the queries be refused in spikes |
+| [972](bug-972-refired-alarm-listed-as-armed.md) | fixed | After a restore, an alarm that had fired anew is listed as armed |
+| [973](bug-973-replaced-track-refused-for-good.md) | fixed | A reading of a track that has just been replaced gets a final error |
 | [974](bug-974-readout-test-reads-twice.md) | fixed | A test of the console's readout failed now and then |
 | [975](bug-975-hidden-map-raises.md) | fixed | Signing out of a map with gaps raised an error in the page |
 | [1000](bug-1000-ballots-grow-without-end.md) | fixed | Ballots grew to hundreds of steps while a series ran |
@@ -765,12 +773,16 @@ some of them. Of 769: 687 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [1069](bug-1069-track-hangs-a-mixed-job.md) | fixed | A track hung a job that had Python ranks and compiled ones |
 | [1070](bug-1070-records-unreadable-without-a-quorum.md) | fixed | Records and alarms couldn't be read while the log had no quorum |
 | [1071](bug-1071-track-across-the-seam.md) | fixed | A track of a box across a globe's seam lacked part of it |
-| [1072](bug-1072-a-series-stops-alarms.md) | fixed | Following a series stopped alarms and tracks |
 | [1073](bug-1073-forgetting-a-track-stops-an-alarm.md) | fixed | Forgetting a dear track stopped a cheap alarm |
 | [1074](bug-1074-dear-track-stops-a-cheap-one.md) | fixed | A dear track took a cheap one of its shape with it |
 | [1075](bug-1075-lone-alarm-on-a-nested-mesh-is-stopped.md) | fixed | A lone alarm on a nested mesh was stopped for a wait that cost nothing |
 | [1076](bug-1076-retested-alarm-loses-its-action.md) | fixed | An alarm that was tested anew lost its action |
+| [1077](bug-1077-what-if-alarm-forgotten-in-an-outage.md) | fixed | An alarm that first fires in a what-if can lose its action |
 | [1078](bug-1078-skipped-firing-comes-back.md) | fixed | A skipped firing acts again after a later skip |
+| [1079](bug-1079-second-named-firing-acts.md) | fixed | Of two firings that one resume skips, the second acts again |
+| [1080](bug-1080-rejected-firing-acts-after-a-skip.md) | fixed | A rejected firing acts after an unrelated skip |
+| [1081](bug-1081-skip-and-agent-restart-lose-an-action.md) | fixed | An unrelated skip and an agent's restart lose an applied action |
+| [1082](bug-1082-revived-alarm-acts-late.md) | fixed | A stopped alarm that a resume brings back acts far too late |
 | [1093](bug-1093-old-action-stays-applied-after-a-skip.md) | fixed | The history called a skipped schedule's action `applied` |
 | [1096](bug-1096-checkpoint-lacks-an-uncancelled-action.md) | fixed | A checkpoint that had left out a cancelled action was accepted after the cancellation was skipped |
 | [1097](bug-1097-recorded-step-not-seen.md) | fixed | A command applied before a step that its sender had read from a record |
@@ -780,4 +792,29 @@ some of them. Of 769: 687 fixed, 51 partly fixed, 13 open, 16 shown to be imposs
 | [1123](bug-1123-restore-does-not-sync-tracks.md) | fixed | A power cut after a restore or a branch emptied its tracks and checkpoint |
 | [1124](bug-1124-adopting-is-undone.md) | fixed | `token adopt` was undone by the next resume of an old folder |
 | [1125](bug-1125-trial-etcd-loses-its-port.md) | fixed | A backup from stopped members' disks failed when another socket took its port |
+| [1126](bug-1126-restore-hides-sound-records.md) | fixed | A restore hid sound records in silence |
 | [1127](bug-1127-revoking-the-owner-blinds-tend.md) | fixed | Revoking the owner's token made `tend` fail a clean end |
+| [1200](bug-1200-skipped-firing-acts-after-a-gap.md) | fixed | A firing that was skipped alone acted if its step was missed |
+| [1201](bug-1201-csv-hides-gaps.md) | fixed | A series' CSV didn't show its gaps |
+| [1202](bug-1202-forgotten-alarm-loses-its-stop.md) | fixed | A forgotten alarm was no longer listed as stopped |
+| [1203](bug-1203-refusal-promises-to-leave-an-action-out.md) | fixed | A refusal said that a skipped firing's action would be left out |
+| [1204](bug-1204-skip-of-an-ahead-firing-is-dropped.md) | fixed | The skip of a firing that had run ahead was saved too late |
+| [1205](bug-1205-kept-firing-looks-like-this-runs.md) | fixed | A kept firing was listed as if this run had had its value |
+| [1231](bug-1231-two-freezes-reject-actions.md) | fixed | Two freezes inside a scheduled handler got its later actions rejected |
+| [1232](bug-1232-a-series-rejects-cheap-actions.md) | fixed | One user's series got another's cheap actions rejected |
+| [1233](bug-1233-replay-drops-a-series-reaction.md) | fixed | A resume or replay left out a series' reaction, and silently had another state |
+| [1260](bug-1260-series-end-value-not-held.md) | fixed | A solver that uses its input up got 0 after a series' last point |
+| [1261](bug-1261-c-bool-argument-unreadable.md) | fixed | A C handler couldn't read a bool argument that only its default declared |
+| [1263](bug-1263-bmi-resume-forgets-updates.md) | fixed | `bmi --resume` forgot `--updates`, and moved commands in time |
+| [1265](bug-1265-bmi-series-refused-in-silence.md) | fixed | Nobody was told that a BMI model refused a series' values |
+| [1266](bug-1266-series-rounds-a-whole-parameter.md) | fixed | A series of parameters rounded a 64-bit seed |
+| [1300](bug-1300-damaged-records-read-as-sound.md) | fixed | Damaged records were read as sound |
+| [1301](bug-1301-restore-drops-later-skips.md) | fixed | A restore dropped later skips in silence |
+| [1302](bug-1302-tend-kills-a-run-that-it-cannot-hear.md) | fixed | With a spare, `tend` killed a stepping run that it could not hear |
+| [1303](bug-1303-replacement-in-a-copy-is-overlooked.md) | fixed | After a handover in a copy, the original folder gave a stale backup |
+| [1304](bug-1304-handover-to-an-older-copy.md) | fixed | A serving gateway was handed over to an older copy of its data |
+| [1305](bug-1305-copied-disks-count-as-present.md) | fixed | `backup` in a gateway's own copy trusted the other members' files there |
+| [1306](bug-1306-replace-goes-on-from-a-log-left-behind.md) | fixed | A second `replace` went on from a log that the first had left behind |
+| [1307](bug-1307-spare-in-a-copy-never-starts.md) | fixed | A spare that waited in a copy of the folder never started its roles |
+| [1308](bug-1308-two-lost-of-five-cannot-be-replaced.md) | fixed | Two lost members of five could not be replaced once the log had closed |
+| [1331](bug-1331-ended-job-runs-on.md) | fixed | A rank said that it was ending the job, and the others waited for ever |

@@ -31,8 +31,8 @@ def test_triangles_are_drawn_probed_and_written_and_an_island_is_not_missing(sta
     page.select_option("#object", "bed")
     page.select_option("#field", "heat")
     console.hover((1.5, 6.5))
-    exact = re.compile(r"x ([\d.]+)\D*, y ([\d.]+) .*heat = ([\d.]+)")  # It may also name a patch, or a point nearby.
-    x, y, heat = map(float, wait_until(lambda: exact.match(page.inner_text("#readout"))).groups())
+    readout = wait_until(lambda: "heat = " in (text := page.inner_text("#readout")) and text)
+    x, y, heat = map(float, re.findall(r"\b(?:x|y|heat =) ([\d.]+)", readout))  # It may also name a patch or a point.
     assert (x, y) == pytest.approx((1.5, 6.5), abs=0.05) and heat == pytest.approx(3 + 2 * x - y / 2, abs=1e-4)
     assert console.colours((1, 7)) != console.colours((7, 1)) != console.colours((4, 4))
     console.hover((4, 4))

@@ -202,7 +202,18 @@ def test_a_lone_gateway_that_may_be_serving_goes_to_a_copy_in_no_other_way(site)
     assert "waits in a copy" in said[0] and tender._spare_for(NODE) == "127.0.0.8"
 
 
-@pytest.mark.parametrize("since", ["nothing", "it ran in a copy", "the station restarted"])
+@pytest.mark.parametrize(
+    "since",
+    [
+        "nothing",
+        "it ran in a copy",
+        "the station restarted",
+        pytest.param(
+            "it ran while the station was frozen",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1312"),
+        ),
+    ],
+)
 def test_a_station_can_vouch_that_a_wrong_successor_never_ran(site, since):
     def start_station(name):
         job = site.role("station", name=name)
@@ -218,6 +229,12 @@ def test_a_station_can_vouch_that_a_wrong_successor_never_ran(site, since):
         job = gateway(site, "wrong", "--dir", shutil.copytree(site.folder, site.home / "copy"))
         until(lambda: "is linked" in site.output("station"), "a link")
         site.kill(job)
+    elif since == "it ran while the station was frozen":
+        station.send_signal(signal.SIGSTOP)
+        try:
+            site.kill(gateway(site, "wrong", "--dir", shutil.copytree(site.folder, site.home / "copy")))
+        finally:
+            station.send_signal(signal.SIGCONT)
     elif since == "the station restarted":
         site.kill(station)
         start_station("again")

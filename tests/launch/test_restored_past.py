@@ -7,11 +7,12 @@ from pathlib import Path
 
 import pytest
 
+from livesteer.launch.restore import places_of_run
 from livesteer.log.restoring import seed_path
 from livesteer.model.cluster import load_cluster
 from livesteer.past.owed import Reach
 from livesteer.past.store import Store, path_of, reading_store
-from livesteer.rank.log.takeover import attempt_in
+from livesteer.rank.log.takeover import attempt_in, note_attempt
 from livesteer.tracks import shares
 from livesteer.wire import codec
 from livesteer.wire.past import Note, Parcel
@@ -134,6 +135,17 @@ def test_a_rehearsal_of_a_move_does_not_hide_what_the_run_has_recorded_since(sit
     record(site, Note("peak", (1, 2), b"final"))
     site.folder = site.home / "new"
     assert restore(site, backup)[1] == was_started and (was_started or peak_after_restoring(site) == b"final")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 1311: a rehearsal's marks make its folder the newest"
+)
+def test_a_started_rehearsal_does_not_hide_a_later_attempts_records(site, backup):
+    first, site.folder = site.folder, site.home / "new"
+    restore(site, backup)
+    ack(site.folder, 0)
+    note_attempt(first, load_cluster(first).run_id, 5)
+    assert places_of_run(backup, site.folder, load_cluster(site.folder))[0][0] == first
 
 
 def test_a_damaged_record_is_neither_backed_up_nor_restored_in_silence(site, backup):

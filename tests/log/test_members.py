@@ -259,8 +259,7 @@ async def test_members_restart_at_their_quota_and_win_back_what_space_they_can(t
     try:
         log = await restart()
         await log.submit(command("a", 1))
-        if not await is_full():
-            await until(is_full, 30)
+        await until(is_full, 30)
         await log.close()
 
         log, acked = await restart(), 1
