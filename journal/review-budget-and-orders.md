@@ -27,7 +27,7 @@ Each had been dropped or loosened, and is now a strict expected failure that nam
 | `budget/test_sensor.py` | A wait in the library's own code isn't charged, unless the solver has threads |
 | `budget/test_controller.py` | A backlog's fifth gap is no longer under 6 steps |
 | `budget/test_orders_pace.py` | Records at their floor have 0.36% for 0.5% after 200 periods. They have settled after 400 |
-| `simulator/test_seeds.py` | None of the first 25 seeds has a checkpoint refused. Its passing twin draws up to 150 until one has |
+| `simulator/test_seeds.py` | None of the first 25 seeds has a checkpoint refused. Its passing twin draws up to 150 until one has. [It has since passed](review-fault-tests.md) |
 | `rank/bindings/test_solvers_own_word.py` | A write to a kept copy is still lost after the upgrade step |
 | `rank/boundary/test_parting.py` | A lone `checkpoint(together=True)` still hangs ranks that wait in an exchange |
 

@@ -38,7 +38,7 @@ The verdicts are model-labelled, by a model that wrote none of the changes that 
 | `views/cells/test_on_a_cluster.py`, at 100% | Back at 5%, except in its two tests of tracks. At 5% a track was stopped in one of those four cases. `simulator/test_tracks.py` has such a stop as an expected failure |
 | `log/test_members.py`, which retried while filling etcd | A new case has no retry. See below |
 | `rank/objects/test_likeness.py`, with two comparisons for one | It counts those in which the ranks meet, and demands one again |
-| `simulator/test_seeds.py` | Its expected failure said only which seeds were lucky, and any change of timing could have made it pass. It is gone. Its twin checks the same 25 seeds and more, and demands the same branches |
+| `simulator/test_seeds.py` | Its expected failure was deleted as a matter of luck. Another model found that looser, so it is back. With the present timing it passes, as the release's form did |
 | `races/test_shared_topics.py`, `budget/test_sensor.py`, `budget/test_controller.py`, `budget/test_orders_pace.py` | Each old form still runs as a strict expected failure: bugs 1035, 943 and 167, and records' slow return to their floor |
 
 **The quota test.** etcd notices its quota only when it flushes, which our members do after 500 entries. In one timed run the 482nd write of 400 kB met a flush of 184 MB, and took 3.1 s where the median was 0.03. A call gives up after about 4.8 s.

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 806: 720 fixed, 54 partly fixed, 12 open, 18 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 809: 720 fixed, 54 partly fixed, 15 open, 18 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -90,8 +90,11 @@ some of them. Of 806: 720 fixed, 54 partly fixed, 12 open, 18 shown to be imposs
 | [1264](bug-1264-interrupted-command-has-no-ticket.md) | partly fixed | An interrupted command had no ticket, and applied all the same |
 | [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | open | A pause is `applied`, but the run goes on while a series' reaction raises |
 | [1268](bug-1268-reactions-edit-misses-the-setter.md) | open | With a setter, what a reaction writes through `edit` is lost |
+| [1269](bug-1269-refused-series-holds-back-other-inputs.md) | open | A series that a BMI model refuses holds back its other inputs |
 | [1309](bug-1309-sound-move-needs-the-word.md) | shown to be impossible | A move that loses nothing can need `--accept-loss` |
 | [1310](bug-1310-backup-in-an-unused-copy.md) | open | A stopped run's backup is stale in a copy that no gateway used |
+| [1311](bug-1311-move-after-a-started-rehearsal.md) | open | A move into a rehearsal's folder loses later records |
+| [1312](bug-1312-frozen-station-vouches.md) | open | A frozen station vouches that a gateway never ran |
 | [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | open | A client that keeps asking, on an overloaded token, sees few steps |
 
 ## Fixed

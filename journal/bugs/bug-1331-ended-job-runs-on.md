@@ -12,4 +12,4 @@ A model saw a test time out once, and another reproduced that in 1 of 2,184 runs
 
 **Cost.** The launcher reports signal 9, after the rank's own message. A rank under a script that doesn't `exec` it is still seen to exit, so the race remains there.
 
-**Test.** `test_ranks_that_a_failed_handler_has_left_in_its_collective_are_ended[survived]`, in `tests/rank/log/test_history.py`, hung before. The first case then ended in all of 1,481 runs.
+**Test.** `test_ranks_that_a_failed_handler_has_left_in_its_collective_are_ended[survived]`, in `tests/rank/log/test_history.py`, hung before. The first case then ended in all of 1,481 runs. In that solver, bug 719's slow rank now sleeps for 30 s and not 3, so that a stalled host can't make its expected failure pass. Another model checked that.

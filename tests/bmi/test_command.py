@@ -208,3 +208,15 @@ def test_a_pause_holds_while_the_model_refuses_a_series(tmp_path):
         if run.status().step > step + 20:
             pytest.fail("the run has gone on")
         run.proceed().wait()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1269: they share one call of the reaction")
+def test_a_good_set_applies_while_the_model_refuses_a_series(tmp_path):
+    with steered(tmp_path, ZOO, "zoo") as run:
+        while True:
+            now = run["inputs"].values().time
+            if run["inputs"].follow("rain", [now + 50, now + 51, 1e9], [1, -1, -1]).wait().status == "applied":
+                break
+        wait_until(lambda: run["inputs"].values().time > now + 52)
+        if {run["inputs"].set(gates=[3, it]).wait().status for it in range(3)} != {"applied"}:
+            pytest.fail("a good value has failed")

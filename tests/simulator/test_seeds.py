@@ -85,14 +85,11 @@ def test_closes_resumes_and_skips_leave_a_history_that_the_solver_and_a_replay_a
     assert marks >= rare
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="with this timing, only a later seed has one")
 def test_the_first_of_those_seeds_alone_have_a_checkpoint_refused():
     marks = set()
     for result in map(trial, range(DIRECT_SEEDS, DIRECT_SEEDS + FORKING_EVERY * SEEDS_OF_A_KIND, FORKING_EVERY)):
         marks |= result.marks
-    assert marks >= {"revision", "skip"}
-    if "checkpoint refused" not in marks:
-        pytest.fail("none has")
+    assert marks >= {"revision", "skip", "checkpoint refused"}
 
 
 def test_damaged_logs_and_five_gateways_keep_every_promise():
