@@ -69,7 +69,9 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
                 refusal *= any([it.place == refused for it in plans.held.values()])
             except ModelRefused as error:  # The run goes on. A command has failed, but a series has no outcome left.
                 refusal = refusal * (error.place == refused) or f"at step {step}, {error}"
-                plans.end_if_over(refused := error.place, clock.now)
+                refused = error.place
+                for index in [at for at, it in plans.running.items() if it.place == refused]:
+                    plans.end_if_over(index, clock.now)  # A last value that is refused would never stand.
             steering._publisher.report("bmi", refusal)
             for it in scalars if effects or refusal else ():
                 it.fetch()
