@@ -218,6 +218,12 @@ def test_connecting_loads_nothing_heavy(served):
     assert not {"numba", "aiohttp", "xarray", "rich", "livesteer.rank"} & set(loaded.stdout.split())
 
 
+def test_checking_the_number_of_a_first_write_waits_for_no_import():
+    script = "import sys; from livesteer.client.meanings import check; before = set(sys.modules)"
+    script += "; check('value', 1.0, 'm'); print(*set(sys.modules) - before)"
+    assert not subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout.split()
+
+
 def test_query_all_gives_replies_in_order_or_one_error(served, run):
     questions = [("water", "echo", {"text": "hi"}), ["water", "window", {"field": "level"}], ("water", "echo")]
     served.world.step = 4

@@ -27,8 +27,11 @@ def check_known(name: str, value: Any) -> None:
             f"{name} is a {kind.__module__.partition('.')[0]}.{kind.__name__}, whose coordinates, unit and gaps "
             "would be lost; open or convert it with xarray, or if it has none, pass a NumPy array, lowest y first"
         )
-    if np.ma.is_masked(getattr(value, "magnitude", None)) or np.ma.isMaskedArray(getattr(value, "_meta", None)):
-        raise BadRequest(f"{name} holds a masked array; fill it first, with .filled(...)")  # in Pint or Dask
+    in_pint, in_dask = getattr(value, "magnitude", None), getattr(value, "_meta", None)
+    if in_pint is None and in_dask is None:
+        return  # NumPy imports `ma` when it is first used, which takes longer than an ack.
+    if np.ma.is_masked(in_pint) or np.ma.isMaskedArray(in_dask):
+        raise BadRequest(f"{name} holds a masked array; fill it first, with .filled(...)")
 
 
 def _is_known(value: Any) -> bool:
