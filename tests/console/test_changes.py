@@ -55,6 +55,7 @@ def test_a_name_that_is_defined_anew_is_not_mixed_with_its_old_meaning(cluster, 
     console.shows("#shown", "by an earlier definition of hazard")
     console.shows(LAST, re.compile("200.*hazard was defined anew"))
     assert {row["2 * hazard"] for row in console.table(LAST)} == {"200"}
+    assert console.contours("1")["features"][0]["properties"]["note"] == "by an earlier definition of hazard"
 
 
 def test_a_moment_that_the_run_has_yet_to_reach_is_shown_once_it_is_recorded(cluster, page):

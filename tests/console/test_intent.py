@@ -152,7 +152,8 @@ def test_a_command_sent_during_an_outage_applies_once_unless_it_is_withdrawn(clu
     assert [args["value"] for args in sent()] == [7]
 
 
-def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, sent, page):
+@pytest.mark.parametrize("signs_out", [False, True])
+def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, sent, page, signs_out):
     copies = []
 
     def turn_commands_away(socket):
@@ -170,7 +171,14 @@ def test_a_command_that_may_have_left_the_page_is_withdrawn_in_the_log(cluster, 
     console = Console(page).open(cluster)
     console.form("water", "add", field="inflow", value=11)
     console.send("Still trying")
+    if signs_out:
+        console.press("Sign out")
+        console.shows("#unsent", "It is sent if the same user signs in")
     console.press("Withdraw")
+    if signs_out:
+        console.shows("#unsent", "It won't be sent again, but the log may have it")
+        page.fill("#token", cluster.token)
+        console.press("Connect")
     console.shows("#fate", "It will never apply")
     late = {name: copies[0][name] for name in ("client", "seq", "born", "incarnation")}
     answer = page.request.post(

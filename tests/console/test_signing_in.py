@@ -101,6 +101,25 @@ def test_signing_out_leaves_nothing_in_any_of_that_users_tabs(cluster, visit):
         ]
 
 
+def test_signing_out_ends_that_users_sign_in_that_is_still_on_its_way(cluster, visit):
+    token = tokens.issue(cluster.folder, "flo", True)
+    first, own, another = visit(f"token={token}").drawn(), visit(), visit()
+    secrets = [(own, token), (another, cluster.token)]
+    for tab, _ in secrets:
+        tab.shows("#state", "signed out")
+    cluster.stop("gateway0")
+    try:
+        for tab, secret in secrets:
+            tab.page.fill("#token", secret)
+            tab.press("Connect")
+        first.press("Sign out")
+        own.page.wait_for_function("() => !('visit/flo' in localStorage)")
+    finally:
+        cluster.cont("gateway0")
+    another.drawn()
+    is_signed_out(own, "You have signed out")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 883: a browser keeps each address's storage apart")
 def test_signing_out_ends_a_tab_at_another_address(cluster, browser):
     with browser.new_context(ignore_https_errors=True) as profile:

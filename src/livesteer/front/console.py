@@ -52,6 +52,7 @@ class Picture(Struct, forbid_unknown_fields=True):
     step: int
     time: float | None
     complete: bool
+    note: Annotated[str, Meta(max_length=1000)] = ""
 
 
 class ConsoleRoutes:
@@ -98,6 +99,8 @@ class ConsoleRoutes:
         value = np.frombuffer(asked.data, "<f8").reshape(-1, asked.columns)
         picture = {"value": value, "extent": asked.extent, "unit": asked.unit}
         facts = {name: getattr(asked, name) for name in ("field", "step", "time", "complete")}
+        if asked.note:
+            facts["note"] = asked.note
 
         def trace() -> bytes:
             return msgspec.json.encode(contours(spec, picture, asked.levels, asked.lines, facts))

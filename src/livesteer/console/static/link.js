@@ -195,6 +195,7 @@ export class Link extends EventTarget {
     try {
       const session = await this.#send("Login", { token: this.#login.secret });
       this.#login.accepted(session);
+      if (this.#login.hasEnded) return this.#refuse(SIGNED_OUT);
       // Nothing shown or unsent may carry over to another run or user.
       const differs = (name) => this.session && session[name] !== this.session[name];
       if (["run_id", "user", "can_steer"].some(differs)) return location.reload();

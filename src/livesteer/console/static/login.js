@@ -21,6 +21,7 @@ export function secretIn(address) {
 
 export class Login {
   #given = null; // It has been neither accepted nor refused yet.
+  #visits = {}; // as they were when it was given, so that a signing out since then holds for it too
   #tabs = new BroadcastChannel("logins");
 
   /** `on` has ended(), for a signing out in another tab, and offered(user, secret), which answers `askOtherTabs`. */
@@ -44,13 +45,14 @@ export class Login {
 
   give(secret) {
     this.refused("");
-    this.#given = secret;
+    [this.#given, this.#visits] = [secret, { ...localStorage }];
   }
 
   accepted({ user, key }) {
     if (this.#given === null) return;
     const secret = IS_TLS && !isTicket(this.#given) ? this.#given : key;
-    Object.assign(sessionStorage, { user, secret, visit: (localStorage[visitOf(user)] ??= randomName()) });
+    const visit = this.#visits[visitOf(user)] ?? (localStorage[visitOf(user)] ??= randomName());
+    Object.assign(sessionStorage, { user, secret, visit });
     this.#given = null;
   }
 

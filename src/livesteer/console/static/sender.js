@@ -38,6 +38,7 @@ export class Sender {
   constructor(link, on) {
     Object.assign(this, { link, on });
     link.addEventListener("up", () => outbox.forgetOtherRuns(link.session.run_id), { once: true });
+    addEventListener("storage", () => this.busy && on.changed()); // Another tab may have withdrawn it.
   }
 
   get busy() {
@@ -47,6 +48,10 @@ export class Sender {
   /** The command that the log has yet to answer, in words, if it is taking long. */
   get delayed() {
     return this.#isDelayed ? inFull(this.#unsent.request) : "";
+  }
+
+  get isWithdrawn() {
+    return this.busy && Boolean(outbox.whyWithdrawn(this.#unsent.request.client));
   }
 
   /** Resolves to whether the command was logged. Throws if it is not even tried. `call` is part of a Submit. */
@@ -75,6 +80,7 @@ export class Sender {
   async withdraw() {
     if (this.#unsent) await outbox.withdraw(this.#unsent.request.client, "pressed");
     this.#interrupt();
+    this.on.changed();
   }
 
   async #deliver(unsent, begun, prepare = () => {}) {

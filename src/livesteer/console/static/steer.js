@@ -176,8 +176,11 @@ export class Steer {
     byId("arguments").disabled = this.#forbidden;
     byId("action").disabled = !this.#spec;
     byId("send").disabled = !this.#form || !this.#spec || this.#forbidden || held;
-    const { delayed } = this.sender;
-    const when = this.link.isSignedOut ? " It is sent if the same user signs in here again." : "";
+    const { delayed, isWithdrawn } = this.sender;
+    const signedOut = isWithdrawn
+      ? " It won't be sent again, but the log may have it. Sign in here again to find out."
+      : " It is sent if the same user signs in here again.";
+    const when = this.link.isSignedOut ? signedOut : "";
     byId("unsent").hidden = !delayed;
     byId("unsent-words").textContent = delayed && `Not yet confirmed: ${delayed}.${when}`;
   }
