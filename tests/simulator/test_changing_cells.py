@@ -24,7 +24,7 @@ def is_doubled(step):
 
 
 @contextmanager
-def drifting(lane, changes):
+def drifting(lane, changes, begins_doubled=False):
     """Rank 1 declares its cell anew at those steps, and at some of them claims rank 0's too."""
 
     class Bay(cores.Costly):
@@ -32,7 +32,7 @@ def drifting(lane, changes):
             super().declare()
             self.bay = self.steering.unstructured("bay", domain=(-1, 0, RANKS, 1), fields={"depth": "m"})
             self.bay["depth"] = lambda: np.full(2, float(self.step))
-            self.lay_out(False)
+            self.lay_out(begins_doubled and self.rank == 1)
 
         def lay_out(self, claims):
             corners = [(self.rank + x, y) for x in (-1, 0, 1) for y in (0, 1)]
@@ -80,6 +80,28 @@ def test_sums_are_right_or_refused_within_the_budget(lane, changes):
 
 
 @pytest.mark.parametrize("lane", ["", "boundary"])
+@pytest.mark.parametrize("region", [None, (2.5, 0, 3, 1)])
+@pytest.mark.parametrize("changes", [[200], [95, 1600]], ids=["from the start", "for longer than a watch"])
+def test_flags_that_one_rank_has_mended_are_blamed_by_no_other(lane, region, changes):
+    refused, answered = [], []
+
+    async def add_up(run, number):
+        seen = (await probe(run, number)).step
+        try:
+            answered.append((await run["bay"].sum("depth", region=region, timeout=30)).step)
+        except BadRequest:
+            refused.append(seen)
+
+    with drifting(lane, changes, begins_doubled=len(changes) == 1) as (world, team):
+        Stream(team, add_up, 1)
+        while world.job.step < changes[-1] - 100:
+            world.run(1)
+        Stream(team, add_up, 30)
+        world.run(20)
+    assert max(refused) < changes[-1] < max(answered)
+
+
+@pytest.mark.parametrize("lane", ["", "boundary"])
 def test_a_mesh_that_changed_once_long_ago_costs_nothing_more(lane):
     with drifting(lane, [100]) as (world, team):
         Stream(team, probe, 5)
@@ -88,6 +110,20 @@ def test_a_mesh_that_changed_once_long_ago_costs_nothing_more(lane):
             wait_s, added = commanded(world, team)
     assert not audit.called
     assert wait_s < PROMPT_S and added < BUDGET
+
+
+@pytest.mark.parametrize(("kind", "stopped"), [("record", []), ("alarm", ["dear"])])
+def test_a_track_is_not_stopped_for_the_audits_that_another_order_needs(kind, stopped):
+    async def order(run):
+        await (await run["row"].track("peak", "level", shape=(8, 1))).wait()
+        how = {"every": 2} if kind == "record" else {"above": 1e9}
+        await (await getattr(run, kind)("dear", "bay", "sum", {"field": "depth"}, **how)).wait()
+
+    with drifting("", range(0, 10**6, 20)) as (world, team):
+        team.clients[0].call(order)
+        world.run(60)
+        orders = team.clients[0].call(lambda run: run.orders())
+    assert [it.name for it in orders if it.stopped_step is not None] == stopped
 
 
 def test_ranks_that_spin_while_they_wait_for_an_audit_still_keep_frames():

@@ -611,8 +611,8 @@ class Boundary:
         looks = duties.looking and not self._deferring
         for duty in duties.busy:
             duty.step_s = self._rhythm.step_s
-        if looks and self._objects.audited and duties.asks_about(self._objects.audited):
-            self._objects.prepare_look(self._comm, self._steps, self._voter.parted)
+        if looks and self._objects.audited:
+            duties.audit_meshes(self._steps, self._voter.parted)
         news = self._lane.serve(self._node, (int(step), time, self._ledger.applied, self._ordinal), looks)
         self._sensor.end_orders()
         return news

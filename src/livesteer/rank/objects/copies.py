@@ -22,15 +22,15 @@ from livesteer.rank.objects.unstructured import Unstructured
 _NOWHERE = np.empty((0, 2))
 
 
-def audit(comm: Communicator, mesh: Unstructured | None) -> bool:
-    """Gives the mesh a verdict if any rank awaits one, and returns whether it has. Collective.
+def audit(comm: Communicator, mesh: Unstructured | None) -> Verdict | None:
+    """Gives the mesh a new verdict if any rank awaits one, and returns that. Collective.
 
     `mesh` is None on a rank that lacks it.
     """
     is_awaited = bool(mesh and mesh.is_audit_due)
     is_due, has_vertex_fields = is_so_anywhere(comm, [is_awaited, bool(mesh and mesh.has_vertex_fields)])
     if not is_due:
-        return False
+        return None
     topology = mesh.topology if mesh and not mesh.is_empty else None
     bounds = np.full((comm.size, 4), np.inf)
     if topology:
@@ -47,7 +47,7 @@ def audit(comm: Communicator, mesh: Unstructured | None) -> bool:
             break
     if mesh:
         mesh.note_audit(verdict, fault)
-    return True
+    return verdict
 
 
 class _Received(NamedTuple):

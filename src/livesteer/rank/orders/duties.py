@@ -35,8 +35,9 @@ class Duty:
         """Whether the next `serve` may need the objects. It must be the same on all ranks."""
         return True
 
-    def asks_about(self, names: list[str]) -> bool:
-        return False
+    def laps_asking_about(self, names: list[str]) -> list[int]:
+        """The laps of the orders for which the next `serve` may run a view of one of these objects, the firm first."""
+        return []
 
     def is_idle(self) -> bool:
         """Whether `pass_over` will do for the next step. It is asked only if no duty `looks`."""

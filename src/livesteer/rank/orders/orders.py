@@ -80,9 +80,12 @@ class Duties:
         self._plan()
         return any(news)
 
-    def asks_about(self, names: list[str]) -> bool:
-        """Whether the next `serve` may run a view of one of these objects."""
-        return any([it.asks_about(names) for it in self.busy])
+    def audit_meshes(self, steps: int, is_final: bool) -> None:
+        """Call it before a `serve` that looks. An order that needs the meeting is charged for it. Collective."""
+        if laps := [lap for it in self.busy for lap in it.laps_asking_about(self._objects.audited)]:
+            self._laps.start()
+            self._objects.prepare_look(self._comm, steps, is_final)
+            self._laps.end(laps[0])
 
     def pass_over(self, step: int) -> None:
         if step != self._step:

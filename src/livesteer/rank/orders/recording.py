@@ -115,10 +115,11 @@ class Recording(Duty):
         published = self.orders.published
         return self._is_afforded and any([published % it.every == it.phase for it in self._beats.values()])
 
-    def asks_about(self, names: list[str]) -> bool:
+    def laps_asking_about(self, names: list[str]) -> list[int]:
         published = self.orders.published
         due = [it for beat, _, it in self._groups if self._is_afforded and published % beat.every == beat.phase]
-        return any([name in it.objects for it in (self._alarms, *due) for name in names])
+        alarms = [it.index for it in self._alarms.orders if it.object in names]
+        return alarms + [RECORDS for it in due for name in names if name in it.objects]
 
     def is_idle(self) -> bool:
         published = self.orders.published

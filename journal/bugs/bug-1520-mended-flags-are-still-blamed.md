@@ -1,0 +1,17 @@
+# Bug 1520: sums were refused for ghost flags that had been mended
+
+State: fixed
+
+A model saw the last check fail once, with seed 903 and the drifting solver. That record was not kept. Another model found this cause by reading, and reproduced the same error with that solver. Release cdf9a99a has the same code.
+
+**How.** A mesh had a cell with two owners from the attempt's start, or for over 1,000 steps. One rank mended its flags. A client that had seen the mended step was still told that the cells overlap, in three runs of three. In the simulator that went on for up to 27 steps.
+The check's solver slips at steps 144 to 149 of each 150, and step 144 has a checkpoint. So a resume can begin with such a mesh.
+
+**Cause.** Ranks [meet before each look](../audits.md#ghost-flags-of-unstructured-cells) only for a while after a change. Otherwise the rank with new cells drops its verdict, and the others keep theirs until the next ballot. That is harmless only if the old verdict is sound.
+
+**Fix.** A mesh whose sums are refused is watched for as long as they are.
+Letting "not yet audited" outrank "doubled" in a reply would have cost nothing, but a sum over a region need not reach the rank that has changed.
+
+**Cost.** If uneven ranks never call `agree`, a mesh with doubled or folded cells now slows them as a changing one does, until it is mended. The status names the cell.
+
+**Test.** `test_flags_that_one_rank_has_mended_are_blamed_by_no_other`, in `tests/simulator/test_changing_cells.py`. Six of its eight cases failed before. The real solver was then blamed in none of three runs.
