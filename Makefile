@@ -12,7 +12,7 @@ export PATH := $(abspath $(VENV))/bin:$(PATH):$(abspath .tools)/bin
 export PIP_COMPILE := 0
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test test-install test-lowest lint native tools warm bytecode clean
+.PHONY: demo test test-install test-lowest test-torch lint native tools warm bytecode clean
 
 demo: $(VENV)/.base native
 	exec $(VENV)/bin/livesteer demo $(DEMO)
@@ -33,6 +33,10 @@ test-install: tools
 # A quick part of the tests, with the lowest release of each dependency that pyproject.toml allows.
 test-lowest: tools
 	.ci/check-lowest $(PYTHON)
+
+# The tests that need PyTorch, which `make test` leaves out.
+test-torch: $(VENV)/.dev native
+	.ci/check-torch $(VENV)/bin/python
 
 tools:
 	.ci/install-tools

@@ -29,6 +29,18 @@ The verdicts are model-labelled, by a model that wrote none of the changes that 
 | b44f7872, a1bf15f2: the console's readout is read once | As strict: the same places and comparisons |
 | All others | They add cases or assertions, or remove a mark |
 
+## From 35fd1d26 to ee840ec0, and two files that had been missed
+
+| Change | Verdict |
+|---|---|
+| `races/test_failed_groups.py`, since cdf9a99a | Stricter. Two cases of a handler that edits or assigns moved from "stays" to "is put back", with exact states, and one that stays after new rows is new. Since 8f56213c it has only the upgrade step `writable=True` |
+| `races/test_failing_again.py`, since cdf9a99a | As strict. Its `edit` now also sets rows, so that it still can't be put back, and the old form is a new case. Since 8f56213c it only gained tests. With `shift = 0`, the old cases' solver is unchanged |
+| `bmi/test_command.py`, a refused series | As strict, with another load. Its series now last, since cancelling one that has run out is `rejected`. One that runs out is a third case, and the refusal must now outlast 19 units of time. No case now stops the job under a refused series that has run out |
+| `console/test_cells.py` | As strict: the same limits, and the readout must hold just three such numbers |
+| `log/test_members.py` | Stricter: the first try at filling etcd now counts against the 30 s |
+| `past/test_float32_limits.py`, `past/test_large_numbers.py` | Marks are removed, so those must pass |
+| `launch/test_replacing.py`, `launch/test_restored_past.py`, `races/test_plans_and_pauses.py`, `races/test_reactions_edits.py`, `simulator/test_seeds.py` | New cases only. Each new mark is strict, and names its exception |
+
 ## What had been eased
 
 | Test | Now |
@@ -36,6 +48,11 @@ The verdicts are model-labelled, by a model that wrote none of the changes that 
 | A newcomer on its crowd's token, in `overload/test_admission.py` | It passes as it was. The dead run's case, in `races/test_dear_commands.py`, is an expected failure of bug 1030 |
 | `timers`, in `faults/scenarios.py` | The campaign has its old probe at any budget, and can fail it: [bug 1330](bugs/bug-1330-one-of-a-crowd-sees-few-steps.md). CI's short trial still has it only at 100%, since at 5% the host decides. A model's expected failure stands in |
 | `views/cells/test_on_a_cluster.py`, at 100% | Back at 5%, except in its two tests of tracks. At 5% a track was stopped in one of those four cases. `simulator/test_tracks.py` has such a stop as an expected failure |
+| `console/test_plots.py`, at 50% | Back at 5%, and it passes. It keeps its solver, whose steps' numbers jump |
+| `simulator/test_budget.py`, with the courier off | Two overloads now run with it on too, and pass. The model charges nothing for its native rounds |
+| `faults/checks.py`, for a solver that passes no `last` | The old checks judge a real trial, as an expected failure of [bug 1523](bugs/bug-1523-no-last-step-without-last.md) |
+| Bug 401's mark, which was not strict | Strict. We know of no run in which that test passed |
+| PyTorch's cases, which CI skipped or never made | CI runs them, with `make test-torch`. They pass |
 | `log/test_members.py`, which retried while filling etcd | A new case has no retry. See below |
 | `rank/objects/test_likeness.py`, with two comparisons for one | It counts those in which the ranks meet, and demands one again |
 | `simulator/test_seeds.py` | Its expected failure was deleted as a matter of luck. Another model found that looser, so it is back. With the present timing it passes, as the release's form did |
@@ -46,8 +63,6 @@ So the old form timed the host's disk. The new case flushes after each write, an
 
 ## Still weaker
 
-- `faults/checks.py` excuses `ended`, and an old `last_kept`, after the last step of a solver that passes no `last`. The old check demanded the frame that `close()` kept, and [that frame gave wrong answers](the-last-boundary.md). So it can't come back.
 - Among random faults, `simulator/test_tracks.py` only bounds a stopped track's `steps_missed`. That count grows with each step that the gateway hears of, so no one value is right. The track's values are compared exactly.
-- `console/test_plots.py` has a budget of 50%.
-- `simulator/test_budget.py` runs with the courier off.
-- Bug 401's mark is not strict, since one core's speed decides it.
+- CI's short `timers` trial times gaps only at 100%, and two tests of tracks in `views/cells/test_on_a_cluster.py` keep 100%. At 5% the host decides whether they pass, so no mark on them could be strict. Each has a strict expected failure on virtual time.
+- Tests of other solvers, of the console and of compiled code that were written with a budget of 50 or 100% keep it.

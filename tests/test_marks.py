@@ -3,8 +3,6 @@
 import ast
 from pathlib import Path
 
-LAX = {"faults/test_batch.py"}  # Bug 401 shows only if one core is slow enough.
-
 
 def test_no_mark_excuses_just_any_result():
     here, lax, unnamed = Path(__file__).parent, set(), set()
@@ -18,4 +16,4 @@ def test_no_mark_excuses_just_any_result():
                 if "raises" not in given:
                     unnamed.add(name)
     assert not unnamed
-    assert lax <= LAX
+    assert not lax

@@ -13,4 +13,4 @@ If a rank's `on_edit` has also broken its own binding by then, nothing can be pu
 
 **What is left.** A rank learns only inside `apply` that it can't write, so all or none takes one reduction for each batch. Only a quicker reduction would help. On a host where the release just fitted, this load is now one of [bug 1033](bug-1033-loads-that-cost-more-than-the-budget.md)'s.
 
-**Test.** `test_writes_in_a_row_share_one_vote_though_the_mesh_has_an_on_edit` and the five after it, in `tests/races/test_batches_of_writes.py`.
+**Test.** `test_writes_in_a_row_share_one_vote_though_the_mesh_has_an_on_edit` and those after it, in `tests/races/test_batches_of_writes.py`. `test_a_batch_of_writes_takes_no_reduction` is expected to fail.

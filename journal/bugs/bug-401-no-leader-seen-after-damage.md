@@ -22,4 +22,4 @@ So the probe is only the first check to notice, and none that is as strict would
 
 **What is left.** The test needs more than one core. No fault of the product has been shown.
 
-**Test.** `test_the_trial_of_five_members_needs_only_one_core`, in `tests/faults/test_batch.py`, is expected to fail.
+**Test.** `test_the_trial_of_five_members_needs_only_one_core`, in `tests/faults/test_batch.py`, is expected to fail. Its mark is strict, so remove it on a host whose one core is enough.

@@ -24,7 +24,7 @@ Found by a model, testing with solvers of its own, in two forms. Both scripts no
 
 **Half of a static list of 2,000 small patches** was written with no `edit`, and replies were wrong for 8 s where the manual says 0.75. One patch stood for the list in the sample, and the
 sweep charged each patch 32 kB. The sample now takes 16 patches, and the sweep compares runs of small patches in one call. That costs 15 more checksums in each frame of a static list.
-`test_a_write_to_a_static_list_of_small_patches_is_found_within_the_stated_time` in `tests/rank/objects/test_sweeps.py` fails on the old code.
+`test_a_write_to_a_static_list_of_small_patches_is_right_in_the_next_frame` in `tests/rank/objects/test_sweeps.py` fails on the old code.
 
 **One cell of a static field of 32 MB** was wrong until the sweep got there, after 8 s. Reading it all took 5.3 ms, at every kept step, which is what `static` is meant to save. Soft-dirty bits
 failed, since the test machine's kernel is built without them. But from Linux 6.7 an unprivileged `userfaultfd` can mark pages as unwritten, with no handler or signal, and `PAGEMAP_SCAN` reads the marks.

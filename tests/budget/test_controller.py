@@ -91,7 +91,7 @@ def test_a_cut_stops_near_the_rate_that_fits_while_gateways_savings_still_hide_i
     check_cut(weight, times, max(10, math.ceil(BUDGET / beyond_s)))  # until it is a second of the budget ahead
 
 
-@pytest.mark.parametrize("times", [1.6, pytest.param(1.25, marks=unmet("queries may owe 40 ms before any cut"))])
+@pytest.mark.parametrize("times", [1.6, pytest.param(1.25, marks=unmet("bug 1522: queries may first owe 40 ms"))])
 def test_that_cut_comes_within_ten_periods(times):
     check_cut(1.0, times, 10)
 

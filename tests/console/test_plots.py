@@ -18,7 +18,7 @@ FIRST = "figure:first-of-type"
 @pytest.fixture
 def ticking(start_cluster, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(ROOT), prepend=":")  # Agents import the solver's view.
-    return start_cluster(nodes=1, ranks=1, command=[sys.executable, ticker.__file__], budget=0.5)
+    return start_cluster(nodes=1, ranks=1, command=[sys.executable, ticker.__file__])
 
 
 def test_a_plot_keeps_its_first_sample_for_thousands_of_steps(ticking, page):

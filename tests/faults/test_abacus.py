@@ -1,16 +1,18 @@
 """Short trials of the second simulation, and proof that its checks can fail."""
 
 import copy
+import math
 from functools import partial
 
 import msgspec
 import pytest
 
-from faults import scenarios
+from faults import checks, scenarios
 from faults.abacus.checks import check
 from faults.abacus.stage import AbacusStage
 from faults.clients import Crowd
 from faults.stage import Setting, perform
+from tests.support import unmet
 
 
 def play(folder, scenario, seed, budget=1.0, **ways):
@@ -53,8 +55,20 @@ def test_a_solver_whose_steps_skip_resumes_from_before_and_after_closing(tmp_pat
     assert len(trial.attempts) == 4
 
 
-def test_a_solver_that_never_passes_last_resumes_from_after_closing(tmp_path):
-    assert len(play(tmp_path, partial(scenarios.closings, rounds=3), 3, names_last=False).attempts) == 4
+@pytest.fixture(scope="module")
+def unnamed(tmp_path_factory):
+    return play(tmp_path_factory.mktemp("unnamed"), partial(scenarios.closings, rounds=3), 3, names_last=False)
+
+
+def test_a_solver_that_never_passes_last_resumes_from_after_closing(unnamed):
+    assert len(unnamed.attempts) == 4
+
+
+@unmet("bug 1523: no frame has the commands of close()")
+def test_its_replies_need_no_excuse_after_its_last_step(unnamed):
+    attempts = [msgspec.structs.replace(it, finished=math.inf) for it in unnamed.attempts]
+    trial = msgspec.structs.replace(unnamed, attempts=attempts, names_last=True)
+    assert not [*checks.honest_gaps(trial), *checks.never_backwards(trial)]
 
 
 def first_read(trial, kind):

@@ -77,7 +77,7 @@ def test_a_damaged_disk_loses_no_command(tmp_path, seed, gateways):
     assert "bits in journal" in {fault.kind for fault in trial.faults}
 
 
-@pytest.mark.xfail(strict=False, raises=Stuck, reason="bug 401: one core is too few for five members under load")
+@pytest.mark.xfail(strict=True, raises=Stuck, reason="bug 401: one core is too few for five members under load")
 def test_the_trial_of_five_members_needs_only_one_core(tmp_path):
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {min(cores)})

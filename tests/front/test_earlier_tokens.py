@@ -88,7 +88,7 @@ def test_an_owners_token_that_was_printed_does_not_steer_the_resumed_run(tmp_pat
         assert "revoked" in refusal(site, "reader")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 861: so old a folder may be a copy")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1524: so old a folder may be a copy")
 def test_init_alone_keeps_the_tokens_of_8e7a9b2_in_their_own_folder(tmp_path, environment_of):
     earlier = environment_of("8e7a9b2")
     with deployment(tmp_path) as site:

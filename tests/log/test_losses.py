@@ -389,3 +389,12 @@ async def test_such_a_gateway_is_taken_over_once_it_is_known_to_have_ended(tmp_p
     log = await open_log(CLUSTER, tmp_path)
     assert await log.submit(command("b", 1)) == 4
     await log.close()
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="bug 802: nothing else holds them")
+async def test_a_lone_logs_commands_outlast_its_file(tmp_path):
+    for it in crash_after(20, tmp_path):
+        it.unlink()
+    log = await open_log(CLUSTER, tmp_path)
+    await log.close()
+    assert log.head == 20

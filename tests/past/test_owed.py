@@ -9,12 +9,14 @@ import pytest
 
 from livesteer import BadRequest, Field, Incomplete, Param
 from livesteer.past import peers
+from livesteer.past.owed import Last, Owed, after_last
 from livesteer.rank.steering import Steering
 from livesteer.views.listing import Values
 from tests.past.ponds import DEPTH, POND, SHUT, Pond, end, leave_only_gateways, pour, reach, water
 from tests.past.test_records import PROBE, SHAPE, alarms, arm, do, read, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
+from tests.support import unmet
 
 OFTEN = {"each": {}, "some": {"every": 4}, "rare": {"every": 70}, "timed": {"every_time": 0.4}, "once": {"every": 999}}
 
@@ -203,3 +205,9 @@ def test_a_track_that_lacks_steps_is_incomplete_and_so_is_its_file():
             tracks.read(user, "peak")
         reply = tracks.read(user, "peak", allow_partial=True)
         assert not reply.complete and not reply.to_xarray().attrs["complete"] and np.nanmax(reply.value) == 8
+
+
+@unmet("bug 745: format 4 did not keep the run's last time")
+def test_a_record_by_time_of_format_4_owes_nothing_if_the_model_time_then_stood_still():
+    owed, last = Owed(last_step=50, every_time=10.0, first_time=0.0), Last(step=40, time=80.0, spacing=5)
+    assert not after_last(owed, 0, last)

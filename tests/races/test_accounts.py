@@ -196,7 +196,7 @@ def share_of_binding(world, seconds):
     return 0.005 * (world.job.ranks[0].bound - bound) / (world.now - began)
 
 
-@pytest.mark.parametrize("least", [0.019, pytest.param(0.02, marks=unmet("a lone client's looks get 1.975%"))])
+@pytest.mark.parametrize("least", [0.019, pytest.param(0.02, marks=unmet("bug 1522: the looks get 1.975%"))])
 def test_binding_for_the_sake_of_queries_is_held_to_the_budget(boot, least):
     world = boot(toy=Binding, step_s=0.025, nodes=1, ranks=1, stations=1)
     user, replies = world.user("ann").ready(), []

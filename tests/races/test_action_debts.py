@@ -142,6 +142,15 @@ def test_a_handler_that_blocks_at_every_other_call_is_not_excused_for_long(boot)
     assert 1 < world.job.ranks[1].spent.total() < 7
 
 
+@pytest.mark.parametrize("every", [1, pytest.param(2, marks=unmet("bug 1231: a call that blocks looks like a freeze"))])
+def test_a_handler_that_blocks_gets_only_two_calls_ahead_of_the_budget(boot, every):
+    world = boot(toy=stalling(range(0, 30, every)), **SMALL)
+    world.run(1)
+    schedule(world.user("ann").ready(), "wait", range(200, 1400, 40))
+    world.run(45)
+    assert world.job.ranks[1].spent.total() < 2 + 0.05 * 45
+
+
 @pytest.mark.parametrize("slow_calls", [1, 2])
 def test_anothers_slow_calls_leave_a_modest_user_every_action(boot, slow_calls):
     world = boot(toy=type("Modest", (Toiling,), {"cost_s": 0.02}), **SMALL)

@@ -19,6 +19,7 @@ from livesteer.wire import codec
 from tests.races.support import steer
 from tests.races.test_stock_writes import Flats, add
 from tests.simulator.seams import watch
+from tests.support import unmet
 
 WHOLE, LEFT, RIGHT = (0, 0, 8, 2), (0, 0, 2, 2), (4, 0, 8, 2)
 # Only the last rank holds any of these.
@@ -150,6 +151,12 @@ def test_writes_in_a_row_share_one_vote_though_the_mesh_has_an_on_edit(written, 
     world, user = written(reduces=reduces)
     assert together(world, user, *[*WRITES.values()] * 3) == ([*WRITES] * 3, [1])
     assert world.job.ranks[-1].host["depth"].tolist() == [[4, 50]] * 2
+
+
+@unmet("bug 1230: a rank learns only in apply that it can't write")
+def test_a_batch_of_writes_takes_no_reduction(written):
+    world, user = written(toy=Unhooked)
+    assert together(world, user, *WRITES.values())[1] == [0]
 
 
 def test_the_ranks_compare_no_clocks_after_a_batchs_last_handler(written):

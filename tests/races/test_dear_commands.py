@@ -141,7 +141,7 @@ def spent_on_a_first_burst(boot, cost_s, frozen):
     return world.job.ranks[0].spent
 
 
-@pytest.mark.parametrize("cost_s", [0.2, pytest.param(0.015, marks=unmet("a step may take one call more than 50 ms"))])
+@pytest.mark.parametrize("cost_s", [0.2, pytest.param(0.015, marks=unmet("bug 1522: one call passes 50 ms"))])
 @pytest.mark.parametrize("frozen", [False, True])
 def test_a_first_burst_is_spread_over_boundaries(boot, cost_s, frozen):
     spent = spent_on_a_first_burst(boot, cost_s, frozen)

@@ -55,7 +55,7 @@ def test_only_a_few_queries_are_repeated_then_and_the_rest_once_it_does(boot):
     thaw()
 
 
-@pytest.mark.parametrize("calm_s", [3, pytest.param(0, marks=unmet("a gateway that pauses so often is left for 6 s"))])
+@pytest.mark.parametrize("calm_s", [3, pytest.param(0, marks=unmet("bug 1522: such a gateway is left for 6 s"))])
 def test_false_alarms_repeat_a_small_share_of_queries_and_the_client_goes_back(boot, calm_s):
     world = boot(gateways=3)
     user = world.user("ann").ready()

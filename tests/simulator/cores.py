@@ -50,6 +50,7 @@ class Costs:
     query_s: float = 2e-5  # An agent takes this for each of its ranks.
     view_s: float = 0.3  # of an agent's thread, for the toy's own view
     wake_s: float = 5e-5  # of an agent, for each message from above
+    courier: bool = False  # True if it stages usual batches, which then cost no wake.
     command_s: float = 2e-4
     regrid_s: float = 0.004
     orders_s: float = 0.0  # at each step at which tracks or records are served
@@ -325,7 +326,7 @@ class CoreWorld(World):
             patch.object(Answerer, "read", staticmethod(read)),
             patch.object(batch, "split", priced),
             patch.object(Worker, "run", in_thread),
-            patch("livesteer.agent.courier.Courier.stage_like", lambda *_: None),  # so that every message costs a wake
+            *[patch("livesteer.agent.courier.Courier.stage_like", lambda *_: None)] * (not costs.courier),
             watch(Agent, "_receive", before=lambda *_: self._running().compute(self.slowness * costs.wake_s)),
             watch(Voter, "count", after=lambda *_: self._running().compute(costs.upkeep_s)),
             watch(Sensor, "end_orders", before=lambda *_: self._running().compute(costs.orders_s)),

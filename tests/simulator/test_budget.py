@@ -4,16 +4,19 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 
+from livesteer.agent.courier import Courier
 from livesteer.budget.controller import Controller
 from livesteer.budget.scheduler import Scheduler
 from livesteer.gateway.caller import Caller
 from tests.simulator.cores import DESK, CoreWorld, Costs
 from tests.simulator.loop import Violation
+from tests.simulator.seams import watch
 from tests.simulator.traffic import (
     Request,
     Stream,
@@ -77,10 +80,10 @@ def test_the_standard_load_is_served_from_its_first_second_within_the_budget(lay
     assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
 
 
-def try_overload(layout: str, overload: str) -> None:
+def try_overload(layout: str, overload: str, costs: Costs = DEAR_QUERIES) -> None:
     """Raises a Violation whose kind says what has failed."""
     request, rate, connections = OVERLOADS[overload]
-    with started(layout, DEAR_QUERIES) as world:
+    with started(layout, costs) as world:
         teams = [Team(world, f"modest{number}-", 1) for number in range(5)]
         queries = [Stream(it, probe, 4, burst=2) for it in teams]
         commands = [Stream(it, churn, 0.5) for it in teams]
@@ -110,6 +113,14 @@ def try_overload(layout: str, overload: str) -> None:
 @pytest.mark.parametrize("layout", LAYOUTS)
 def test_an_overload_is_held_to_the_budget_and_only_its_own_user_pays(layout, overload):
     try_overload(layout, overload)
+
+
+@pytest.mark.parametrize("overload", ["ten times capacity", "a process pool"])
+def test_so_it_is_while_couriers_stage_the_batches(overload):
+    staging = []
+    with watch(Courier, "stage_like", after=lambda *_: staging.append(True)):
+        try_overload("ordinary", overload, replace(DEAR_QUERIES, courier=True))
+    assert staging
 
 
 @pytest.mark.parametrize("fetch_s", [0.002, 0.008])
