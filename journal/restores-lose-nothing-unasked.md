@@ -31,10 +31,24 @@ They were weighed on paper, but for the first two, which had been in use.
 
 [The earlier decision](moves-and-tending.md) guessed that a refusal would gain nothing after a lost disk. That is so, but `init` can't tell a lost disk from one that is mounted elsewhere, and the operator can.
 
+## Two folders
+
+The backup's folder and the one that `init` is given may both hold the run. It may have gone on in either.
+
+| Option | Verdict |
+|---|---|
+| Read the one that it has moved to last | Used first. It lost records after a rehearsal |
+| Read the one that has marks, and then go by the moves | Used next. It [lost 104 of 137 values](bugs/bug-1311-move-after-a-started-rehearsal.md) after a rehearsal whose roles were started |
+| Read the one with the last attempt | On paper only. Each folder numbers its own attempts, so both can have a second |
+| Read one, and refuse if the other has gone on | On paper only. It refuses moves that need lose nothing |
+| Read both, the backup's first | Chosen. The second must continue what the first has added, or have run nothing, or else it is a loss. The finder's four cases lost nothing, and none was refused |
+
+Only the backup's own log can show where that log ends. If no folder in reach has it, an earlier restore that had all of the backup has answered for that.
+
 ## Wrong guesses
 
 - I took a folder's marks for proof of its log's end. A model, testing the rule, restored in a copy that had been made beside the live backup, and lost 5 of 8 commands. A copy that no gateway has used now proves nothing.
-- I took a folder that holds the run for its newest. The same tester moved a run back to its first folder, and lost the second's commands. Of this folder and the backup's, the one in which it has run last now counts. The one that it had moved to last was tried first, and lost records after a rehearsal.
+- I took a folder that holds the run for its newest. The same tester moved a run back to its first folder, and lost the second's commands. Two rules for choosing a folder [then failed too](#two-folders).
 - I took any later record for a loss. `python -m faults.week` then had a sound move refused, since a closed run logs its refusals. If the backup is of a closed run, and the folder shows no later attempt or command, nothing is lost.
 
 ## What no rule can see

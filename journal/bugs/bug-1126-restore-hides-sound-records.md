@@ -12,7 +12,7 @@ If anything must stay behind, it [refuses](../restores-lose-nothing-unasked.md) 
 **Tried first, and undone.** `init` added the old stores to the seed if the marks showed that no command was dropped. A model, testing that, got two wrong answers. The store had the values of a later attempt whose skip the backup lacked. And one bad byte in it gave a false row, or stopped the restore of a sound backup.
 A disk that has lost its log can't vouch for its store, so a sound fix needs a checksum on each row, and the log's later attempts.
 
-**What is left** is [bug 1311](bug-1311-move-after-a-started-rehearsal.md).
+**The rest** was [bug 1311](bug-1311-move-after-a-started-rehearsal.md).
 
 **Test.** `tests/launch/test_restored_past.py`.
 

@@ -1,14 +1,19 @@
 # Bug 1310: a stopped run's backup is stale in a copy that no gateway used
 
-State: open
+State: partly fixed
 
 Found by a model, testing the fix of [bug 1305](bug-1305-copied-disks-count-as-present.md). The folder was copied for a node in mid-run. Once all roles had ended, `backup` there exited with 0 and had 3 of 8 commands. Release cdf9a99a has it too.
 
 **Cause.** The copy has a whole log and marks that agree with it, and no gateway is left to ask.
 
-**Why no rule can tell, on another machine.** Take two histories. In one the run was killed, and its folder then archived. In the other the folder was copied at that same moment, and the run went on.
-The copy has the same bytes in both. So failing in the second would fail every `backup`, `branch` and export from an archived or moved folder.
+**Fix.** The marks name the folder that was copied. If the run has gone on there, `backup` fails. If it hasn't, the backup also takes that folder's records.
+If that folder is out of reach, the backup doesn't count as whole, so a restore from it needs `--accept-loss`. `--data` is the operator's word that the copy is what is wanted. `branch` and exports read any copy as an archive.
 
-**Left to try.** The marks name the original log. Where that is in reach, `backup` could compare the two. That would still fail a branch from an archive whose run has since been resumed. It was found too late to try.
+**Why no rule can mend the rest.** Take two histories. In one the run was killed, and its folder then archived. In the other the folder was copied at that same moment, and the run went on.
+On a machine that can't read the original, the copy has the same bytes in both. So `backup` exits with 0 in the second, or fails in the first.
 
-**Test.** The last in `tests/launch/test_moving_under_load.py` is expected to fail.
+**Tried and undone.** `backup` failed in every unused copy. That refused a folder that had been put back, and a whole archive. Two older tests and the finder's control showed it.
+
+**Test.** The last four in `tests/launch/test_moving_under_load.py`, of which the very last is expected to fail, and the last in `tests/launch/test_restored_past.py`.
+
+**Cost.** A cluster's folder that was moved to another file system, and not used since, gives a backup that needs the word.

@@ -141,7 +141,8 @@ def test_a_later_skip_is_not_dropped_unasked(site, is_readable):
     assert ("later skips of commands 1." if is_readable else "later skips") in lose(site, site.home / "backup")
 
 
-def test_a_copy_of_the_folder_that_was_made_with_a_live_backup_does_not_vouch_for_it(site):
+@pytest.mark.parametrize("is_in_reach", [False, True])
+def test_a_copy_of_the_folder_that_was_made_with_a_live_backup_does_not_vouch_for_it(site, is_in_reach):
     tool(site, "init")
     ack(site.folder, 1)
     running = gateway(site, "old")
@@ -149,8 +150,10 @@ def test_a_copy_of_the_folder_that_was_made_with_a_live_backup_does_not_vouch_fo
     site.end(running)
     copy = shutil.copytree(site.folder, site.home / "copy")
     ack(site.folder, 1)
+    if not is_in_reach:
+        site.folder.rename(site.home / "far away")
     site.folder = copy
-    lose(site, site.home / "backup")
+    assert restore(site, site.home / "backup")[1] != is_in_reach and ack(copy, 1) == [2 + is_in_reach]
 
 
 @pytest.mark.parametrize("attempt", [1, 2])
@@ -191,11 +194,48 @@ def test_a_running_etcd_vouches_for_a_live_backup_in_any_copy(site):
     assert not restore(site, site.home / "backup")[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1310: it may be an archive")
 def test_a_backup_fails_in_a_copy_of_the_folder_that_no_gateway_has_used(site):
     tool(site, "init")
     ack(site.folder, 1)
     copy = shutil.copytree(site.folder, site.home / "copy")
     ack(site.folder, 1)
+    site.folder = copy
+    tool(site, "backup", site.home / "backup", code=2)
+    site.folder = site.home / "elsewhere"
+    assert "may have gone on" in lose(site, site.home / "backup")
+
+
+def test_a_copy_that_is_behind_is_still_an_archive(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    ack(site.folder, 1)
+    site.folder = copy
+    tool(site, "branch", site.home / "branch")
+    assert f"add --data {copy / 'runs'}" in tool(site, "backup", site.home / "backup", code=2)
+    tool(site, "backup", site.home / "backup", "--data", copy / "runs")
+    site.folder = site.home / "elsewhere"
+    assert not restore(site, site.home / "backup")[1] and ack(site.folder, 1) == [2]
+
+
+@pytest.mark.parametrize("is_in_reach", [False, True])
+def test_a_copys_backup_passes_for_whole_only_beside_its_original(site, is_in_reach):
+    tool(site, "init")
+    ack(site.folder, 1)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    if not is_in_reach:
+        site.folder.rename(site.home / "far away")
+    site.folder = copy
+    tool(site, "backup", site.home / "backup")
+    assert restore(site, site.home / "backup")[1] != is_in_reach
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1310: it may be an archive")
+def test_a_backup_fails_in_a_copy_that_is_behind_an_original_out_of_reach(site):
+    tool(site, "init")
+    ack(site.folder, 1)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    ack(site.folder, 1)
+    site.folder.rename(site.home / "far away")
     site.folder = copy
     tool(site, "backup", site.home / "backup", code=2)

@@ -2,12 +2,12 @@
 
 import os
 import shutil
+import signal
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from livesteer.launch.restore import places_of_run
 from livesteer.log.restoring import seed_path
 from livesteer.model.cluster import load_cluster
 from livesteer.past.owed import Reach
@@ -17,7 +17,7 @@ from livesteer.tracks import shares
 from livesteer.wire import codec
 from livesteer.wire.past import Note, Parcel
 from tests.launch.test_interruptions import backup  # noqa: F401
-from tests.launch.test_moving import Log, ack, gateway, lose, restore, site, tool  # noqa: F401
+from tests.launch.test_moving import Log, ack, gateway, lose, restore, silence, site, tool  # noqa: F401
 
 # ruff: noqa: F811
 
@@ -55,8 +55,9 @@ def test_the_tracks_files_and_the_checkpoint_are_synced(site, backup, kind, monk
 
 
 def record(site, *notes):
-    run_id = load_cluster(site.folder).run_id
-    with closing(Store.open(path := path_of(site.folder / "runs" / run_id / "gateway0", run_id, 0), 1 << 30)) as store:
+    cluster = load_cluster(site.folder)
+    path = path_of(site.folder / "runs" / cluster.run_id / "gateway0", cluster.log_id, 0)
+    with closing(Store.open(path, 1 << 30)) as store:
         store.take(Parcel(notes=list(notes)))
     return path
 
@@ -134,18 +135,70 @@ def test_a_rehearsal_of_a_move_does_not_hide_what_the_run_has_recorded_since(sit
     site.kill(running)
     record(site, Note("peak", (1, 2), b"final"))
     site.folder = site.home / "new"
-    assert restore(site, backup)[1] == was_started and (was_started or peak_after_restoring(site) == b"final")
+    assert not restore(site, backup)[1] and peak_after_restoring(site) == b"final"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 1311: a rehearsal's marks make its folder the newest"
-)
-def test_a_started_rehearsal_does_not_hide_a_later_attempts_records(site, backup):
+def run_an_attempt(site, peak):
+    with Log(site.folder) as log:
+        log.change(attempt=5)
+    note_attempt(site.folder, load_cluster(site.folder).run_id, 5)
+    record(site, Note("peak", (5, 2), peak))
+
+
+@pytest.mark.parametrize("went_on", ["in the first", "in the new", "in both"])
+def test_a_started_rehearsal_does_not_hide_a_later_attempts_records(site, backup, went_on):
     first, site.folder = site.folder, site.home / "new"
     restore(site, backup)
     ack(site.folder, 0)
-    note_attempt(first, load_cluster(first).run_id, 5)
-    assert places_of_run(backup, site.folder, load_cluster(site.folder))[0][0] == first
+    if went_on != "in the first":
+        run_an_attempt(site, b"new")
+    site.folder = first
+    if went_on != "in the new":
+        run_an_attempt(site, b"first")
+    site.folder = site.home / "new"
+    said, was_refused = restore(site, backup)
+    assert was_refused == (went_on == "in both") == (f"went on in {site.folder}" in said)
+    assert peak_after_restoring(site) == (b"new" if went_on == "in the new" else b"first")
+
+
+@pytest.mark.parametrize("went_on", [False, True])
+def test_a_move_back_does_not_hide_what_the_first_folder_has_recorded_since(site, backup, went_on):
+    first, site.folder = site.folder, site.home / "new"
+    restore(site, backup)
+    ack(site.folder, 1)
+    record(site)
+    tool(site, "backup", later := site.home / "later")
+    site.folder = first
+    if went_on:
+        run_an_attempt(site, b"first")
+    assert restore(site, later)[1] == went_on and peak_after_restoring(site) == b"map"
+
+
+def test_a_started_rehearsal_does_not_vouch_for_a_live_backup_of_a_folder_that_is_out_of_reach(site, backup):
+    first, site.folder = site.folder, site.home / "new"
+    restore(site, backup)
+    with Log(site.folder) as log:
+        log.change(last_step=9)
+    record(site)
+    site.folder = first
+    ack(first, 1)
+    running = gateway(site, "old")
+    tool(site, "backup", backup)
+    site.kill(running)
+    first.rename(site.home / "far away")
+    site.folder = site.home / "new"
+    assert "may have gone on" in lose(site, backup)
+
+
+def test_a_rehearsal_does_not_let_a_move_pass_over_a_frozen_gateway(site, backup, silence):
+    first, site.folder = site.folder, site.home / "new"
+    restore(site, backup)
+    site.folder = first
+    frozen = gateway(site, "old")
+    tool(site, "backup", backup)
+    frozen.send_signal(signal.SIGSTOP)
+    site.folder = site.home / "new"
+    assert "may be still running" in tool(site, "init", "--resume", "--from", backup, code=2)
 
 
 def test_a_damaged_record_is_neither_backed_up_nor_restored_in_silence(site, backup):
@@ -163,3 +216,12 @@ def test_a_backup_that_failed_for_want_of_records_does_not_pass_for_whole(site, 
     shutil.rmtree(record(site).parent)
     assert "may lack records" in tool(site, "backup", backup, code=2)
     lose(site, backup)
+
+
+def test_a_copys_backup_has_what_its_original_has_recorded_since(site, backup):
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    record(site, Note("peak", (1, 2), b"final"))
+    site.folder = copy
+    tool(site, "backup", backup)
+    with reading_store(backup) as store:
+        assert store.note("peak").data == b"final"

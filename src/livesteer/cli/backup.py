@@ -41,7 +41,7 @@ def backup(file: Path, folder: Path, data: Path | None) -> None:
     from livesteer.past.backups import add_past
 
     put_last_run_back(folder)
-    asyncio.run(export_run(folder, file, data, add_past=add_past))
+    asyncio.run(export_run(folder, file, data, add_past=add_past, doubts_copy=True))
     click.echo(f"Wrote {file}")
 
 

@@ -110,9 +110,8 @@ def init(
     given_up = expand_hosts(gone) if gone else []
     move = Move(folder, old, given_up) if old else None
     places = places_of_run(source, folder, old) if source else []
-    if source:
-        check_none_runs(it for place, it in places if place != folder)
-    if source and not old:
+    check_none_runs(elsewhere := [it for place, it in places if place != folder])
+    if source and (elsewhere or not old):
         check_source_has_ended(source, given_up)
     remains = source and Remains(source, places, move.take_logs if move else None)
     if resume:

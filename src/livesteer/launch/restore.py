@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from livesteer.log import marks
-from livesteer.log.carrying import Carried, carry_log
+from livesteer.log.carrying import Carried, carry_log, end_of_file
 from livesteer.log.dropped import commands_dropped, epoch_of
 from livesteer.log.restoring import kept_path, seed_path
 from livesteer.log.settings import source_of, was_open
@@ -23,11 +23,11 @@ Place = tuple[Path, Cluster]
 
 
 def places_of_run(backup: Path, folder: Path, old: Cluster | None) -> list[Place]:
-    """This folder and the backup's, as far as they hold the run. That in which it has run last comes first."""
+    """The backup's folder and then this one, as far as they hold the run. It may have gone on in either, or both."""
     places = [(folder, old)] if old else []
     if (source := source_of(backup)) and not (old and (old.run_id != source[1].run_id or folder.samefile(source[0]))):
-        places.append(source)
-    return sorted(places, key=lambda it: (not marks.read_marks(marks.marks_in(*it)), -it[1].layout.generation))
+        places.insert(0, source)
+    return places
 
 
 def _began_from(backup: Path, position: int, folder: Path, cluster: Cluster) -> bool:
@@ -38,50 +38,52 @@ def _began_from(backup: Path, position: int, folder: Path, cluster: Cluster) -> 
 
 
 class Remains:
-    """Of the run in the first of `places`, if there are any. `fence` stops its gateways from acking."""
+    """Of the run in each of `places`. `fence` stops this folder's gateways from acking."""
 
     def __init__(self, backup: Path, places: list[Place], fence: Callable[[], None] | None) -> None:
         self.kept = range(0)  # the commands that are taken along
-        self.is_sure = False  # The old log's end is known.
+        self.is_sure = False  # The end of an old log is known.
         self.attempt = max([attempt_in(started_file(folder, it.run_id)) for folder, it in places], default=0)
         self._backup, self._places, self._fence = backup, places, fence
-        self._former = places[0] if places else None
-        self._was_open = was_open(backup)
         self._losses: list[str] = []
 
     async def carry(self, copy: Path) -> None:
-        """Adds them to this copy of the backup."""
+        """Adds them to this copy of the backup. What one place adds, the next must continue, or it is a loss."""
         if has_damaged_past(copy):
             self._losses.append(f"Some records or tracks in {self._backup} are damaged.")
         if self._fence:
             self._fence()
-        carried = await carry_log(*self._former, copy) if self._former else None
-        if carried and self._former and epoch_of(self._former[1]) not in carried.before.control.epochs:
-            # An earlier restore that had all of this backup has answered for the end of its log.
-            self._was_open &= not _began_from(self._backup, carried.before.position, *self._former)
-        self.is_sure = bool(carried and carried.is_sure)
-        if self._was_open and not self.is_sure:
+        start, is_open = end_of_file(copy), was_open(self._backup)
+        is_own_end_known = []  # for each place that has the backup's own log
+        for folder, old in self._places:
+            carried = await carry_log(folder, old, copy)
+            self.kept, self.is_sure = range(start.head + 1, carried.end.head + 1), self.is_sure or carried.is_sure
+            if is_own := epoch_of(old) == start.control.epochs[-1]:
+                is_own_end_known.append(carried.is_sure)
+            self._carry_past(folder, old, copy, carried, is_open and is_own)
+        # Where that log is out of reach, an earlier restore that had all of this backup has answered for its end.
+        if is_open and not any(
+            is_own_end_known or (_began_from(self._backup, start.position, *it) for it in self._places)
+        ):
             self._losses.append(
                 f"The run's gateways may have gone on after {self._backup} was taken, and their log can't be read from "
                 "here. So what they have acked or recorded since can't all be named."
             )
-        if carried and self._former:
-            self.kept = range(carried.before.head + 1, carried.end.head + 1)
-            self._carry_past(*self._former, copy, carried)
 
-    def _carry_past(self, folder: Path, old: Cluster, copy: Path, carried: Carried) -> None:
+    def _carry_past(self, folder: Path, old: Cluster, copy: Path, carried: Carried, is_open: bool) -> None:
+        if carried.has_parted and not carried.lacks:
+            return  # A rehearsal in which nothing ran has no records of its own.
         found, control = marks.read_marks(marks.marks_in(folder, old)).values(), carried.end.control
         roots = {it.data_root for it in found if it.data_root.resolve() != (folder / "runs").resolve()}
         homes = [it / old.run_id for it in (*roots, folder / "runs")]
         is_same_log = control.epochs[-1] == epoch_of(old)
         has_every_command = is_same_log and carried.is_sure and all(it.head <= carried.end.head for it in found)
         # A run that has closed, and has not been resumed, still logs its refusals of commands.
-        lacks_only_refusals = has_every_command and control.sealed and self.attempt == control.attempt
+        attempt = attempt_in(started_file(folder, old.run_id))
+        lacks_only_refusals = has_every_command and control.sealed and attempt == control.attempt
         if not carried.lacks or (lacks_only_refusals and not carried.theirs):
             unread = carry_past(old, homes, copy, control.attempt)
-            has_gone_on = self._was_open or control.attempt > max(
-                carried.before.control.attempt, control.last_old_attempt
-            )
+            has_gone_on = is_open or control.attempt > max(carried.before.control.attempt, control.last_old_attempt)
             if unread and has_gone_on and carried.is_sure and not has_end_of(control.attempt, copy):
                 self._losses.append(
                     f"Any records and tracks that {self._backup} lacks are on {unread}, whose files are damaged or "
@@ -95,16 +97,16 @@ class Remains:
         if has_every_command and not (carried.theirs or control.skipping):
             carry_past(old, homes, copy, control.attempt)
         self._losses.append(
-            f"The run went on after {self._backup} was taken. Its later records and tracks stay behind."
+            f"The run went on in {folder}, beyond {self._backup}. Its later records and tracks stay behind."
             if carried.theirs
-            else f"The run went on after {self._backup} was taken, and its log can't be read from here. Any later "
+            else f"The run went on in {folder}, beyond {self._backup}, and its log can't be read from here. Any later "
             "skips are lost, and so may later records and tracks be."
         )
 
     def losses(self, seed: Path, new: Cluster, is_done: bool = False) -> list[str]:
         """Once cluster.json is written, the earlier logs' marks show all that they will ever ack."""
         dropped = [it for place in self._places for it in self._dropped_commands(*place, seed, new, is_done)]
-        return [*dict.fromkeys(dropped), *self._losses]
+        return [*dict.fromkeys([*dropped, *self._losses])]
 
     def _dropped_commands(self, folder: Path, old: Cluster, seed: Path, new: Cluster, is_done: bool) -> Iterator[str]:
         for other, indices in commands_dropped(seed, new, folder, old):

@@ -34,11 +34,12 @@ class End(NamedTuple):
 
 
 class Carried(NamedTuple):
-    before: End  # of the backup
-    end: End  # of its copy, with what has been carried
+    before: End  # of the backup's copy, as it was given
+    end: End  # and with what has been carried
     is_sure: bool  # The old log's end is known, from that log or from every gateway's marks.
     lacks: bool  # The old log is known to have more than the copy.
     theirs: End | None = None  # of the old log, if that could be read
+    has_parted: bool = False  # The two logs have different records at one position.
 
 
 async def carry_log(folder: Path, old: Cluster, copy: Path) -> Carried:
@@ -50,15 +51,16 @@ async def carry_log(folder: Path, old: Cluster, copy: Path) -> Carried:
         is_marked = is_used and are_current and any(it.position >= before.position for it in found)
         if is_marked and all(it.is_of(record_in(ours, it.position)) for it in found):
             return Carried(before, before, is_sure=True, lacks=False)
-    is_whole = await _export(folder, [it.data_root for it in found], exported := copy.with_name("whole"), is_used)
+    (exported := copy.with_name("whole")).unlink(missing_ok=True)  # It would be another folder's.
+    is_whole = await _export(folder, [it.data_root for it in found], exported, is_used)
     with closing(sqlite3.connect(f"{copy.absolute().as_uri()}?vfs=unix-none", uri=True)) as ours:
         ours.execute("PRAGMA locking_mode = EXCLUSIVE")
         path = next(filter(Path.exists, [exported, seed_path(folder, old)]), None)
-        theirs, lacks = _extend(ours, copy, path, old) if path else (None, False)
+        theirs, lacks, has_parted = _extend(ours, copy, path, old) if path else (None, False, False)
         read_to, end = theirs.position if theirs else 0, _end_of(ours)
         lacks |= any(it.position > read_to and not it.is_of(record_in(ours, it.position)) for it in found)
     is_sure = is_marked or (is_whole and read_to >= before.position)
-    return Carried(before, end, is_sure, lacks, theirs if path == exported else None)
+    return Carried(before, end, is_sure, lacks, theirs if path == exported else None, has_parted)
 
 
 async def _export(folder: Path, roots: list[Path], path: Path, is_used: bool) -> bool:
@@ -75,8 +77,8 @@ async def _export(folder: Path, roots: list[Path], path: Path, is_used: bool) ->
     return False
 
 
-def _extend(ours: sqlite3.Connection, copy: Path, path: Path, old: Cluster) -> tuple[End, bool]:
-    """Returns the end of the log in `path`, and whether that has anything that the copy still lacks."""
+def _extend(ours: sqlite3.Connection, copy: Path, path: Path, old: Cluster) -> tuple[End, bool, bool]:
+    """Returns the end of the log in `path`, whether the copy still lacks any of it, and whether the two have parted."""
     with reading(path) as database:
         before, theirs = _end_of(ours), _end_of(database)
         last = theirs.position
@@ -85,11 +87,11 @@ def _extend(ours: sqlite3.Connection, copy: Path, path: Path, old: Cluster) -> t
         shared = min(last, before.position)
         if record_in(database, shared) != record_in(ours, shared):
             has_run = theirs.control.attempt > theirs.control.last_old_attempt
-            return theirs, not old.restore or has_run or theirs.head > old.restore.head
+            return theirs, not old.restore or has_run or theirs.head > old.restore.head, True
         rest = (before.position, last)
         has_changed = theirs.saved > before.head or theirs.control.skipped != before.control.skipped
         if has_changed or theirs.control.rewrites != before.control.rewrites:
-            return theirs, last > before.position
+            return theirs, last > before.position, False
         held = {*packed.digests(copy)}
         for row in database.execute(_BETWEEN, rest):
             needed = _arrays_of(decode_record(*row)) - held
@@ -100,11 +102,16 @@ def _extend(ours: sqlite3.Connection, copy: Path, path: Path, old: Cluster) -> t
             held |= needed
             ours.execute("INSERT INTO records (record, position) VALUES (?, ?)", row)
         ours.commit()
-        return theirs, _end_of(ours).position < last
+        return theirs, _end_of(ours).position < last, False
 
 
 def _arrays_of(record: Record) -> set[str]:
     return {it.digest for _, named in blobs.blobs_in(list(record.entries())) for it in named}
+
+
+def end_of_file(path: Path) -> End:
+    with reading(path) as database:
+        return _end_of(database)
 
 
 def _end_of(database: sqlite3.Connection) -> End:

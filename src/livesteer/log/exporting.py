@@ -27,7 +27,7 @@ from livesteer.log.sqlite import SqliteStore
 from livesteer.log.sqlite_files import check_not_parted
 from livesteer.log.state import BLOB_KEY, State
 from livesteer.log.store import Store
-from livesteer.model.cluster import Cluster, load_cluster
+from livesteer.model.cluster import Cluster, Layout, load_cluster
 from livesteer.model.entries import ALARM, RECORD, TRACK, Blob
 from livesteer.model.errors import Unavailable, UsageError
 from livesteer.wire import blobs, codec, link, packed, secure, tree
@@ -54,12 +54,15 @@ async def export_run(
     data: str | Path | None = None,
     arrays: bool = True,
     add_past: AddPast | None = None,
+    doubts_copy: bool = False,
 ) -> bool:
     """Exports the log of the run in `folder`. It needs no running role. Returns whether a running etcd gave it.
 
     `data` is the gateway's --data, or the folder that holds a SQLite log. If a large array is neither there nor on a
     running gateway, the file is written without it, and UsageError says so. It does the same if the run may have acked
     commands that the log here lacks. If a gateway says that it has, nothing is written.
+
+    A copy of the folder is read as an archive. With `doubts_copy` and no `data`, it is held against its original.
     """
     cluster = with_credentials_in(Path(folder), load_cluster(folder))
     await _ask_stations(cluster)
@@ -82,9 +85,34 @@ async def export_run(
             raise UsageError(f"{error}. If no gateway has run since the restore, {seed} is a backup") from None
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
+        is_unvouched = doubts_copy and cluster.layout.id and source.acked is None and not data
+        if is_unvouched and marks.read_marks(heeded) and marks.is_unused_copy(Path(folder), cluster):
+            if not (original := _original_of(Path(folder), cluster)):
+                source = source._replace(has_ended=False)  # It may be an archive, so only a restore asks for the word.
+            elif _progress_in(original) == _progress_in(Path(folder)):
+                homes.insert(0, original / "runs" / cluster.run_id)  # Records grow without the log.
+            else:
+                source = source._replace(
+                    doubt=f"{folder} is a copy of {original}, where the run has gone on. Back up there, or if you want "
+                    f"this older state, add --data {Path(folder) / 'runs'}"
+                )
         past = add_past and partial(add_past, cluster, homes)
         await _copy(source, cluster.origin, Path(path), folders, cluster, arrays, past, Path(folder))
     return source.is_served
+
+
+def _original_of(copy: Path, cluster: Cluster) -> Path | None:
+    """The folder in which this copy's marks were written, if that can be read from here and still holds the run."""
+    for folder in sorted({it.data_root.parent for it in marks.read_marks(marks_in(copy, cluster)).values()}):
+        with suppress(UsageError):
+            if (theirs := load_cluster(folder)).run_id == cluster.run_id and not marks.is_unused_copy(folder, theirs):
+                return folder
+    return None
+
+
+def _progress_in(folder: Path) -> tuple[Layout, int]:
+    found = marks.read_marks(marks_in(folder, cluster := load_cluster(folder))).values()
+    return cluster.layout, max([it.position for it in found], default=0)
 
 
 class _Source(NamedTuple):
