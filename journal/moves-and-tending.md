@@ -29,6 +29,15 @@ After a lone gateway's move, a folder [can't know](bugs/bug-811-correcting-a-mov
 | Whoever copies the folder, or else the gateway refuses the copy | At every such move | No. It breaks a use that cdf9a99a documents |
 | Whoever moves twice with no start between | Only then | Kept |
 
+`replace` has a witness that `init` lacks, since the stations go on running. It uses them to let a mistyped host be corrected.
+
+| Rule | Verdict |
+|---|---|
+| Any station that has not heard the successor vouches | Used first. It [lost 3 of 6 commands](bugs/bug-1312-frozen-station-vouches.md), and two more ways were found by reading |
+| None does, so a correction needs `--gone` | On paper only. It is the smallest, but refuses the correction in the script of [bug 789](bugs/bug-789-interrupted-replace.md), which cdf9a99a allowed |
+| All must vouch | Not enough. With no station, a gateway acks no command, as a trial showed. But by its code it still logs a budget, or a resume's skips |
+| All must name the gateway that wrote this log, and a successor in a copy first tells one | Chosen. One and all always overlap. A station that has restarted names none, so one that refuses the call counts as told |
+
 ## `tend`
 
 **A node is lost once it has been silent, with no step, for long enough.** Before, a node whose silence the steps had outlasted never counted again, and nor did any without `--restarts`. Each [waited for ever](bugs/bug-810-tend-waits-for-ever-for-a-lost-node.md).

@@ -1,13 +1,15 @@
-# Bug 1312: a frozen station vouches that a gateway never ran
+# Bug 1312: a frozen station vouched that a gateway never ran
 
-State: open
+State: fixed
 
-Found by a model, testing the waiver in the fix of [bug 1306](bug-1306-replace-goes-on-from-a-log-left-behind.md), which reopens that bug in this case. Release cdf9a99a has it too.
+Found by a model, testing the waiver in the fix of [bug 1306](bug-1306-replace-goes-on-from-a-log-left-behind.md), which reopened that bug in this case. Release cdf9a99a has it too.
 
-**How.** A lone gateway's successor ran in a copy of the folder while one station was frozen. Then its host died, with the other station. `replace` exited with 0 without `--gone`, and the next gateway opened a log with 3 of 6 applied commands. While an agent survives, that gateway says that the log was rolled back, and refuses commands.
+**How.** A lone gateway's successor ran in a copy of the folder while one station was frozen. Then its host died, with the other station. `replace` exited with 0 without `--gone`, and the next gateway opened a log with 3 of 6 applied commands.
 
-**Cause.** A station counts time in which it could not call, and `check_successors_log` ignores stations that don't answer.
+**Cause.** One station's having heard nothing counted as proof. So did that of a station which had been restarted in an earlier copy of the folder. And only the last successor was asked about, though the one before might have run.
 
-**Left to try.** Ask the agents too, or delete the waiver. Without it, correcting a mistyped host needs `--gone`. It was found too late to try either.
+**Fix.** A successor tells one station before it opens its log in a copy. `replace` goes on only if [every station](../moves-and-tending.md#who-must-speak) says that the last gateway it knew is the one that wrote this folder's log.
 
-**Test.** The last case of `test_a_station_can_vouch_that_a_wrong_successor_never_ran`, in `tests/launch/test_replacing.py`, is expected to fail.
+**Test.** Those with `vouch` in their names, in `tests/launch/test_replacing.py`.
+
+**Cost.** Correcting a mistyped host needs `--gone` unless all stations are up, and have served the gateway before. A successor's first start in a copy waits while all stations are silent.

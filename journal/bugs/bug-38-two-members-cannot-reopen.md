@@ -39,7 +39,7 @@ At first I held that the [marks](../log-marks.md) don't break the tie. They can 
 Making acks wait for them would put the run's folder, one disk, in the path of a log that is replicated in order to do without it.
 
 Two that were *ended* now [seal their disks](../log-absent-member.md#seals), and reopen the log. Two that were killed still wait.
-Then, and where each host has its own copy of the folder, an operator [replaces the third](../log-absent-member.md#killed-members-need-a-persons-word) with one command. One can also start the third with an empty disk, or back up from the stopped disks and restore.
+Then, and where each host has its own copy of the folder, an operator [replaces the third](../log-absent-member.md#killed-members-need-a-persons-word) with one command. That gives up its disk, so by the proof above it loses an ack if one of the other two has gone back unnoticed. One can also start the third with an empty disk, or back up from the stopped disks and restore.
 
 ## The repair with two disks gone
 

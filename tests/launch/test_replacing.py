@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import re
 import shutil
 import signal
 from contextlib import closing
@@ -16,17 +17,19 @@ from livesteer.launch.pulse import read_pulse
 from livesteer.launch.tending import Tender
 from livesteer.model.cluster import load_cluster
 from livesteer.model.entries import Command
+from livesteer.model.errors import Unavailable
+from livesteer.past.peers import Peer
 from livesteer.past.store import Store, path_of, reading_store
 from livesteer.tree.topology import swap
 from livesteer.wire import blobs, codec
-from livesteer.wire.past import Note, Parcel
+from livesteer.wire.past import Holdings, Note, Parcel
 from tests.launch.test_moving import Log, ack, gateway, site, tool  # noqa: F401
 from tests.log.test_exports import BLOB, DATA
 from tests.support.deployment import until
 
 # ruff: noqa: F811
 
-NODE, NEW = "127.0.0.2", "127.0.0.9"
+NODE, WRONG, NEW = "127.0.0.2", "127.0.0.3", "127.0.0.9"
 
 
 def test_a_node_is_dropped_only_by_a_gateways_word_or_the_operators(site, monkeypatch):
@@ -202,40 +205,89 @@ def test_a_lone_gateway_that_may_be_serving_goes_to_a_copy_in_no_other_way(site)
     assert "waits in a copy" in said[0] and tender._spare_for(NODE) == "127.0.0.8"
 
 
+def start_station(site, name, *options):
+    job = site.role("station", *options, name=name)
+    until(lambda: "serving agents" in site.output(name), "the station")
+    return job
+
+
+def name_a_successor(site, *options, stations=1):
+    """Every station has served the first gateway, which is lost. Returns them, and a copy of the folder."""
+    site.init("--nodes", "localhost", "--gateway-hosts", NODE, *options)
+    ack(site.folder, 1)
+    jobs = [start_station(site, f"station{it}", "--index", it) for it in range(stations)]
+    first = gateway(site, "first")
+    until(lambda: all("is linked" in site.output(f"station{it}") for it in range(stations)), "links")
+    site.kill(first)
+    shutil.copytree(site.folder, site.home / "earlier")
+    tool(site, "replace", NODE, WRONG)
+    for address in (cluster := load_cluster(site.folder)).all_stations:
+        until(lambda it=address: asyncio.run(swap(cluster, it)), "the station to hear of it")
+    return jobs, shutil.copytree(site.folder, site.home / "copy")
+
+
 @pytest.mark.parametrize(
     "since",
     [
         "nothing",
         "it ran in a copy",
+        "it ran in a copy, and was itself replaced there",
         "the station restarted",
-        pytest.param(
-            "it ran while the station was frozen",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1312"),
-        ),
+        "the station restarted in an earlier copy",
     ],
 )
 def test_a_station_can_vouch_that_a_wrong_successor_never_ran(site, since):
-    def start_station(name):
-        job = site.role("station", name=name)
-        until(lambda: "serving agents" in site.output(name), "the station")
-        return job
-
-    site.init("--nodes", "localhost", "--gateway-hosts", NODE)
-    ack(site.folder, 1)
-    station = start_station("station")
-    tool(site, "replace", NODE, wrong := "127.0.0.3")
-    until(lambda: asyncio.run(swap(it := load_cluster(site.folder), it.stations[0])), "the station to hear of it")
-    if since == "it ran in a copy":
-        job = gateway(site, "wrong", "--dir", shutil.copytree(site.folder, site.home / "copy"))
-        until(lambda: "is linked" in site.output("station"), "a link")
-        site.kill(job)
-    elif since == "it ran while the station was frozen":
-        station.send_signal(signal.SIGSTOP)
-        try:
-            site.kill(gateway(site, "wrong", "--dir", shutil.copytree(site.folder, site.home / "copy")))
-        finally:
-            station.send_signal(signal.SIGCONT)
-    elif since == "the station restarted":
+    (station,), copy = name_a_successor(site)
+    if since.startswith("it ran"):
+        site.kill(gateway(site, "wrong", "--dir", copy))
+    elif since.startswith("the station"):
         site.kill(station)
-        start_station("again")
-    tool(site, "replace", wrong, NEW, code=0 if since == "nothing" else 2)
+        start_station(site, "again", *["--dir", site.home / "earlier"] * ("earlier" in since))
+    if "itself" in since:
+        site.must("livesteer", "replace", WRONG, "127.0.0.4", "--dir", copy)
+    tool(site, "replace", "127.0.0.4" if "itself" in since else WRONG, NEW, code=0 if since == "nothing" else 2)
+
+
+def test_a_station_that_was_frozen_does_not_vouch_alone(site):
+    (frozen, lost), copy = name_a_successor(site, "--station-hosts", "127.0.0.5,127.0.0.6", stations=2)
+    frozen.send_signal(signal.SIGSTOP)
+    site.kill(gateway(site, "wrong", "--dir", copy), lost)
+    frozen.send_signal(signal.SIGCONT)
+    assert "has never used" in tool(site, "replace", WRONG, NEW, code=2)
+
+
+@pytest.mark.parametrize("then", ["thaws", "ends"])
+def test_no_successor_opens_a_copys_log_while_every_station_could_vouch_that_it_never_ran(site, then):
+    (station,), copy = name_a_successor(site)
+    station.send_signal(signal.SIGSTOP)
+    job = site.role("gateway", "--dir", copy, name="wrong")
+    until(lambda: re.search("waiting for a station|serving clients", site.output("wrong")), "the gateway")
+    assert "serving clients" not in site.output("wrong")
+    station.send_signal(signal.SIGCONT) if then == "thaws" else site.kill(station)
+    until(lambda: "serving clients" in site.output("wrong"), "the gateway to go on")
+    site.kill(job)
+    tool(site, "replace", WRONG, NEW, code=2)
+
+
+@pytest.mark.parametrize("has_own_data", [False, True])
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_successor_takes_the_files_that_a_frozen_gateway_has_locked(site, count, has_own_data):
+    async def leave_note(name):
+        with closing(Peer(load_cluster(site.folder), 0)) as peer:
+            try:
+                await peer.trade(Holdings(), Parcel(notes=[Note(name, (1, 1), b"map")]))
+            except Unavailable as error:
+                assert "can't be reached" in str(error)
+            return sorted(peer.holdings.notes)
+
+    hosts = ",".join(f"127.0.0.{2 + it}" for it in range(count))
+    site.init("--nodes", "localhost", "--gateway-hosts", hosts, *(["--etcd", site.etcd()[1]] if count > 1 else []))
+    data = ["--data", site.home / "data"] * has_own_data
+    frozen, *_ = [gateway(site, f"gateway{it}", "--index", it, *data) for it in range(count)]
+    until(lambda: asyncio.run(leave_note("before")), "a note")
+    frozen.send_signal(signal.SIGSTOP)
+    tool(site, "replace", NODE, NEW)
+    successor = site.role("gateway", "--index", 0, *data, name="successor")
+    until(lambda: successor.poll() or "serving clients" in site.output("successor"), "the successor")
+    assert successor.poll() is None
+    assert until(lambda: asyncio.run(leave_note("after")), "a note") == ["after", "before"]

@@ -157,7 +157,7 @@ def check_none_runs(clusters: Iterable[Cluster]) -> None:
 
 
 def check_source_has_ended(backup: Path, gone: Sequence[str]) -> None:
-    """For a restore into a new folder, which has no secret with which to ask the old gateways or tell them."""
+    """For a restore into another folder, which has no secret with which to ask the old gateways or tell them."""
     for address in live_gateways_in(backup):
         host, port = split_address(address)
         if any(same_host(host, it) for it in gone):
@@ -180,7 +180,8 @@ async def tell_former_gateways(folder: Path, cluster: Cluster) -> None:
     async def tell(former: Cluster, address: str) -> None:
         while all(address != it.tree for it in cluster.gateways):
             try:
-                return await calls.call(former, address, tree.Moved(cluster.topology), ASK_S / 2)
+                await calls.call(former, address, tree.Moved(cluster.topology), ASK_S / 2)
+                return
             except OSError as error:
                 if _shows_absence(error):
                     return

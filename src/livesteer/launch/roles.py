@@ -294,6 +294,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     # Opening a SQLite log takes it over, which a gateway that was started on the wrong machine must not do.
     place = cluster.gateways[role.index]
     (await secure.listen(secure.run_keys(cluster), place.tree, role.listen, asyncio.Protocol)).close()
+    await topology.succeed(Path(role.folder), cluster, role.index, data)
     log = await open_for_gateway(cluster, Path(role.folder), data, role.index)
     stack.push_async_callback(log.close)
     gateway = Gateway(cluster, role.index, log, data, role.listen)

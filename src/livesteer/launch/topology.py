@@ -8,6 +8,8 @@
 6. A topology is in the log or the folder before any role hears of it, so no version is ever given twice.
 7. Before a person replaces a gateway, those that stay give each other their arrays and records.
 8. A lone gateway that is serving is handed over only to a host that shares its data folder. Any copy would be stale.
+9. A lone successor tells a station before it opens its log in a copy of the folder. So the first folder's log is still
+   the newest if every station says that the last gateway it knew is the one that wrote that log.
 
 journal/topology.md gives the reasons.
 """
@@ -16,6 +18,7 @@ from __future__ import annotations
 
 import asyncio
 import json
+import logging
 import secrets
 import time
 from collections.abc import Callable
@@ -41,6 +44,8 @@ LOGGING_S = 20.0  # for a gateway to log a topology, which may have to wait for 
 FOLDER_EVERY_S = 0.5
 _GLANCE_S, _PROBE_S = 0.5, 3.0
 _MOVES_KEPT = 64
+
+logger = logging.getLogger(__name__)
 
 
 def hosts_by_kind(cluster: Cluster) -> dict[str, list[str]]:
@@ -176,7 +181,8 @@ async def spread_data(cluster: Cluster, planned: Topology, is_gone: bool, say: C
         deadline, has_said = now() + LOGGING_S, False
         while await calls.swap(cluster, address):
             try:
-                return await calls.call(cluster, address, tree.Move(planned, prepares=True), LOGGING_S)
+                await calls.call(cluster, address, tree.Move(planned, prepares=True), LOGGING_S)
+                return
             except OSError as error:
                 if str(error) == calls.HANDING_OVER:
                     if not has_said:
@@ -207,21 +213,47 @@ def check_not_left_behind(folder: Path, cluster: Cluster, word: str) -> None:
 async def check_successors_log(folder: Path, cluster: Cluster, old: str) -> None:
     """For a replacement of `old`, whose successor would open any log that is in the folder."""
 
-    async def ask(station: str) -> str:
-        try:
-            await calls.call(cluster, station, tree.Move(cluster.topology), _PROBE_S)
-        except OSError as error:
-            return str(error)
-        return "never ran"
+    async def last_served_by(station: str) -> int | None:
+        with suppress(OSError):
+            served = await calls.call(cluster, station, tree.Move(cluster.topology), _PROBE_S)
+            return marks.host_code(served, 0) if served.layout.id == cluster.layout.id else None
+        return None
 
     has_log = any(run_folder(folder, cluster).glob("gateway0/log-*.sqlite")) and not cluster.log.endpoints
     if has_log and ("gateway", 0) in slots_on(cluster, old):
         try:
             check_not_left_behind(folder, cluster, "--gone to `livesteer replace`")
         except UsageError:
-            words = await asyncio.gather(*map(ask, cluster.all_stations))
-            if "never ran" not in words or calls.MAY_HAVE_RUN in words:
+            writers = {it.host for it in marks.read_marks(marks.marks_in(folder, cluster)).values()}
+            if set(await asyncio.gather(*map(last_served_by, cluster.all_stations))) != writers:
                 raise
+
+
+async def succeed(folder: Path, cluster: Cluster, index: int, data: Path) -> None:
+    """For a gateway, before it opens its files. Its predecessor on another host may be frozen, and hold their locks."""
+    place = cluster.gateways[index]
+    if cluster.layout.id and marks.is_left_behind(cluster, index, marks.mark_in(folder, cluster.log_id, index)):
+        if cluster.layout.version and not cluster.log.endpoints and cluster.home != folder.stat().st_ino:
+            await _tell_a_station(cluster)
+        if (
+            cluster.gateways[index] == place == load_cluster(folder).gateways[index]
+        ):  # It may have been replaced itself.
+            disown(data)
+
+
+async def _tell_a_station(cluster: Cluster) -> None:
+    """One that is not running will do too, since it will start with no memory of any gateway."""
+
+    async def tell(station: str) -> bool:
+        try:
+            await calls.call(cluster, station, tree.Move(cluster.topology, prepares=True), _PROBE_S)
+        except OSError as error:
+            return isinstance(error, ConnectionRefusedError)
+        return True
+
+    while not any(await asyncio.gather(*map(tell, cluster.all_stations))):
+        logger.warning("waiting for a station, which must know that this copy of the folder has the log from now on")
+        await asyncio.sleep(calls.CALL_EVERY_S)
 
 
 async def check_shares_data(folder: Path, cluster: Cluster, root: Path | None, is_gone: bool) -> None:

@@ -18,7 +18,7 @@ from msgspec import Struct
 
 from livesteer.log.disk import sync_folder
 from livesteer.log.records import TAG_BYTES, Damaged, tag, tag_of
-from livesteer.model.cluster import Cluster, split_address
+from livesteer.model.cluster import Cluster, Topology, split_address
 
 _SLOT_BYTES = 1024  # there are two, written in turn, so a torn write leaves the other
 _PLACE_BYTES_MAX, _DATA_BYTES_MAX = 900, 700  # the first includes the second
@@ -57,7 +57,7 @@ def marks_in(folder: Path, cluster: Cluster) -> list[Path]:
     return [mark_in(folder, cluster.log_id, index) for index in range(count)]
 
 
-def host_code(cluster: Cluster, gateway_index: int) -> int:
+def host_code(cluster: Cluster | Topology, gateway_index: int) -> int:
     places = cluster.gateways[gateway_index:]
     return zlib.crc32(split_address(places[0].tree)[0].encode()) if places else 0
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import Cluster, Topology
 from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
 from livesteer.tree import topology
@@ -32,7 +32,7 @@ class Station:
         self._index = index
         self._listen = listen
         self._children = Children(cluster, self, self._answer_caller, self._orphaned, self._above_s)
-        self._may_have_run = {it.tree for it in cluster.gateways}  # Only a lone gateway's addresses matter.
+        self._served: Topology | None = None  # as it was when a gateway last linked, or said that it was starting
         self._receipts = ReceiptRelay(self._children, self._tell)
         self._settings: tree.Settings | None = None
         self._roster = tree.Roster(0, 0, [], Catalogue())
@@ -60,14 +60,13 @@ class Station:
         cluster.followers.append(self._follow_gateways)
 
     def _answer_caller(self, caller: Link, request: Any) -> None:
-        """It agrees to a Move if it has called the lone gateway in vain ever since that was named."""
+        """By a Move that `prepares`, a lone gateway says that it starts. Any other asks which one did so last."""
         if not isinstance(request, tree.Move):
             return topology.answer(self._cluster, caller, request)
-        is_known = request.topology.gateways == self._cluster.gateways
-        has_never_run = is_known and self._cluster.gateways[0].tree not in self._may_have_run
-        caller.send(
-            tree.Moved(self._cluster.topology) if has_never_run else tree.Denied(topology.MAY_HAVE_RUN, final=False)
-        )
+        if request.prepares:
+            self._cluster.adopt(request.topology)
+            self._served = self._cluster.topology
+        caller.send(tree.Moved(self._served) if self._served else tree.Denied("it has served no gateway", final=False))
         caller.close(flush=True)
 
     def _follow_gateways(self) -> None:
@@ -133,7 +132,7 @@ class Station:
         return tree.Timings(stamp, cell=cell)
 
     def _opened(self, link: Link) -> None:
-        self._may_have_run.add(self._cluster.gateways[0].tree)
+        self._served = self._cluster.topology
         self._feed.add_source(link)
         link.send(self._roster)
         link.send(tree.Report(self._roster.attempt, self._summaries(0, self._reported), self._children.vitals()))

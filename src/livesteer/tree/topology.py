@@ -10,20 +10,19 @@ import asyncio
 from contextlib import suppress
 from typing import Any
 
-from livesteer.model.cluster import Cluster
+from livesteer.model.cluster import Cluster, Topology
 from livesteer.wire import codec, secure, tree
 from livesteer.wire.link import Link, dial
 
 CALL_EVERY_S = 0.5
 HANDING_OVER = "it is still copying its large arrays and records to the other gateways"
 PROBE, NOT_SHARED = "probe-", "its data folder has no probe from its successor"
-MAY_HAVE_RUN = "that gateway may have run"
 _answers = codec.decoder(tree.Moved | tree.Denied)
 
 
-async def call(cluster: Cluster, address: str, request: tree.Moved | tree.Move, timeout_s: float) -> None:
-    """Adopts the topology that comes back, or raises OSError."""
-    answers = asyncio.Queue[Any]()
+async def call(cluster: Cluster, address: str, request: tree.Moved | tree.Move, timeout_s: float) -> Topology:
+    """Returns the topology that comes back, which it adopts if that is newer. Or it raises OSError."""
+    answers = asyncio.Queue[tree.Moved | tree.Denied]()
 
     def closed(link: Link) -> None:
         answers.put_nowait(tree.Denied("it closed the connection", final=False))
@@ -39,6 +38,7 @@ async def call(cluster: Cluster, address: str, request: tree.Moved | tree.Move, 
     if isinstance(answer, tree.Denied):
         raise OSError(answer.reason)
     cluster.adopt(answer.topology)
+    return answer.topology
 
 
 async def swap(cluster: Cluster, address: str, timeout_s: float = 2.0) -> bool:

@@ -339,7 +339,7 @@ class Moved(Message):
 
 
 class Move(Message):
-    """Asks a gateway to log a topology. Answered by Moved, with the one that stands."""
+    """Asks a gateway to log a topology. Answered by Moved, with the one that stands. For a station, see there."""
 
     topology: Topology
     prepares: bool = False  # If True, it only gives its arrays and records to the other gateways that are to stay.
