@@ -16,7 +16,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from livesteer.cli import main
-from livesteer.launch import moving
+from livesteer.launch import moving, process_list
 from livesteer.launch.folder import write_cluster
 from livesteer.log import export_run, marks
 from livesteer.log.opening import open_for_gateway
@@ -161,6 +161,24 @@ def test_a_gateway_with_a_copy_of_the_folder_is_told_by_its_successor_and_stays_
     old.send_signal(signal.SIGCONT)
     assert old.wait(60) == site.role("gateway", "--dir", copy, name="again").wait(60) == 2
     assert all("moved or restored" in site.output(it) for it in ("old", "again"))
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd is not on the PATH")
+def test_a_frozen_log_member_keeps_out_its_own_double_but_not_a_restored_logs(site):
+    def member_starts(name):
+        shutil.rmtree(site.folder / process_list.FOLDER, ignore_errors=True)  # as on another host
+        job = site.role("log", "--index", 1, name=name)
+        until(lambda: job.poll() is not None or "keeping etcd running" in site.output(name), "the member")
+        return job.poll() is None and job
+
+    tool(site, "init")
+    ack(site.folder, 1)
+    tool(site, "backup", site.home / "backup")
+    restore(site, site.home / "backup", "--gateway-hosts", "127.0.0.2,127.0.0.3,127.0.0.4")
+    member_starts("old").send_signal(signal.SIGSTOP)
+    assert not member_starts("double") and "already running" in site.output("double")
+    restore(site, site.home / "backup", "--gateway-hosts", "127.0.0.5,127.0.0.6,127.0.0.7")
+    assert member_starts("new")
 
 
 def test_a_gateway_learns_of_a_move_from_the_etcd_that_it_shares(site, silence):

@@ -244,10 +244,10 @@ async def _start(part: Any, stack: AsyncExitStack) -> None:
     stack.push_async_callback(part.close)
 
 
-def _be_alone(role: Role, folder: Path, stack: AsyncExitStack) -> None:
+def _be_alone(role: Role, lock: Path, stack: AsyncExitStack) -> None:
     """Other roles fail on their ports. Two agents would take the node's link from each other without end."""
     try:
-        try_lock(stack.enter_context((folder / f"{role.kind}.lock").open("a")).fileno())
+        try_lock(stack.enter_context(lock.open("a")).fileno())
     except BlockingIOError:
         raise UsageError(f"{role.name} is already running; end that first") from None
 
@@ -266,7 +266,7 @@ async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tu
     agent = Agent(cluster, role.node or "", role.listen)
     folder = NodeFolder(cluster.node_dir(agent.node))
     stack.callback(folder.leave)
-    _be_alone(role, folder.path, stack)
+    _be_alone(role, folder.path / "agent.lock", stack)
     await _start(agent, stack)
     if agent.node == cluster.nodes[0] and (cluster.layout.spares or cluster.layout.version):
         ballots = partial(agent.frames.least, control.BALLOTS)
@@ -315,7 +315,7 @@ async def _open_log(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tupl
     from livesteer.log.member import Member
 
     data = private_folder(role.data_folder(cluster))
-    _be_alone(role, data, stack)
+    _be_alone(role, data / f"{cluster.log_id}.lock", stack)  # An earlier log's member may be frozen here.
     await _start(Member(replace(cluster), role.index, data, role.listen, Path(role.folder)), stack)
     return f"keeping etcd running, with data in {data}", partial(_a_gateway_listens, cluster)
 
