@@ -5,7 +5,6 @@ import pytest
 
 from tests.races.support import steer
 from tests.simulator.toy import Toy
-from tests.support import unmet
 
 
 class Copying(Toy):
@@ -24,7 +23,7 @@ class Copying(Toy):
         self.steering.react("fill", fill)
 
 
-@pytest.mark.parametrize("command", ["handle", pytest.param("react", marks=unmet("bug 1268: no setter is called"))])
+@pytest.mark.parametrize("command", ["handle", "react"])
 def test_an_edit_reaches_the_setter(boot, command):
     world = boot(toy=Copying)
     assert steer(world.user("ann").ready(), "dust", command).status == "applied"

@@ -1,12 +1,15 @@
 """With a setter, each write of a handler reaches the solver, or the command fails."""
 
 import pickle
+from functools import partial
 
 import numpy as np
 import pytest
 
-from livesteer import Field
+from livesteer import Field, UsageError
+from livesteer.model.entries import FORMAT
 from tests.commands.ranks import Ranks
+from tests.support import unmet
 
 
 def run(*moves):
@@ -149,3 +152,86 @@ def test_a_rank_with_no_patches_may_edit_its_empty_list():
         return sea
 
     assert Ranks(declare).run("count").fate == "applied"
+
+
+GETTERS = {
+    "own": lambda q: q["age"],
+    "new copy": lambda q: q["age"].copy(),
+    "refilled": lambda q: np.copyto(q["host"], q["age"]) or q["host"],
+    "kept": lambda q: q["host"],
+}
+
+
+def react(getter, *moves, has_setter=True, rules=FORMAT):
+    q = {"age": np.full(3, 5.0), "host": np.full(3, 5.0), "ids": [0, 1, 2], "edits": []}
+    q["set"] = lambda new: q.update(age=new.copy()) or np.copyto(q["host"], new)
+
+    def declare(steering, rank):
+        floats = steering.points("floats", domain=(0, 0, 9, 9), fields={"age": "s"}, ids=True)
+        floats.set_rows(q["ids"], np.ones((3, 2)))
+        get = partial(GETTERS[getter], q)
+        floats["age"] = (get, q["set"]) if has_setter else get
+        floats.command(lambda target: None, name="go", effects=("aged",))
+        steering.react("aged", lambda: [it(floats, q) for it in moves])
+        return floats
+
+    ranks = Ranks(declare)
+    assert ranks.apply(ranks.command("go"), rules=rules).fate == "applied"
+    return q["age"].tolist()
+
+
+def look(target, q):
+    target["age"]
+
+
+def announce(target, q):
+    target.edit("age")
+
+
+def store(target, q):
+    q["set"](q["edits"][-1])
+
+
+@pytest.mark.parametrize("getter", GETTERS)
+@pytest.mark.parametrize(
+    ("moves", "ages"),
+    [
+        ((edit,), [5, 6, 5]),
+        ((edit, edit, write_through_first_edit), [5, 17, 5]),
+        ((edit, look, write_through_first_edit), [5, 16, 5]),
+        ((edit, store), [5, 6, 5]),
+        ((edit, look, edit, look), [5, 7, 5]),
+        ((announce, double, look, double), [20, 20, 20]),
+    ],
+)
+def test_every_write_of_a_reaction_arrives(getter, moves, ages):
+    assert react(getter, *moves) == ages
+
+
+@pytest.mark.parametrize("has_setter", [True, False])
+def test_a_reaction_still_edits_the_solvers_own_array_in_place(has_setter):
+    assert react("own", edit, double, has_setter=has_setter) == [10, 12, 10]
+    assert react("own", edit, grow, move, has_setter=has_setter) == [5, 6, 5, 0]
+
+
+@pytest.mark.parametrize("getter", ["new copy", "refilled"])
+def test_a_reaction_raises_if_it_changes_a_cell_both_ways(getter):
+    with pytest.raises(UsageError, match="call edit last"):
+        react(getter, edit, double)
+
+
+def test_a_reaction_raises_if_it_writes_to_a_copy_with_no_setter():
+    assert react("new copy", announce, double, has_setter=False) == [10, 10, 10]
+    with pytest.raises(UsageError, match="returns a copy"):
+        react("new copy", edit, has_setter=False)
+
+
+def test_a_reaction_of_format_4_is_repeated_as_it_ran():
+    assert react("new copy", edit, rules=4) == [5, 5, 5]
+
+
+@pytest.mark.parametrize(
+    "getter", ["own", "new copy", "kept", pytest.param("refilled", marks=unmet("bug 1268: the getter is asked first"))]
+)
+def test_a_reactions_edit_outlasts_new_rows(getter):
+    assert react(getter, edit, move) == [5, 6, 5]

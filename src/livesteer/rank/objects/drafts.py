@@ -4,6 +4,9 @@
 the handler ends, or asks for the field again. If the handler has meanwhile made that array itself, from one that lacked
 the edits, they go in only where there is no doubt about what it meant. Otherwise the command fails.
 A cell that is assigned the value it had shows no change, so the copy also notes its assignments.
+
+A reaction may have been written for the getter's own array, so it gets a draft only if that is a new copy each time.
+Otherwise it gets that array, as a *loan*.
 """
 
 from __future__ import annotations
@@ -13,13 +16,13 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.rank.bindings.binding import Unusable
+from livesteer.rank.bindings.binding import COPY, Unusable
 from livesteer.rank.bindings.device.arrays import DeviceArrays
 from livesteer.rank.bindings.storage import Plain
 
 _CURE = "Make your own changes first, and call edit last"
-_SAME_CELLS = f"has a setter, so edit gave a copy, and the handler then changed the same cells itself. {_CURE}"
-_OTHER_ROWS = f"has a setter, so edit gave a copy, and the handler then changed both the array and its rows. {_CURE}"
+_SAME_CELLS = f"has a setter, so edit gave a copy, and the solver then changed the same cells itself. {_CURE}"
+_OTHER_ROWS = f"has a setter, so edit gave a copy, and the solver then changed both the array and its rows. {_CURE}"
 
 
 class _Noting(Plain):
@@ -50,10 +53,19 @@ class _Noting(Plain):
 
 
 class Draft:
-    """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for."""
+    """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for.
 
-    def __init__(self, arrays: DeviceArrays, read: Callable[[], Any], row_keys: Callable[[], list[np.ndarray]]) -> None:
-        self._read, self._row_keys = read, row_keys
+    If it `may_be_stored`, a cell to which the solver has itself given the draft's value is in no doubt.
+    """
+
+    def __init__(
+        self,
+        arrays: DeviceArrays,
+        read: Callable[[], Any],
+        row_keys: Callable[[], list[np.ndarray]],
+        may_be_stored: bool = False,
+    ) -> None:
+        self._read, self._row_keys, self._may_be_stored = read, row_keys, may_be_stored
         self._origin, self._keys = arrays, row_keys()
         self._before = _end_to_end(arrays)
         self._cells = self._before.copy()
@@ -72,10 +84,12 @@ class Draft:
         present = self._read()
         if present.shape != self._origin.shape:
             raise Unusable(_OTHER_ROWS)
-        own = _changes(self._before, _end_to_end(present))
+        own = _changes(self._before, now := _end_to_end(present))
         is_untouched = not len(own) and present.wraps_same_arrays(self._origin)
         if not (is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))):
             raise Unusable(_OTHER_ROWS)
+        if self._may_be_stored:
+            assigned = np.intersect1d(assigned, _changes(self._cells, now))
         if np.isin(assigned, own).any():
             raise Unusable(_SAME_CELLS)
         if len(places):
@@ -97,9 +111,64 @@ class Draft:
             self._before[places] = self._cells[places]
 
 
-def _end_to_end(arrays: DeviceArrays) -> np.ndarray:
-    values = arrays.fetch()
-    return np.concatenate(values, axis=None) if isinstance(values, list) else values.flatten()
+class Loan:
+    """The getter's array may be the solver's own, a copy that it keeps, or a buffer that each call fills again.
+
+    Nothing tells these apart. So edits that a call of the getter has undone go to the setter at once, and all the
+    others once it `has_ended`. The setter may move the solver to another array, which must not happen sooner.
+    """
+
+    def __init__(
+        self, arrays: DeviceArrays, read: Callable[[], Any], table: Callable[[], object], has_ended: Callable[[], bool]
+    ) -> None:
+        self.arrays, self._read, self._table, self._has_ended = arrays, read, table, has_ended
+        self._first_table = table()
+        self._before = _end_to_end(arrays)
+        self._edited = np.zeros(0, np.int64)
+
+    def send(self) -> None:
+        if self._table() is not self._first_table and self._present() is None:  # A regrid may have freed the array.
+            return
+        after = _end_to_end(self.arrays.afresh())
+        places = _changes(self._before, after)
+        self._edited = np.union1d(self._edited, places)
+        if (present := self._present()) is None:
+            return
+        now = _end_to_end(present)
+        undone = np.intersect1d(places, _changes(after, now))
+        if np.isin(undone, _changes(self._before, now)).any():
+            raise Unusable(_SAME_CELLS)
+        now[undone] = after[undone]
+        if len(due := self._edited if self._has_ended() else undone):
+            present.put(due, now[due])
+            self._read()
+        self._before = now
+
+    def _present(self) -> DeviceArrays | None:
+        """None if the solver has moved on to another array."""
+        present = self._read()
+        return present if isinstance(present, DeviceArrays) and present.is_in(self.arrays) else None
+
+
+def forbid_changes(copy: Any, read: Callable[[], Any]) -> Callable[[], None]:
+    """For an edit of a new copy, with no setter. What it returns raises if that has a change which the solver lacks."""
+    before = _end_to_end(copy)
+
+    def check() -> None:
+        after = _end_to_end(copy.afresh() if isinstance(copy, DeviceArrays) else copy)
+        if len(_changes(before, after)) and after.tobytes() != _end_to_end(read()).tobytes():
+            raise Unusable(COPY)
+
+    return check
+
+
+def _end_to_end(arrays: Any) -> np.ndarray:
+    values = arrays.fetch() if isinstance(arrays, DeviceArrays) else arrays
+    return (
+        np.concatenate([it for it in values if it is not None], axis=None)
+        if isinstance(values, list)
+        else values.flatten()
+    )
 
 
 def _changes(before: np.ndarray, after: np.ndarray) -> np.ndarray:

@@ -20,7 +20,7 @@ from livesteer.model.topology import Topology
 from livesteer.rank.bindings.binding import Binding, Finish, Fixed, Function, Replaced, Unusable, is_same
 from livesteer.rank.bindings.device.arrays import DeviceArrays, holds_foreign
 from livesteer.rank.bindings.storage import checked_patches, checked_stack, read_only
-from livesteer.rank.objects.drafts import Draft
+from livesteer.rank.objects.drafts import Draft, Loan, forbid_changes
 from livesteer.rank.objects.steerable import Frames, Steerable
 
 _BARE = (
@@ -101,7 +101,7 @@ class Fielded(Steerable):
     def __getitem__(self, field: str) -> Any:
         """The field's present array. A command's handler gets it read-only, and writes through `edit`."""
         handling = self._bindings.handling
-        if handling and (finish := self._bindings.writes.get(self._write_key(field))):
+        if (handling or self._bindings.reacting) and (finish := self._bindings.writes.get(self._write_key(field))):
             finish()
         if isinstance(values := self._read(field), Remote):
             values = values.as_given()
@@ -228,9 +228,10 @@ class Fielded(Steerable):
         Stock writes, which have `announced` themselves, get a `Remote` as it is.
         """
         bindings = self._bindings
+        writes = bindings.writes if bindings.handling or bindings.reacting else None
+        if writes and (finish := writes.pop(self._binding(field), None) or writes.get(self._write_key(field))):
+            finish()
         if bindings.handling:
-            if finish := bindings.writes.pop(self._binding(field), None) or bindings.writes.get(self._write_key(field)):
-                finish()
             self.check_writable(field)
         if not announced:
             self.announce(field, rows)
@@ -241,11 +242,17 @@ class Fielded(Steerable):
         finish = None
         if not isinstance(values, Remote):
             self._publisher.withdraw(self, field, values, rows, began_at)
-            finish = self.bound[field].begin_write(values, rows) if bindings.handling else None
+            if bindings.handling:
+                finish = self.bound[field].begin_write(values, rows)
+            elif bindings.reacting and isinstance(self.bound[field], Function) and not self.is_empty:
+                read = partial(self._read, field)
+                finish = None if is_same(values, read()) else forbid_changes(values, read)
         else:
             bindings.forget()  # What has been fetched of other fields may be of the same cells.
             if not announced and bindings.handling and self.bound[field].setter:
                 values, finish = self._open_draft(field, values)
+            elif bindings.reacting and isinstance(values, DeviceArrays) and values.takes_assignments:
+                values, finish = self._open_for_reaction(field, values)
             elif not announced:
                 values, finish = values.open_edit() if bindings.handling else (values.as_given(), None)
         bindings.edited.add(f"{self.spec.name}.{field}")
@@ -418,13 +425,25 @@ class Fielded(Steerable):
     def _open_draft(self, field: str, arrays: Any) -> tuple[Any, Finish | None]:
         """A handler's edits of a field share one copy, so that none undoes another."""
         bindings = self._bindings
-        if not ((draft := bindings.drafts.get((self, field))) and draft.follow(arrays)):
-            draft = Draft(arrays, partial(self._read, field), self.row_keys)
+        if not (isinstance(draft := bindings.drafts.get((self, field)), Draft) and draft.follow(arrays)):
+            draft = Draft(arrays, partial(self._read, field), self.row_keys, bindings.reacting)
         if bindings.rules < WHOLE_FORMAT:
             return draft.values, draft.send_as_format_4
         bindings.drafts[self, field] = draft
         bindings.writes[draft] = partial(self._finish_write, field, None, draft.send)
         return draft.values, None
+
+    def _open_for_reaction(self, field: str, arrays: DeviceArrays) -> tuple[Any, Finish | None]:
+        bindings, read = self._bindings, partial(self._read, field)
+        is_copy = not arrays.is_in(read())
+        if not self.bound[field].setter:
+            return arrays.as_given(), forbid_changes(arrays, read) if is_copy else None
+        if is_copy:
+            return self._open_draft(field, arrays)
+        if not (isinstance(loan := bindings.drafts.get((self, field)), Loan) and arrays.is_in(loan.arrays)):
+            loan = bindings.drafts[self, field] = Loan(arrays, read, lambda: self.table, lambda: not bindings.reacting)
+            bindings.writes[loan] = partial(self._finish_write, field, None, loan.send)
+        return arrays.as_given(), None
 
     def _finish_write(self, field: str, table: Layout | Rows | Topology | None, finish: Finish) -> None:
         """A write in place gives its `table`. It isn't looked at again after a regrid, which may free its array."""
