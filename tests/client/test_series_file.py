@@ -258,3 +258,51 @@ def test_units_in_the_rows_are_read_or_refused(tmp_path):
 
 def test_the_title_of_a_time_series_is_no_heading(tmp_path):
     assert read(tmp_path, "# inflow time series\n0,1\n") == [([0], ""), ([1], "")]
+
+
+@pytest.mark.parametrize(
+    ("text", "columns", "series"),
+    [
+        ("time,Q,flag\n0,50,ok\n1,2,ok\n2,5,ok", ("1", "2"), [[0, 1, 2], [50, 2, 5]]),
+        ("t,Q,flag\n0,50,ok\n2,1,ok\n3,4,ok", ("1", "2"), [[0, 2, 3], [50, 1, 4]]),
+        ("MB,0,100\nMB,2,3\nMB,4,8", ("2", "3"), [[0, 2, 4], [100, 3, 8]]),
+        ("t,Q,flag\n0,50,\n1,2,T\n2,5,", ("t", "2"), [[0, 1, 2], [50, 2, 5]]),
+        ("t,Q,flag\n0,50,\n1,7,q\n2,5,", ("1", "Q"), [[0, 1, 2], [50, 7, 5]]),
+    ],
+)
+def test_no_reading_is_taken_for_a_heading(tmp_path, text, columns, series):
+    assert [it.numbers for it in read(tmp_path, text, columns)] == series
+
+
+@pytest.mark.parametrize(
+    ("above", "below", "columns"),
+    [
+        ("0   10\n1   12", "600\t900", ()),
+        ("0;10", "600,900", ()),
+        ("time,inflow\n0 10", "600,900", ()),
+        ("Mill Bridge\n0 10 dry", "600,900", ()),
+        ("MB 0 10", "MB,600,900", ("2", "3")),
+    ],
+)
+def test_no_row_with_another_delimiter_is_taken_for_a_title(tmp_path, above, below, columns):
+    with pytest.raises(BadRequest, match=r"line|its columns"):
+        read(tmp_path, "\n".join([above, below, below.replace("600", "700"), below.replace("600", "800")]), columns)
+
+
+@pytest.mark.parametrize(
+    ("text", "units"),
+    [
+        ("Units|cfs\ntime|inflow\n0|5", ["", "cfs"]),
+        ("Units cfs\ntime inflow\n0 5", ["", "cfs"]),
+        ("# Unit(s): cfs\ntime,inflow\n0,5", ["", "cfs"]),
+        ("time,inflow\n# ,cfs\n0,5", ["", "cfs"]),
+        ("(h),(cfs)\ntime,inflow\n0,5", ["h", "cfs"]),
+        ("# time inflow\n# h cfs\n# ------\n0 5", ["h", "cfs"]),
+        ("time,inflow,level\n# s,m3/s,m\n0,5,1", ["s", "m3/s"]),
+        ("time,inflow,level\n# s,-,m\n0,5,1", ["s", ""]),
+        ("Units in m3/s\ntime,inflow\n0,5", ["", "m3/s"]),
+        ("# n/a\n# - -\ntime,inflow\n0,5", ["", ""]),
+    ],
+)
+def test_a_line_of_nothing_but_units_is_not_passed_over(tmp_path, text, units):
+    assert [it.unit for it in read(tmp_path, text)] == units

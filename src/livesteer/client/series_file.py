@@ -104,7 +104,9 @@ def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> li
     cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
     numbers = numbers_of(cells, decimal, cures.decimal, is_continental=delimiter not in ", ")
     time, value = [f"{''.join(names[at : at + 1])} [{''.join(units[at : at + 1])}]" for at in places]
-    notes = [it.text for at, it in enumerate(lines) if it.is_comment or at < (start if names else first)]
+    read = [it for it in lines[start:first] if _are_units(it.cells(delimiter), len(units))]
+    others = [it for at, it in enumerate(lines) if it.is_comment or at < (start if names else first)]
+    notes = [it.text for it in others if it not in read]
     headed = headings.of_time(time).unit, headings.of_value(value, wanted.parameter).unit
     stated = series_notes.units([*notes, *_columns_of_units(names, rows, places)], wanted.parameter, headed)
     times, values = Column(numbers[::2], stated[0]), Column(numbers[1::2], stated[1])
@@ -128,19 +130,29 @@ def _delimiter(lines: list[Line]) -> str:
 def _head(lines: list[Line], delimiter: str, wanted: _Wanted) -> tuple[int, int]:
     """Where the headings begin, and where the rows do. They are the same if there are no headings."""
     plain = {at: it.cells(delimiter) for at, it in enumerate(lines) if not it.is_comment}
-    named = [at for at, cells in plain.items() if not all(map(is_number, cells)) and all(wanted.matches(cells))]
-    full = [at for at, cells in plain.items() if sum(bool(_FIGURE.match(it)) for it in cells) > 1 and at not in named]
+    full = [at for at, cells in plain.items() if sum(bool(_FIGURE.match(it)) for it in cells) > 1]
+    # A reading may equal a column's place, and its flag a name. Among figures, only the first lone name counts.
+    words = {at: wanted.matches([it for it in cells if not is_number(it)]) for at, cells in plain.items()}
+    worded = [at for at in plain if any(words[at])]
+    named = [at for at in worded if all(wanted.matches(plain[at]) if at == worded[0] or at not in full else words[at])]
     if (first := next((at for at in full if at > min(named, default=-1)), None)) is None:
         raise BadRequest("it has no row of numbers; give a model time and a value on each line")
     start = max([at for at in named if at < first], default=-1)
     above = [at for at in plain if start < at < first]
-    while above and any(map(is_number, plain[above[-1]])):  # It is a row that lacks a number, and will be refused.
+    while above and _is_misfit(lines[above[-1]], delimiter, len(plain[first])):  # It will be refused.
         first = above.pop()
     if start >= 0:
         return start, first
     nearest = (above or list(range(first)))[-2:]
     is_pair = len(nearest) == 2 and _are_names_and_units(*(lines[at].cells(delimiter) for at in nearest))
     return (nearest[0 if is_pair else -1] if nearest else first), first
+
+
+def _is_misfit(line: Line, delimiter: str, width: int) -> bool:
+    """Whether it is no title, but a row that lacks a number or has another delimiter."""
+    others = [list(map(is_number, line.cells(it))) for it in _DELIMITERS]
+    is_row = any(it[:2] == [True, True] or (len(it) == width and sum(it) > 1) for it in others)
+    return is_row or any(map(is_number, line.cells(delimiter)))
 
 
 def _are_names_and_units(upper: list[str], lower: list[str]) -> bool:

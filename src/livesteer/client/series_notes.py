@@ -9,7 +9,7 @@ from livesteer.client import headings, meanings
 _CHARS_MAX = 1000  # that are read of a note
 _UNITS_MAX = 5  # that a refusal names
 _SCALED = re.compile(r"(?i)\d|(cu|cubic|sq|square|thousands?|millions?)\b")  # so that no word in it is the unit
-_KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))units?(?:[ _]of[ _](\w+))?\"?\s*[:=,;\t]")
+_KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))unit(?:s|\(s\))?(?:[ _]of[ _](\w+))?\"?\s*[:=,;|\t]")
 
 
 def announces_unit(heading: str) -> bool:
@@ -23,6 +23,10 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
     """
     times, values = [headed[0]], [headed[1]]
     for note in dict.fromkeys(it[:_CHARS_MAX] for it in notes):
+        if bare := _row_of_units(note):
+            times += [headings.of_time(it).unit for it in bare if not headed[0] and _is_of_time(it)]
+            values += [headings.of_value(it).unit for it in bare if not (headed[1] or _is_of_time(it))]
+            continue
         if _KEY.search(note):
             for at, (subject, text) in enumerate(statements := _statements(note)):
                 leads_pair = (at, len(statements)) == (0, 2) and not (subject or headings.of_time(text).name)
@@ -39,6 +43,18 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
             elif headings.names_time(part) and (time := headings.of_time(part)).name:
                 times.append(time.unit)
     return _joined(times), _joined(values)
+
+
+def _row_of_units(note: str) -> list[str]:
+    """Its cells, if it has several and they are nothing but units, as in `(h),(cfs)`, `,cfs` or `Units cfs`."""
+    cells = [it.strip('"()[]') for it in re.split(r"[,;|\s]", re.sub(r"(?i)^\s*units (in )?", " ", note.rstrip(" ")))]
+    stated = [it for it in cells if it.strip("-")]
+    are_units = all(_is_of_time(it) or headings.of_value(it) == ("", it) for it in stated)
+    return stated if are_units and len(cells) > 1 else []
+
+
+def _is_of_time(cell: str) -> bool:
+    return headings.of_time(cell) == ("", cell)
 
 
 def _rival(text: str, headed: str) -> str:
@@ -74,4 +90,4 @@ def _statements(note: str) -> list[tuple[str, str]]:
 
 def _parts(text: str) -> list[str]:
     text = text.removesuffix(")") if "(" not in text else text
-    return [it.strip(' "_') for it in re.split(r"[,;\t]", text)]
+    return [it.strip(' "_') for it in re.split(r"[,;|\t]", text)]
