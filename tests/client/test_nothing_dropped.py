@@ -144,3 +144,36 @@ def test_on_a_globe_z_has_the_unit_of_the_mesh_or_of_its_system():
     for unit, complaint in [("km", "must be in 'km'"), ("", "EPSG:4979"), ("degrees", "EPSG:4979")]:
         with pytest.raises(BadRequest, match=complaint):
             sent("scatter", "bed", values, spec=replace(sea, unit=unit))
+
+
+def test_a_table_of_places_is_no_picture():
+    for table in (NORTH_UP.to_dataframe(), NORTH_UP.to_dataframe().reset_index()):
+        with pytest.raises(BadRequest, match="to_xarray"):
+            sent("scatter", "bed", table)
+    assert sent("scatter", "bed", table.set_index(["y", "x"]).to_xarray())["values"].tolist() == [[1, 2], [3, 4]]
+
+
+@pytest.mark.parametrize(
+    "stating",
+    [
+        lambda it: NORTH_UP.to_dataset().assign_attrs(crs=it),
+        lambda it: NORTH_UP.to_dataset().assign(crs=((), 0, {"crs_wkt": pyproj.CRS(it).to_wkt()})),
+        lambda it: xarray.Dataset({"bed": NORTH_UP.assign_attrs(grid_mapping="on"), "on": ((), 0, {"crs": it})}),
+        lambda it: NORTH_UP.assign_coords(crs=it),
+    ],
+)
+def test_a_coordinate_system_counts_wherever_a_file_states_it(stating):
+    spec = replace(WATER, crs="EPSG:27700")
+    assert sent("scatter", "bed", stating(spec.crs), spec=spec)["values"].tolist() == [[1, 2], [3, 4]]
+    with pytest.raises(BadRequest, match="reproject"):
+        sent("scatter", "bed", stating("EPSG:32630"), spec=spec)
+
+
+def test_a_variables_own_system_comes_before_its_files():
+    dataset = NORTH_UP.assign_attrs(crs="EPSG:27700").to_dataset().assign_attrs(crs="EPSG:32630")
+    assert sent("scatter", "bed", dataset, spec=replace(WATER, crs="EPSG:27700"))["region"] == [0, 0, 2, 2]
+
+
+def test_an_attribute_for_the_unit_may_have_capitals():
+    with pytest.raises(BadRequest, match="'ft'"):
+        sent("scatter", "bed", NORTH_UP.assign_attrs(Units="ft"))

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -165,6 +166,7 @@ def _check_direction(spec: ObjectSpec, z: Any) -> None:
 def _systems(array: Any, must_carry: bool = True) -> list[str]:
     """Every coordinate reference system that the array says it is in."""
     mappings = [it.attrs for it in array.coords.values() if not it.ndim] + [array.attrs]
+    mappings += [{name: it.item()} for name, it in array.coords.items() if not it.ndim and it.dtype.kind == "U"]
     words = str(array.attrs.get("grid_mapping") or array.encoding.get("grid_mapping") or "").split()
     if words and (name := words[0].rstrip(":")) not in array.coords:
         left = _left_in_file(array, name)
@@ -175,6 +177,10 @@ def _systems(array: Any, must_carry: bool = True) -> list[str]:
             )
         mappings.append(left or {})
     return list(filter(None, map(_system, mappings)))
+
+
+def names_system(attrs: Mapping[str, Any]) -> bool:
+    return not attrs.keys().isdisjoint([*_SYSTEM_KEYS, "grid_mapping_name"])
 
 
 def _left_in_file(array: Any, name: str) -> dict[str, Any] | None:

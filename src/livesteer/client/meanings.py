@@ -76,7 +76,7 @@ def units_of(value: Any) -> list[str]:
     """From a DataArray, or a quantity of Pint, unyt or Astropy. A raster's bands may each have one."""
     holder = getattr(value, "data", None) if hasattr(value, "attrs") else value
     found = [getattr(holder, key, None) for key in ("units", "unit")]
-    found += [getattr(value, "attrs", {}).get(key) for key in ("units", "unit")]
+    found += [it for key, it in getattr(value, "attrs", {}).items() if str(key).lower() in ("units", "unit")]
     found = [it for one in found for it in (one if isinstance(one, list | tuple) else [one])]
     texts = ((it.decode(errors="replace") if isinstance(it, bytes) else str(it)).strip() for it in found)
     return [text for text in texts if text not in _UNSAID]

@@ -52,7 +52,7 @@ def _from_netcdf(variable: Any) -> Any:
 
 
 def check_unplaced(values: Any) -> None:
-    """A list, or a table whose axes have no names, is stretched over a mesh, so its labels must not be positions."""
+    """A list, or a table whose axes have no names, is stretched over a mesh, so its labels must only count."""
     for member in map(as_labelled, meanings.members(values)) if isinstance(values, list | tuple) else ():
         if meanings.has_coords(member):
             axes.check_x_last(member)
@@ -62,6 +62,11 @@ def check_unplaced(values: Any) -> None:
             raise BadRequest(
                 "values is labelled with numbers, but doesn't say which are x and which y; name its axes, "
                 f'as with rename_axis(index="y", columns="x"), {axes.PLAIN}'
+            )
+        if len(numbers) < len(axis):
+            raise BadRequest(
+                "values is a table with named rows or columns, and no picture. If it lists x, y and a value, "
+                f'give table.set_index(["y", "x"]).to_xarray(), {axes.PLAIN}'
             )
 
 
