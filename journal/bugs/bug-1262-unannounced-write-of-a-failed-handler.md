@@ -18,7 +18,18 @@ Each of the solver's commands would pay that for all of the rank's fields, even 
 | A copy | 24 ms | Doubled, which can end a job that fills its node | The write is put back |
 | A digest | 28 ms | None | `changed` is true, and the write stays |
 
-Only those two steps were timed, and neither was built in. At 5%, each millisecond takes 20 to pay for.
+At 5%, each millisecond takes 20 to pay for.
+
+**The copy was then built, and dropped.** Before each of the solver's handlers, the rank kept all of its fields, as `edit` keeps one. The C handler's write was put back.
+
+| A `stop` that writes nothing, on a rank with 256 MB of fields | Without | With the copy |
+|---|---|---|
+| Time | 2.8 ms | 32 ms |
+| Most memory | 296 MB | 556 MB |
+| With 128 MB to spare | `applied` | `failed`, for want of memory |
+
+So a job that fills over half of its memory could no longer be saved or stopped, and where memory is overcommitted it would be killed.
+Copying only on ranks that have room would make a command's result depend on the number of ranks, so that a resume could differ. The digest was not built: it would leave the write as it is.
 
 **Test.** `test_what_a_failed_handler_in_c_has_written_is_put_back`, in `tests/embed/test_declarations.py`. Its case with no `livesteer_edit` is expected to fail.
 

@@ -12,10 +12,10 @@ A model found it, testing the clients. Release cdf9a99a has it too.
 
 **What is left.** `wait_for` makes its `TimeoutError` after the library's last chance to run, so that can't have a ticket. The finder's script still shows this half.
 
-| Not built | Why |
+| Not chosen | Why |
 |---|---|
 | Withdraw a cancelled command | Its first copy is ahead on the same connection, so the gateway logs that first |
-| Answer a cancellation with `Unavailable` | A task that retries on that error could never be cancelled |
+| Answer a cancellation with `Unavailable` | It was tried on a bare future, whose `cancel` set an error with a ticket. `wait_for` then gave that ticket. But a task that retries on the error outlived 20 cancellations of 20, and a future can't tell a timeout's cancellation from any other |
 | Take the next equal command for a repeat | Two equal `add`s may both be meant |
 
 **Test.** `tests/client/test_interruptions.py` failed before. Its case of asyncio's own error is expected to fail.
