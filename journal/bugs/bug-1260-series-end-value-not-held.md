@@ -17,7 +17,7 @@ A model found it, testing the clients. Release cdf9a99a has it too.
 
 A solver that first assigns the parameter some steps after the end keeps its own value, as it does after a `set`.
 
-**The fix caused a bug.** A model, testing it, had a BMI model refuse a series' last value. That series never ended, so every later `set` failed. The driver now ends it, as `tests/bmi/test_command.py` shows.
+**The fix caused a bug.** A model, testing it, had a BMI model refuse a series' last value. That series never ended, so every later `set` failed. The driver was made to end it, until [a refused series no longer failed a `set`](bug-1269-refused-series-holds-back-other-inputs.md).
 And one flag stood for all series, so while one was used up no other ended, and a handler's assignment was undone. The ranks now vote a word for each.
 
 **Test.** `test_a_solver_that_uses_its_input_up_gets_the_end_value_until_a_cancel`, in `tests/races/test_plans_and_pauses.py`, failed before. The finder's script passes.

@@ -1,13 +1,23 @@
 # Bug 1267: a pause is `applied`, but the run goes on while a series' reaction raises
 
-State: open
+State: fixed
 
 A model found it, testing the fix of [bug 1260](bug-1260-series-end-value-not-held.md). Release cdf9a99a has it too.
 
 **How.** While a BMI model refused a series' value at every step, a pause didn't stop the run.
 
-**Cause.** By its finder's reading, `apply` raises the reaction's error before it stands.
+Likewise, each `set` that the model refused during a pause let the run take a step.
 
-**Fix.** None has been tried. Cancel the series first.
+**Cause.** `apply` raised the reaction's error before it stood, or out of the pause. A solver that caught it went on.
 
-**Test.** `test_a_pause_holds_while_the_model_refuses_a_series`, in `tests/bmi/test_command.py`, is expected to fail.
+**Fix.** An error waits for the end of its batch, and now also for the end of the pause. A replay, which has one batch for the whole step, already raised it there.
+Ctrl-C or an exit within a reaction ends the pause on all ranks. A rank whose write has broken off still raises at once, since its state must not be shown.
+
+| Not chosen | Why |
+|---|---|
+| Only keep the BMI runner from raising | Any solver that catches a reaction's error has the same fault |
+| Reject the pause | The error may come after the pause has applied |
+
+**Test.** `test_a_reactions_error_is_raised_once_the_pause_is_over`, in `tests/races/test_plans_and_pauses.py`, and two tests of pauses in `tests/bmi/test_command.py`, failed before. The finder's script passes.
+
+**Cost.** A job that such an error ends now ends only with the pause. The command's outcome shows the error at once.

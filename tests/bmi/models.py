@@ -91,6 +91,23 @@ for _name, _function in {
     setattr(Zoo, f"get_{_name}", _function)
 
 
+class Sunny(Zoo):
+    """It has a second input that can follow a series, and that is sent after `rain`."""
+
+    def initialize(self, config):
+        super().initialize(config)
+        self.values["sun"] = np.zeros(1)
+
+    def get_input_var_names(self):
+        return "rain", "sun"
+
+    def get_output_var_names(self):
+        return ()
+
+    def get_var_location(self, name):
+        return "none"
+
+
 def recorded_overland_flow():
     """Landlab's own class, which also lists a field on links, and saves its fields after each boundary."""
     from landlab.bmi.components import OverlandFlowBMI

@@ -175,7 +175,7 @@ def test_the_status_says_so_while_the_model_refuses_a_series(tmp_path):
                 wait_until(lambda: not refusals())
 
 
-def test_a_refused_end_value_ends_its_series_and_a_refusal_holds_back_later_values(tmp_path):
+def test_a_refused_end_value_fails_no_later_set_and_a_refusal_holds_back_later_values(tmp_path):
     with steered(tmp_path, ZOO, "zoo") as run:
         inputs = run["inputs"]
         assert inputs.set(gates=[1, 2, 3], rain=9).wait().status == "failed"
@@ -195,7 +195,6 @@ def test_each_run_of_a_folder_keeps_its_own_updates(tmp_path):
     assert start(tmp_path, "--resume", "--run", first.name, "--updates=3", "--until=9", ZOO, "zoo").wait(120) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1267: apply raises before it stands")
 def test_a_pause_holds_while_the_model_refuses_a_series(tmp_path):
     with steered(tmp_path, "--allow-pause", ZOO, "zoo") as run:
         while True:
@@ -210,7 +209,6 @@ def test_a_pause_holds_while_the_model_refuses_a_series(tmp_path):
         run.proceed().wait()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1269: they share one call of the reaction")
 def test_a_good_set_applies_while_the_model_refuses_a_series(tmp_path):
     with steered(tmp_path, ZOO, "zoo") as run:
         while True:
@@ -220,3 +218,26 @@ def test_a_good_set_applies_while_the_model_refuses_a_series(tmp_path):
         wait_until(lambda: run["inputs"].values().time > now + 52)
         if {run["inputs"].set(gates=[3, it]).wait().status for it in range(3)} != {"applied"}:
             pytest.fail("a good value has failed")
+
+
+def test_a_refused_set_does_not_end_a_pause(tmp_path):
+    with steered(tmp_path, "--allow-pause", ZOO, "zoo") as run:
+        step = run.pause().wait().step
+        outcomes = [run["inputs"].set(rain=it).wait() for it in (-1, -2, 3)]
+        assert [(it.status, it.step) for it in outcomes] == [("failed", step), ("failed", step), ("applied", step)]
+        run.proceed().wait()
+
+
+def test_a_refused_series_holds_back_no_other_and_its_problem_ends_with_it(tmp_path):
+    def refusals():
+        return [it for it in run.status().problems if "did not take" in it]
+
+    with steered(tmp_path, "tests.bmi.models:Sunny", "zoo") as run:
+        inputs = run["inputs"]
+        assert inputs.follow("sun", [0, 1e6], [0, 1e6]).wait().status == "applied"
+        step = inputs.follow("rain", [0, 1e9], [-1, -2]).wait().step
+        wait_until(refusals)
+        seen = wait_until(lambda: (it := inputs.values()).step > step + 5 and it)
+        assert seen.value["sun"] == pytest.approx(seen.time)
+        assert inputs.follow("rain", [0, 1e9], [1, 2]).wait().status == "applied"
+        wait_until(lambda: not refusals())

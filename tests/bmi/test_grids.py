@@ -8,6 +8,7 @@ import pytest
 import livesteer
 from livesteer.bmi.variables import declare
 from tests.bmi.test_command import steered
+from tests.commands.ranks import Ranks
 
 DEPTHS = np.arange(1.0, 13)
 
@@ -101,3 +102,55 @@ def test_masked_cells_neither_count_nor_are_written(tmp_path):
         assert run["grid0"].add("depth", 100, region=(495, 205, 505, 225)).wait().status == "applied"
         assert run["inputs"].spec.time_unit == "h"
     assert np.load(tmp_path / "depths.npy").tolist() == [-9999] * 4 + [105, *range(6, 13)]
+
+
+def commanded(get, put=np.copyto, **habits):
+    """The depths as a model holds them, and ranks that command it. `get` and `put` are given that array."""
+    held = DEPTHS.copy()
+    model = raster(value=lambda *_: get(held), input_var_names=lambda: ["depth"], **habits)
+    model.set_value = lambda _, new: put(held, new)
+
+    def declared(steering, rank):
+        declare(steering, model, print, crs=None, time_unit="s")
+        steering._commands.applying = True
+        (target,) = steering._commands.targets.values()
+        target.command(lambda target: 1 / 0, name="fail")
+        return target
+
+    return held, Ranks(declared)
+
+
+CURVED = {
+    "grid_type": lambda _: "structured_quadrilateral",
+    "grid_size": lambda _: 12,
+    "grid_x": lambda *_: np.arange(12.0) % 4,
+    "grid_y": lambda *_: np.arange(12.0) // 4,
+}
+
+
+@pytest.mark.parametrize("habits", [{}, CURVED], ids=["raster", "curved"])
+@pytest.mark.parametrize("value", [0, 20])
+def test_a_write_may_move_the_mask_and_is_put_back_whole(habits, value):
+    held, ranks = commanded(lambda it: np.ma.masked_less(it, 3), **habits)
+    write = ranks.command("set", field="depth", value=value)
+    assert ranks.apply(write, ranks.command("fail")).undone and held.tolist() == DEPTHS.tolist()
+    assert ranks.apply(write).fate == "applied"
+    assert held.tolist() == [*([value] * 2 if habits else [1, 2]), *[value] * 10]
+
+
+def test_an_add_leaves_masked_nodes_of_a_curved_grid_alone():
+    held, ranks = commanded(lambda it: np.ma.masked_less(it, 3), **CURVED)
+    assert ranks.run("add", field="depth", value=10).fate != "failed" and held.tolist() == [1, 2, *range(13, 23)]
+
+
+@pytest.mark.parametrize(("factor", "rules", "fate"), [(1, 5, "applied"), (1, 4, "failed"), (1.00001, 5, "failed")])
+def test_a_model_may_round_what_it_is_given(factor, rules, fate):
+    _, ranks = commanded(np.copy, lambda held, new: np.copyto(held, np.float32(new * factor)))
+    assert ranks.apply(ranks.command("set", field="depth", value=0.1), rules=rules).fate == fate
+
+
+@pytest.mark.parametrize(("rules", "calls"), [(5, 1), (4, 0)])
+def test_a_set_to_the_present_value_reaches_the_model(rules, calls):
+    heard = []
+    _, ranks = commanded(np.copy, lambda *_: heard.append(1), var_location=lambda _: "none")
+    assert ranks.apply(ranks.command("set", depth=DEPTHS), rules=rules).fate == "applied" and len(heard) == calls

@@ -201,3 +201,65 @@ def test_a_parameter_that_some_ranks_lack_follows_a_series_until_it_is_set(boot)
     run_to(world, last := steer(user, "sea", "set", tide=7).step + 5)
     world.job.kill()
     assert [it.sea["tide"] for job in (world.job, resume_to(world, None, last)) for it in job.ranks[:2]] == [7] * 4
+
+
+class Hardy(Timed):
+    """Its reaction raises while the tide is below zero, and it goes on."""
+
+    error = ValueError
+
+    def declare(self):
+        super().declare()
+        self.raised = []
+        self.sea = self.steering.parameters(
+            "sea", effects=("dt",), tide=livesteer.Param(0.0), gate=livesteer.Param(0.0)
+        )
+        self.steering.react("dt", self.react, per_step=1000)
+        apply = self.steering.apply
+
+        def applying(step, *time, **last):
+            try:
+                return apply(step, *time, **last)
+            except (self.error, livesteer.UsageError):
+                self.raised.append(step)
+                return frozenset()
+
+        self.steering.apply = applying
+
+    def react(self):
+        tide, self.sea["tide"] = self.sea["tide"], max(self.sea["tide"], 0.0)
+        if tide < 0 and self.rank == 1:
+            raise self.error
+
+
+@pytest.mark.parametrize("cause", ["series", "set"])
+def test_a_reactions_error_is_raised_once_the_pause_is_over(boot, cause):
+    world = boot(toy=Hardy)
+    user = world.user("ann").ready()
+    if cause == "series":
+        done(user, lambda run: run.follow("sea", "tide", [0, 1e5], [-1, -3]))
+    step = done(user, lambda run: run.pause(60)).step
+    if cause == "set":
+        assert steer(user, "sea", "set", tide=-1).status == "failed"
+    world.run(1)
+    ended = steer(user, "sea", "set", gate=1)
+    assert (ended.status, ended.step) == ("applied", step) and not any(step in it.raised for it in world.job.ranks)
+    done(user, lambda run: run.proceed())
+    run_to(world, step + 3)
+    assert all(it.raised.count(step) == 1 for it in world.job.ranks)
+
+
+def test_no_pause_puts_off_an_interrupt_in_a_reaction(boot, monkeypatch):
+    monkeypatch.setattr(Hardy, "error", KeyboardInterrupt)
+    world = boot(toy=Hardy)
+    user = world.user("ann").ready()
+    step = done(user, lambda run: run.pause(3600)).step
+    assert steer(user, "sea", "set", tide=-1).status == "failed"
+    world.until(lambda: all(it.raised == [step] for it in world.job.ranks), "the error is still held")
+
+
+def test_series_that_share_no_call_of_their_reaction_fail_no_set(boot):
+    world = boot(toy=Hardy)
+    user = world.user("ann").ready()
+    done(user, lambda run: run.follow("sea", "tide", [0, 1e5], [-1, -3]))
+    assert steer(user, "sea", "set", gate=1).status == "applied"

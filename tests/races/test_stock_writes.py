@@ -9,9 +9,9 @@ from livesteer import Field
 from livesteer.model.entries import Cause
 from livesteer.rank.commands.applier import Applier
 from tests.races.support import steer
+from tests.races.test_schedules import done, run_to
 from tests.simulator.seams import watch
 from tests.simulator.toy import Toy
-from tests.support import unmet
 
 
 class Flats(Toy):
@@ -75,12 +75,26 @@ def test_no_rank_writes_if_on_edit_raises_on_one(boot, monkeypatch):
     assert not any(it.host["depth"].any() for it in world.job.ranks)
 
 
-@unmet("bug 1234: only the run calls on_edit for a write that is rejected")
-def test_a_replay_calls_on_edit_as_often_as_the_run(boot, monkeypatch):
+@pytest.mark.parametrize("kind", ["number", "points", "scatter", "action"])
+def test_a_replay_calls_on_edit_as_often_as_the_run(boot, monkeypatch, kind):
     monkeypatch.setattr(Flats, "refusing", 1)
     world = boot(toy=Flats)
-    ended = add(world.user("ann").ready(), 1, (0, 0, 8, 2))
-    assert world.replay(ended.step + 1).ranks[0].edits == world.job.ranks[0].edits
+    user, box = world.user("ann").ready(), (0, 0, 6, 2)
+    if kind == "action":
+        step = world.job.step + 200
+        done(user, lambda run: run.schedule("mud", "add", {"field": "depth", "value": 1, "region": box}, at_step=step))
+    else:
+        if kind == "scatter":
+            ended = steer(user, "mud", "scatter", field="depth", values=np.ones((2, 6)), region=box)
+        else:
+            ended = add(user, 1, box, "posts" if kind == "points" else "mud")
+        assert ended.status == "rejected"
+        step = ended.step
+    run_to(world, step + 10)
+    monkeypatch.setattr(Flats, "refusing", -1)  # It stays rejected all the same.
+    replayed = world.replay(step + 1).ranks
+    assert replayed[0].edits and not any(it.host[field].any() for it in replayed for field in it.host)
+    assert [it.edits for it in replayed] == [it.edits for it in world.job.ranks[: len(replayed)]]
 
 
 @pytest.mark.parametrize(("name", "field"), [("mud", "depth"), ("posts", "height")])

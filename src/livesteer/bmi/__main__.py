@@ -49,7 +49,6 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
         steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
         stops: list[int] = []
         steering.react("stop", lambda: stops.append(steering.step), sys.maxsize)  # `apply` may raise at every step.
-        refusal, refused, plans = "", ("", ""), steering._commands._plans
         for step in itertools.count(1):
             began = time.monotonic()
             for _ in range(updates):
@@ -60,21 +59,16 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
                 time.sleep(max(began + pace - time.monotonic(), 0.0))
             if step == 1:  # Some models give their variables their sizes only now.
                 scalars = declare(steering, model, say, crs=crs, time_unit=unit_from(model, "get_time_units"))
-            is_last, effects = clock.is_over or bool(stops), frozenset[str]()
+            is_last, effects = clock.is_over or bool(stops), frozenset(["applied"])  # if `apply` raises
             steering.agree(0.0)
             for it in scalars if is_last or steering.looking else ():
                 it.fetch()
-            try:
+            with suppress(ModelRefused):  # That command has failed, and the run goes on.
                 effects = steering.apply(step, clock.now, last=is_last)
-                refusal *= any([it.place == refused for it in plans.held.values()])
-            except ModelRefused as error:  # The run goes on. A command has failed, but a series has no outcome left.
-                refusal = refusal * (error.place == refused) or f"at step {step}, {error}"
-                refused = error.place
-                for index in [at for at, it in plans.running.items() if it.place == refused]:
-                    plans.end_if_over(index, clock.now)  # A last value that is refused would never stand.
-            steering._publisher.report("bmi", refusal)
-            for it in scalars if effects or refusal else ():
-                it.fetch()
+            for it in scalars:
+                it.report()
+                if effects:
+                    it.fetch()
             steering.publish(step, clock.now)
             if clock.is_over and not math.isclose(clock.now, clock.end):
                 say(f"the model has stopped at {clock.now:.15g}, since it can't be updated to {clock.end:.15g}")

@@ -7,13 +7,14 @@ import traceback
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import cache, partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from livesteer.bmi.calls import filled, optional
 from livesteer.bmi.grids import TYPES, Grid
+from livesteer.model.entries import WHOLE_FORMAT
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, Param
 from livesteer.rank.steering import Steering
@@ -21,20 +22,29 @@ from livesteer.rank.steering import Steering
 _GRIDLESS = ("scalar", "vector", "none")
 _UNSIZED = {"float": "f8", "real": "f4", "double precision": "f8", "int": "i8", "long": "i8", "integer": "i4"}
 _VALID = "{}__valid"  # the field that is 0 where a variable is masked
+_ROUNDING = 5e-7  # A model may convert a value's unit, and keep it in 32 bits.
 _SUFFIXES = {"node": "", "edge": "_edges", "face": "_faces"}
+
+
+class _Sent(NamedTuple):
+    step: int
+    values: np.ndarray
+    under: Any  # What the cells that were masked at this step held then, and NaN for the others.
 
 
 class ModelRefused(Exception):
     """The model did not take a parameter's new value."""
 
-    def __init__(self, key: str, name: str, error: Exception) -> None:
-        super().__init__(f"the model did not take {name}: {error!r}")
-        self.place = key, name
-
 
 def unit_from(model: Any, function: str, *arguments: Any) -> str:
     unit = optional(model, function, "", *arguments)
     return "" if unit == "none" else unit
+
+
+def _has_new_rules(steering: Steering) -> bool:
+    """Of the running command or series. One of an earlier format must be repeated as it ran."""
+    plan = steering._commands._plans.held.get(steering.index)
+    return (plan.command.format if plan else steering.log_format) >= WHOLE_FORMAT
 
 
 def _dtype_of(model: Any, name: str) -> np.dtype:
@@ -51,10 +61,16 @@ def _dtype_of(model: Any, name: str) -> np.dtype:
 
 
 class Variable:
-    """Making one raises whatever keeps it from being shown. `grid` is None if it has none."""
+    """Making one raises whatever keeps it from being shown. `grid` is None if it has none.
 
-    def __init__(self, model: Any, name: str, is_input: bool) -> None:
+    A write is read back, to prove that it has arrived. So a step's commands see the values that they have sent, even
+    if the model masks those, or has only rounded them.
+    """
+
+    def __init__(self, steering: Steering, model: Any, name: str, is_input: bool) -> None:
+        self._steering = steering
         self._model = model
+        self._sent: _Sent | None = None
         self.name = name
         self.is_input = is_input
         self.dtype = _dtype_of(model, name)
@@ -74,9 +90,19 @@ class Variable:
         size = self._model.get_var_nbytes(self.name) // self.dtype.itemsize
         return filled(self._model, "get_value", self.name, size, self.dtype).ravel()
 
+    def _as_sent(self, values: np.ndarray) -> np.ndarray:
+        if self._sent and self._sent.step != self._steering.step:
+            self._sent = None
+        if not (self._sent and self._steering._commands.applying):
+            return values
+        sent, own = self._sent.values, np.ma.getdata(values)
+        if _has_new_rules(self._steering):
+            own = np.where(np.isclose(own, sent, rtol=_ROUNDING, atol=0), sent, own)
+        return np.ma.array(own, mask=np.ma.getmaskarray(values) & np.isnan(sent)) if self.has_mask else own
+
     def get(self, shape: Any = -1, falling: tuple[int, ...] = ()) -> np.ndarray:
         """With NaN for what the model has masked."""
-        values = self._ask()
+        values = self._as_sent(self._ask())
         if np.ma.is_masked(values):
             if self.dtype.kind != "f":
                 raise UsageError(f"some of its values are masked, and {self.dtype.name} has no NaN")
@@ -90,8 +116,14 @@ class Variable:
         if np.size(values) != self.size:
             raise ValueError(f"it has {self.size} values, not {np.size(values)}")
         values = np.flip(np.array(values, self.dtype), falling).ravel()
-        if self.has_mask:  # The model keeps what it has under the mask.
-            values = np.where(np.ma.getmaskarray(own := self._ask()) & np.isnan(values), np.ma.getdata(own), values)
+        if self.dtype.kind == "f":
+            sent = values.copy()
+            under: Any = np.nan
+            if self.has_mask:  # NaN stands for what the model had under its mask, also when a write is put back.
+                own = self._as_sent(self._ask())
+                under = np.where(np.ma.getmaskarray(own), np.ma.getdata(own), self._sent.under if self._sent else under)
+                values = np.where(np.isnan(values), under, values)
+            self._sent = _Sent(self._steering.step, sent, under)
         self._model.set_value(self.name, values)
 
     def as_value(self) -> Any:
@@ -108,7 +140,9 @@ class Scalars:
     """Keeps a parameters object and the model's variables alike."""
 
     def __init__(self, steering: Steering, name: str, variables: list[Variable], time_unit: str) -> None:
+        self._steering = steering
         self._variables = variables
+        self._refusals: dict[int, str] = {}  # The first of each series, by its index.
         declared = {"time_unit": time_unit} | {it.name: it.as_param() for it in variables}
         self._parameters = steering.parameters(name, (name,), **declared)
         self._fetched: dict[str, Any] = {}
@@ -122,18 +156,32 @@ class Scalars:
         for it in self._variables:
             self._parameters[it.name] = self._fetched[it.name] = it.as_value()
 
+    def report(self) -> None:
+        """List each series that the model has refused as a problem, until it is cancelled or replaced."""
+        held = self._steering._commands._plans.held
+        self._refusals = {index: it for index, it in self._refusals.items() if index in held}
+        self._steering._publisher.report(f"bmi {self._parameters.key}", "; ".join(self._refusals.values()))
+
     def send(self) -> None:
-        """Those that commands have changed."""
+        """Those that a command or a series has set, even to their present values. Each series has a call of its own."""
+        commands, owner = self._steering._commands, self._parameters.spec.name
+        named = self._steering._publisher.bindings.edited if _has_new_rules(self._steering) else ()
         try:
             for it in self._variables:
-                if not np.array_equal(new := self._parameters[it.name], self._fetched[it.name], equal_nan=True):
+                new = self._parameters[it.name]
+                if f"{owner}.{it.name}" in named or not np.array_equal(new, self._fetched[it.name], equal_nan=True):
                     it.set(new)
                     if not np.array_equal(it.get(), np.array(new, it.dtype).ravel(), equal_nan=True):
                         raise ValueError("get_value does not give what set_value was given")
         except Exception as error:
-            raise ModelRefused(self._parameters.key, it.name, error) from error
+            refusal = f"the model did not take {it.name}: {error!r}"
+            if commands.index in commands._plans.held:
+                self._refusals.setdefault(commands.index, f"at step {self._steering.step}, {refusal}")
+            if commands._acting not in commands._plans.held:  # A series' later steps have no outcome that could fail.
+                raise ModelRefused(refusal) from error
         finally:
             self.fetch()
+            self.report()
 
 
 def declare(steering: Steering, model: Any, say: Callable[[str], object], **options: Any) -> list[Scalars]:
@@ -151,7 +199,7 @@ def declare(steering: Steering, model: Any, say: Callable[[str], object], **opti
     groups: dict[str, list[Variable]] = {}
     for name in sorted({*inputs, *optional(model, "get_output_var_names", ())}):
         with leaving_out([name]):
-            if (it := Variable(model, name, name in inputs)).grid is None:
+            if (it := Variable(steering, model, name, name in inputs)).grid is None:
                 groups.setdefault("inputs" if it.is_input else "outputs", []).append(it)
             elif (count := grid_of(it.grid).count(it.location)) == it.size:
                 groups.setdefault(f"grid{it.grid}{_SUFFIXES[it.location]}", []).append(it)

@@ -448,7 +448,8 @@ class Boundary:
                     if changed or voter.asked:
                         self._show_standing(step, time, changed)
                     pauses.nap()
-                    pauses.standing = voter.vote_standing(pauses.vote(), step, pauses.reduce) > 0
+                    stays = 0.0 if self._commands.failures.is_exit else pauses.vote()
+                    pauses.standing = voter.vote_standing(stays, step, pauses.reduce) > 0
                     if changed := pauses.standing and voter.ballot.frontier > self._ledger.applied:
                         effects = self._apply_commands(voter.ballot.frontier)
             finally:
@@ -458,6 +459,7 @@ class Boundary:
                 self._keeping = self._frame = _FRESH if self._rhythm.regular else _NONE
                 if self._writer and self._writer.announce(self._writer.ints[APPLIED]):
                     self._writer.folder.ring()
+        self._commands.raise_held()
         return effects | self._commands.take_effects()
 
     def _show_standing(self, step: int, time: float, changed: bool) -> None:

@@ -27,6 +27,11 @@ class Failures:
         if spoils:
             self.spoiled = f"a write broke off on rank {self._comm.rank}, so resume from a checkpoint ({failure!r})"
 
+    @property
+    def is_exit(self) -> bool:
+        """Whether what is held is such as Ctrl-C, which no pause may put off."""
+        return not isinstance(self.held, Exception | None)
+
     def watch(self, error: str) -> None:
         """The others may be in a solver's collective that this rank has left, and then never come to meet it."""
         if self._comm.size > 1 and not self._watchdog:

@@ -55,7 +55,7 @@ from livesteer.rank.objects.parameters import TYPED, Parameters
 from livesteer.wire import codec
 
 VETTED_FORMAT = 3  # From this format on, stock commands are checked on all ranks before any writes.
-_STAGED_FORMAT = 4  # From this format on, writes are staged before the vote, and can end as partial.
+STAGED_FORMAT = 4  # From this format on, writes are staged before the vote, and can end as partial.
 # Why a write can fail in code that isn't ours: its binding is not proved yet, it calls `on_edit`, or it is to a device.
 _UNPROVED, _HOOKED, _REMOTE = 1, 2, 3
 _TRIAL_BYTES_MAX = 32 << 20  # A rank that has overwritten so much on trial writes no more before the vote.
@@ -124,7 +124,7 @@ class Applier:
         self._has_put_back = self._bindings.has_new_table = False
         self._bindings.edited.clear()
         self._by_stock.clear()
-        if rules >= _STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
+        if rules >= STAGED_FORMAT and (result := self._run_unvoted(command, arrays)):
             return result
         self._whereabouts = Whereabouts(self._comm, firm)
         failure = firm if firm and firm.status == "failed" else None
@@ -132,6 +132,11 @@ class Applier:
         if result.fate in RAN:
             result = self._whereabouts.add_to(result)
         return self._with_changes(command, result)
+
+    def stage_again(self, command: Command, arrays: Arrays, rules: int) -> None:
+        """Collective, for a stock write that an earlier attempt rejected. Its `on_edit` had been called by then."""
+        self.rules = self._bindings.rules = rules
+        self._examine(command, arrays, False, self._consult(self.targets.get(command.key), command))
 
     def begin_batch(self, several: bool) -> None:
         """`several` is the same on all ranks."""
@@ -250,7 +255,7 @@ class Applier:
 
     def _run_one(self, command: Command, arrays: Arrays) -> Result:
         self._writable.clear()  # An earlier group's vote has not called `on_edit`.
-        if not (command.stock and self.rules >= _STAGED_FORMAT and self._is_in_doubt(command)):
+        if not (command.stock and self.rules >= STAGED_FORMAT and self._is_in_doubt(command)):
             return self._admit(command, arrays, command.checked) or self._perform(command, arrays)
         target = self.targets.get(command.key)
         staged: Staged | None
@@ -609,7 +614,7 @@ class Applier:
             staged = stage(target, command.name, **arguments)
         if hidden and staged.writes:
             staged = staged._replace(shortfall=Shortfall(hidden=hidden) + staged.shortfall)
-        return staged if self.rules >= _STAGED_FORMAT or not staged.shortfall else staged._replace(shortfall=None)
+        return staged if self.rules >= STAGED_FORMAT or not staged.shortfall else staged._replace(shortfall=None)
 
     def _result_of(self, staged: Staged) -> Result:
         fate: Fate = "partial" if staged.shortfall else "applied" if staged.pieces else "missed"

@@ -58,7 +58,7 @@ from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.collectives.comm import Counting, Timed
 from livesteer.rank.collectives.failures import Failures
 from livesteer.rank.commands.action_debts import ActionDebts
-from livesteer.rank.commands.applier import VETTED_FORMAT, Applier, Arrays
+from livesteer.rank.commands.applier import STAGED_FORMAT, VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.commands.firings import Firings
 from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
 from livesteer.rank.commands.overruns import Stopwatch, runs_handler
@@ -222,7 +222,7 @@ class Commands:
         """Run what is due, and the entries up to `last`, and return their effects. Collective.
 
         It stops short of `last` once handlers have taken `allowed_s`, or a reaction has had its turns.
-        While the run stands it may be called again, and keeps the effects until the run goes on.
+        While the run stands it may be called again, and keeps the effects and any error until the run goes on.
         """
         if self._outcomes.astray or self.timeline.step > self._repeats.closing_step:
             self._outcomes.go_astray(self._outcomes.astray or cannot_pass(self._repeats.next_closing()))
@@ -245,8 +245,8 @@ class Commands:
             self._run_batch(last, allowed_s)
         if self._reactions.owed and not self.is_last:  # A command that sealing brings may share them.
             _native.without_traps(self._react_to_series, ())
-        if self.failures.held is not None and not self.is_last:
-            self._raise_held()
+        if self.failures.held is not None and not self.is_last and (self.failures.spoiled or not self.pauses.standing):
+            self.raise_held()
         if self._schedules.waiting:
             self._revise_actions(self.timeline.step + (not self.timeline.untimed_call))
         return NOTHING if self.is_last or self.pauses.standing else self.take_effects()
@@ -283,13 +283,13 @@ class Commands:
             self._compare_times()
             if self._due_actions():
                 self._run_batch(0)
-                self._raise_held()
+                self.raise_held()
         self._published = True
         if self._outcomes.to_retime:
             self._outcomes.revise_times()
         if self._repeats.steps and self._repeats.follows_solver(self.timeline.step) and self._has_next(0):
             self._run_batch(0)
-            self._raise_held()
+            self.raise_held()
         if not self._fates.unwritten:
             return False
         self._fates.write(time)
@@ -348,7 +348,7 @@ class Commands:
             self._drain()
         if self._reactions.owed:
             _native.without_traps(self._react_to_series, ())
-        self._raise_held()
+        self.raise_held()
         return self.take_effects()
 
     def close(self) -> None:
@@ -392,7 +392,7 @@ class Commands:
         if self._sealer.sealed and self._has_next(self.ledger.have):
             self._run_batch(self.ledger.have)
 
-    def _raise_held(self) -> None:
+    def raise_held(self) -> None:
         if self.failures.held:  # No `publish` may follow.
             self._fates.write(self.timeline.time)
         self.failures.raise_held()
@@ -594,7 +594,7 @@ class Commands:
             result = Result("skipped", True)
             saved = None
         elif saved and saved.status in FINAL and self._repeats.binds(saved):
-            result = self._refuse_again(command, saved, self._rules_of(index, command))
+            result = self._refuse_again(index, command, saved, self._rules_of(index, command))
         elif not command.key and command.name not in KINDS:
             self._outcomes.go_astray(f"the command log {unknown_kind(command.kinds)}")
         elif not command.key and command.name == SCHEDULE:
@@ -642,7 +642,9 @@ class Commands:
             self._plans.note_run(command, result)
         return result
 
-    def _refuse_again(self, command: Command, saved: Outcome, rules: int) -> Result:
+    def _refuse_again(self, index: int, command: Command, saved: Outcome, rules: int) -> Result:
+        if saved.cause in (Cause.HANDLER, Cause.BINDING) and command.stock and rules >= STAGED_FORMAT:
+            self._applier.stage_again(command, self.payloads.take(index, command.uploads), rules)
         if saved.status == "deleted" and rules < VETTED_FORMAT and command.key and not command.checked:
             self._reactions.ignores_stop = self._repeats.was_outlived(saved)
             if (error := self._reactions.run(command.effects)) is not None:  # Those releases reacted all the same.
@@ -843,7 +845,9 @@ class Commands:
             self._repeats.note_run(index)
             self._repeated_at = self.timeline.step
         if saved and saved.status in FINAL:
-            receipt = self._outcomes.note_action(index, self._refuse_again(action, saved, rules))
+            self._acting = index if schedule.format else 0
+            receipt = self._outcomes.note_action(index, self._refuse_again(index, action, saved, rules))
+            self._acting = 0
             receipt.step = saved.step or 0
             receipt.time = saved.time
             return

@@ -88,13 +88,6 @@ class Plans:
         self.running.pop(index, None)
         return self.held.pop(index, None) is not None
 
-    def end_if_over(self, index: int, time: float) -> None:
-        """End a series if it is past its last point."""
-        plan = self.running[index]
-        if time >= memoryview(plan.times).cast("d")[-1]:
-            plan.times = plan.values = b""
-            del self.running[index]
-
     def note_run(self, command: Command, result: Result) -> None:
         """End the plans of the parameters that a command has set."""
         parts = command.parts or (command,)
@@ -117,8 +110,9 @@ class Plans:
         ((name, before),) = plan.command.args.items()
         value = value_at(plan, time)
         has_stood = value == before and index not in self._unsettled
-        if has_stood or plan.command.format < WHOLE_FORMAT:
-            self.end_if_over(index, time)
+        if time >= memoryview(plan.times).cast("d")[-1] and (has_stood or plan.command.format < WHOLE_FORMAT):
+            plan.times = plan.values = b""
+            del self.running[index]
         # Ranks must have the same effects even if their clocks have just parted.
         if value == before and not (anyway or self.clock.has_gone_on_alone):
             return None

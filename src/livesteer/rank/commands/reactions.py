@@ -2,7 +2,8 @@
 
 A reaction has so many *turns* in a step, and an entry whose reaction has none left waits for the next step. A series
 would take one at every step. But it only gives a parameter its present value, so its reactions are *owed*: they run
-once for all series, and share that turn with the step's first command if that sets parameters too.
+once for all series, and share that turn with the step's first command if that sets parameters too. One that has
+turns enough for all series is never owed, so that its failure concerns only the series that has caused it.
 """
 
 from __future__ import annotations
@@ -13,6 +14,7 @@ from livesteer.model.entries import (
     STOP,
 )
 from livesteer.rank.collectives.failures import Failures, describe
+from livesteer.rank.commands.plans import RUNNING_MAX
 
 
 class Reactions:
@@ -47,8 +49,9 @@ class Reactions:
             declared = [it for it in declared if it != STOP]
         self.effects.update(effects := ("applied", *declared))
         if self.owes:
-            self.owed += [it for it in effects if it in self.by_effect]
-        return self._call(effects) if self.by_effect and not self.owes else None
+            self.owed += [it for it in effects if it in self.by_effect and self.by_effect[it][1] <= RUNNING_MAX]
+            effects = tuple([it for it in effects if it not in self.owed])
+        return self._call(effects) if self.by_effect else None
 
     def pay(self, but: Sequence[str] = ()) -> str | None:
         """Run those that are owed, as `run` does. That ends no batch."""
