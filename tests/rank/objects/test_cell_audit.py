@@ -141,3 +141,10 @@ def test_a_flat_cell_on_another_ranks_edge_is_no_copy():
 def test_a_cell_with_no_owner_or_an_inexact_copy_spoils_no_area(mistake):
     with suppress(BadRequest):
         assert halves_with(mistake)[0].ask("area")["value"] == pytest.approx(64)
+
+
+def test_an_inexact_copy_is_found_deep_within_another_ranks_share():
+    mesh = make_mesh(16, np.random.default_rng(0), split=1)
+    inner = np.array(mesh.cells)[np.abs(mesh.centres - mesh.centres.mean(0)).max(1) < 2]
+    shares = [(mesh.vertices, mesh.cells), (mesh.vertices * (1 - 1e-9), inner)]
+    assert "mark one as a ghost" in verdict(mesh.domain, [{"coordset": at, "connectivity": it} for at, it in shares])
