@@ -108,6 +108,13 @@ class Sunny(Zoo):
         return "none"
 
 
+class Summing(Zoo):
+    """Its `total` is that of `stage`."""
+
+    def get_value(self, name, dest):
+        dest[:] = self.values["stage"].sum() if name == "total" else self.values[name]
+
+
 def recorded_overland_flow():
     """Landlab's own class, which also lists a field on links, and saves its fields after each boundary."""
     from landlab.bmi.components import OverlandFlowBMI

@@ -241,3 +241,12 @@ def test_a_refused_series_holds_back_no_other_and_its_problem_ends_with_it(tmp_p
         assert seen.value["sun"] == pytest.approx(seen.time)
         assert inputs.follow("rain", [0, 1e9], [1, 2]).wait().status == "applied"
         wait_until(lambda: not refusals())
+
+
+def test_scalars_show_a_write_to_a_field_in_a_pause(tmp_path):
+    with steered(tmp_path, "--allow-pause", "tests.bmi.models:Summing", "zoo") as run:
+        step = run.pause().wait().step
+        assert run["grid3_faces"].add("stage", 100).wait().status == "applied"
+        shown = run["outputs"].values()
+        run.proceed().wait()
+        assert (shown.step, shown.value) == (step, {"total": 211})

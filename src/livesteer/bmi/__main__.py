@@ -18,7 +18,7 @@ import click
 
 from livesteer.bmi.calls import optional
 from livesteer.bmi.clock import Clock
-from livesteer.bmi.variables import ModelRefused, declare, unit_from
+from livesteer.bmi.variables import ModelRefused, Scalars, declare, unit_from
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import UsageError
 from livesteer.rank.steering import attach
@@ -49,6 +49,13 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
         steering.parameters("job").command(lambda target: None, name="stop", effects=("stop",))
         stops: list[int] = []
         steering.react("stop", lambda: stops.append(steering.step), sys.maxsize)  # `apply` may raise at every step.
+        scalars: list[Scalars] = []
+
+        def refresh() -> None:
+            for it in scalars:
+                it.fetch()
+
+        steering._boundary.before_standing_frame = refresh
         for step in itertools.count(1):
             began = time.monotonic()
             for _ in range(updates):
@@ -61,14 +68,14 @@ def steer(model: Any, until: float | None, updates: int | None, pace: float | No
                 scalars = declare(steering, model, say, crs=crs, time_unit=unit_from(model, "get_time_units"))
             is_last, effects = clock.is_over or bool(stops), frozenset(["applied"])  # if `apply` raises
             steering.agree(0.0)
-            for it in scalars if is_last or steering.looking else ():
-                it.fetch()
+            if is_last or steering.looking:
+                refresh()
             with suppress(ModelRefused):  # That command has failed, and the run goes on.
                 effects = steering.apply(step, clock.now, last=is_last)
+            if effects:
+                refresh()
             for it in scalars:
                 it.report()
-                if effects:
-                    it.fetch()
             steering.publish(step, clock.now)
             if clock.is_over and not math.isclose(clock.now, clock.end):
                 say(f"the model has stopped at {clock.now:.15g}, since it can't be updated to {clock.end:.15g}")

@@ -65,7 +65,7 @@ class Boundary:
         *("_kept_serial", "_lane", "_last_due", "_ledger", "_may_fall_due", "_node", "_objects", "_ordinal", "_passed"),
         *("_passed_before", "_passed_word", "_publisher", "_reduces", "_regular_from", "_reopened", "_rhythm"),
         *("_sensor", "_settled", "_skips", "_steps", "_stood_at", "_unfinished", "_untimed", "_voted", "_voter"),
-        *("_words", "_writer", "accounts", "excused", "lazy", "looking"),
+        *("_words", "_writer", "accounts", "before_standing_frame", "excused", "lazy", "looking"),
     )
 
     def __init__(
@@ -117,6 +117,8 @@ class Boundary:
         self._agreed = False
         self._reduces = False  # True if the last boundary had an `agree`.
         self._voted = False  # True if a ballot has been counted.
+
+        self.before_standing_frame: Callable[[], object] = bool  # A pause has no other place to update parameters.
 
         # What is due, as the last ballot settled.
         self._last_due = self._ledger.applied
@@ -445,6 +447,8 @@ class Boundary:
         with self._unaccounted():
             try:
                 while pauses.standing:
+                    if changed:
+                        self.before_standing_frame()
                     if changed or voter.asked:
                         self._show_standing(step, time, changed)
                     pauses.nap()
