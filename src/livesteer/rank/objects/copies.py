@@ -93,7 +93,7 @@ def _doubled_cell(comm: Communicator, topology: Topology | None, bounds: np.ndar
 
 
 def _amid_own(topology: Topology, places: np.ndarray) -> np.ndarray:
-    """Which places are in the inner half of one of its own cells. The centre of a flat cell may lie on another's edge."""
+    """Which places are in the inner half of one of its own cells. A flat cell's centre may lie on another's edge."""
     own = Topology(*topology.columns)  # so that its index is not kept
 
     def cells_at(positions: np.ndarray) -> np.ndarray:
