@@ -101,6 +101,18 @@ def test_flags_that_one_rank_has_mended_are_blamed_by_no_other(lane, region, cha
     assert max(refused) < changes[-1] < max(answered)
 
 
+def test_a_doubled_cell_that_stays_makes_no_ranks_meet_and_stops_no_alarm():
+    async def order(run):
+        await (await run.alarm("high", "bay", "probe", {"field": "depth", "at": (2.5, 0.5)}, above=500)).wait()
+
+    with drifting("", (), begins_doubled=True) as (world, team):
+        team.clients[0].call(order)
+        with patch.object(copies, "audit", wraps=copies.audit) as audit:
+            world.run(30)
+        [alarm] = team.clients[0].call(lambda run: run.alarms())
+    assert alarm.step == 501 and not audit.called
+
+
 @pytest.mark.parametrize("lane", ["", "boundary"])
 def test_a_mesh_that_changed_once_long_ago_costs_nothing_more(lane):
     with drifting(lane, [100]) as (world, team):

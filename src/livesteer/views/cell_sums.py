@@ -5,6 +5,9 @@ the integral of the interpolated field, whoever owns the vertex. Only its owner 
 
 Nothing is answered from flags that the ranks have not audited. A mesh that has folded still gives its extremes, since
 that is just when its owner wants to look.
+
+A rank keeps its verdict until the next audit, though another may have mended the fault. So a question is refused for
+an overlap only once the whole mesh has been asked, and no rank has new cells.
 """
 
 from __future__ import annotations
@@ -15,6 +18,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from livesteer import _native
 from livesteer.model import cover, crs
@@ -25,7 +29,7 @@ from livesteer.model.params import check
 from livesteer.model.region import Region
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.topology import Topology, Verdict
-from livesteer.model.view import Plan, Result, TooSoon
+from livesteer.model.view import KNOWN, Again, Plan, Result, TooSoon
 from livesteer.views import formats, reductions
 from livesteer.views.common import QUERY_S, SMALL_REPLY_BYTES, condition
 from livesteer.views.tally import Totals
@@ -76,18 +80,20 @@ class _OverCells(reductions.OverCells):
         return Plan(args, tiles, None, 10 * QUERY_S + _SCAN_S * share, SMALL_REPLY_BYTES)
 
     def in_one_round(self, spec: ObjectSpec, plan: Plan, covering: bytes) -> Plan:
-        return plan
+        return replace(plan, args=plan.args | {KNOWN: True})
 
     def answer(self, pieces: CellsPieces, args: dict[str, Any]) -> tuple[Any, int]:
         (field, where), on_vertices, region = args["sources"], args["on_vertices"], args["region"]
         how, tallies = (on_vertices, not self.sign, args["globe"] and tuple(args["globe"])), []
         doubt = b""
-        for part in pieces.within(int.from_bytes(args["tiles"], "little"), how):
+        parts = pieces.within(int.from_bytes(args["tiles"], "little"), how)
+        verdicts = {part.topology.verdict for part in parts}
+        if Verdict.AWAITED in verdicts:
+            return formats.part(formats.AWAITED, b""), 0
+        if Verdict.DOUBLED in verdicts or (Verdict.FOLDED in verdicts and not self.sign):
+            return formats.part(formats.OVERLAPPING, b""), 0
+        for part in parts:
             verdict = part.topology.verdict
-            if verdict is Verdict.AWAITED:
-                return formats.part(formats.AWAITED, b""), 0
-            if verdict is Verdict.DOUBLED or (verdict is Verdict.FOLDED and not self.sign):
-                raise BadRequest(f"cells of {pieces.spec.name} overlap, and would count twice; the status names one")
             if verdict is Verdict.MISFLAGGED and on_vertices:
                 doubt = formats.part(formats.MISFLAGGED, b"")
             choose = partial(_choose, part.topology, region, *how)
@@ -109,6 +115,11 @@ class _OverCells(reductions.OverCells):
     def conclude(self, spec: ObjectSpec, partials: list[Any], args: dict[str, Any], silent: int, whole: bool) -> Result:
         if formats.parts(partials, formats.AWAITED):
             raise TooSoon(f"the cells of {spec.name} have changed, and the ranks have yet to check who owns them")
+        if formats.parts(partials, formats.OVERLAPPING):
+            everywhere = cover.to_bytes(cover.ALL)
+            if whole and KNOWN not in args and args["tiles"] != everywhere:
+                return Again(Plan(args | {"tiles": everywhere}, cover.ALL, None, 10 * QUERY_S, SMALL_REPLY_BYTES))
+            raise BadRequest(f"cells of {spec.name} overlap, and would count twice; the status names one")
         tally = Totals(partials)
         result = self.report(spec, args.get("field", ""), tally) | self.spoilt(spec, tally)
         if formats.parts(partials, formats.MISFLAGGED):

@@ -31,7 +31,7 @@ NOTHING, ERROR, VALUE, PARTS = range(4)
 PART = struct.Struct("=II")  # size and type
 SAMPLES, TALLY, ROWS, OUTLINE, SAME, HELD, ROUNDED, RECORDS = range(8)
 CLAIMS = 32  # Only `cell_samples` opens these.
-AWAITED, MISFLAGGED = 33, 34  # These have no body. They tell `cell_sums` of a rank's verdict.
+AWAITED, MISFLAGGED, OVERLAPPING = 33, 34, 35  # These have no body. They tell `cell_sums` of a rank's verdict.
 ROUNDED_VALUES_AT = 36  # in what `_native.round_values` made, once it has been unrounded
 PROBED = [struct.Struct(f"=12xiH8x{code}") for code in "dfqQ"]  # by Kind: a probe's rank, level and value
 TALLY_BODY = struct.Struct("=8x2q2Q8q8d")

@@ -9,7 +9,6 @@ from livesteer.model.kinds import TRAITS
 from livesteer.model.orders import Orders
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.stacks import quietly
-from livesteer.model.topology import Verdict
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.node import Node
 from livesteer.rank.objects import copies
@@ -21,7 +20,6 @@ from livesteer.wire import codec
 
 _BYTES_MAX = 60 << 20  # the list travels in one message of a link, with that of the nodes
 _WATCHED_STEPS = 1000  # The first watch ends once no mesh has changed for so many steps.
-_REFUSING = frozenset({Verdict.DOUBLED, Verdict.FOLDED})
 
 
 class Objects:
@@ -40,7 +38,7 @@ class Objects:
         self._orders = 0, b""
         self._audits = True
         self.audited: list[str] = []  # The names of the unstructured meshes at the last comparison.
-        self._verdicts: dict[str, Verdict] = {}  # The last of each that has had one.
+        self._judged: set[str] = set()  # Those that have had a verdict.
         self._is_watching = False  # True while the ranks meet before each look, to audit what has changed.
         self._quiet_from: int | None = None  # So many steps had passed at the first look since the last change.
         self._watched_steps = _WATCHED_STEPS
@@ -96,7 +94,7 @@ class Objects:
             )
         self._audits = steered
         self.audited = sorted(name for name, it in self._compared.items() if steered and TRAITS[it[0]].is_audited)
-        self._verdicts = {name: it for name, it in self._verdicts.items() if name in self.audited}
+        self._judged &= set(self.audited)
         self._audit(comm)
 
     def prepare_look(self, comm: Communicator, steps: int, is_final: bool) -> None:
@@ -106,12 +104,11 @@ class Objects:
         and sums wait for that. Later changes are audited here, at the expense of whatever is about to look.
 
         That watch is measured by `steps`, the count of boundaries, since its meetings make drifting ranks look seldom.
-        Each is twice as long as the last, so that few changes come between two. A mesh whose sums are refused stays
-        watched, since the other ranks would go on refusing them after one had mended it.
+        Each is twice as long as the last, so that few changes come between two.
         """
         if self._is_watching or is_final or comm.size == 1:
             self._audit(comm)
-        if self._quiet_from is None or not _REFUSING.isdisjoint(self._verdicts.values()):
+        if self._quiet_from is None:
             self._quiet_from = steps
         elif self._is_watching and steps - self._quiet_from >= self._watched_steps:
             self._is_watching = False
@@ -122,10 +119,10 @@ class Objects:
             mesh = self.own.get(name)
             verdict = without_traps(quietly, (copies.audit, comm, mesh if isinstance(mesh, Unstructured) else None))
             if verdict is not None:
-                if name in self._verdicts or verdict in _REFUSING:
+                if name in self._judged:
                     self._is_watching = True
                     self._quiet_from = None
-                self._verdicts[name] = verdict
+                self._judged.add(name)
 
     def parameters_elsewhere(self) -> list[str]:
         kinds = {name: kind for name, (kind, _) in self._compared.items() if name not in self.own}
