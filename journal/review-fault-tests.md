@@ -41,6 +41,13 @@ The verdicts are model-labelled, by a model that wrote none of the changes that 
 | `past/test_float32_limits.py`, `past/test_large_numbers.py` | Marks are removed, so those must pass |
 | `launch/test_replacing.py`, `launch/test_restored_past.py`, `races/test_plans_and_pauses.py`, `races/test_reactions_edits.py`, `simulator/test_seeds.py` | New cases only. Each new mark is strict, and names its exception |
 
+## After ee840ec0
+
+| Change | Verdict |
+|---|---|
+| 1200dd36: `launch/test_restored_past.py`, `launch/test_moving_under_load.py` | Stricter. Two cases that took a refusal now demand that the data is kept, and the refusal is still demanded where the original is out of reach. Bug 1311's test now looks at the records, not at the order of folders |
+| 1ea09970: `launch/test_replacing.py` | **Weaker in one case.** A station's word is now asked for only after it has served a first gateway. Run on the new code, the old set-up is refused. That is right, since such a station looks like one that has restarted, and it is part of bug 811. The frozen station's case can no longer be set up, and its two successors are as strict |
+
 ## What had been eased
 
 | Test | Now |

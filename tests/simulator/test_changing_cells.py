@@ -12,6 +12,7 @@ from tests.simulator import cores
 from tests.simulator.loop import Process
 from tests.simulator.test_budget import BUDGET
 from tests.simulator.traffic import Stream, Team, confirmed_churn, measure, probe
+from tests.support import unmet
 
 RANKS = 3
 COSTS = cores.Costs(step_s=0.04, reduces=False, sway=0.4)
@@ -136,6 +137,15 @@ def test_a_track_is_not_stopped_for_the_audits_that_another_order_needs(kind, st
         world.run(60)
         orders = team.clients[0].call(lambda run: run.orders())
     assert [it.name for it in orders if it.stopped_step is not None] == stopped
+
+
+@pytest.mark.parametrize("after_s", [20, pytest.param(5, marks=unmet("bug 1525: that takes four long periods"))])
+def test_a_record_whose_audits_are_too_dear_is_soon_thinned(after_s):
+    with drifting("", OFTEN) as (world, team):
+        world.run(8)
+        team.clients[0].call(lambda run: run.record("dear", "bay", "sum", {"field": "depth"}))
+        world.run(after_s)
+        assert measure(world, 10).added < BUDGET
 
 
 def test_ranks_that_spin_while_they_wait_for_an_audit_still_keep_frames():
