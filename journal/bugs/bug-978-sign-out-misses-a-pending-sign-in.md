@@ -8,8 +8,13 @@ A model found it, testing the console. Release cdf9a99a had no such sign-out.
 
 **Cause.** A tab joined its user's visit when the gateway answered, and by then that began a new one.
 
-**Fix.** It joins the visit that was there when the link was given. If that has ended, the tab is signed out. Another user's pending sign-in goes on.
+**Fix.** The browser keeps the time of its last sign-out at that address, and a sign-in that began before it is ended. For a link, that is when its address was opened.
 
-**Test.** `test_signing_out_ends_that_users_sign_in_that_is_still_on_its_way`, in `tests/console/test_signing_in.py`, failed before.
+| Not kept | Why |
+|---|---|
+| Joining the visit that was there when the page got the link | A second model opened the link in a new tab during the outage. That page loaded only after the sign-out, and steered |
+| A time for each user | It would leave the user's name in a shared browser |
 
-**Cost.** That link is used up.
+**Test.** `test_signing_out_ends_the_sign_ins_that_are_still_on_their_way`, in `tests/console/test_signing_in.py`, failed before each fix.
+
+**Cost.** Another user's sign-in that is pending at that moment is ended too, and may need a new link.

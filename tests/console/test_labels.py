@@ -113,6 +113,18 @@ def test_a_profile_says_when_it_is_not_of_the_map_that_is_shown(console, run, pa
     expect(page.locator(LAST)).not_to_contain_text("not of the map shown")
 
 
+def test_a_kept_maps_caption_and_contours_have_its_labels(console, run, page):
+    window = {"field": "depth", "shape": (4, 6), "tolerance": 0.5}
+    wait_for_step(run, run.record("rough", "water", "window", window).wait().step + 3)
+    page.locator("#moment").fill("0")
+    console.shows("#shown", "to within 0.5 m · recorded")
+    assert console.contours("1")["features"][0]["properties"]["note"] == "to within 0.5 m"
+    run["water"].track("worst", "depth", shape=(4, 6)).wait()
+    page.select_option("#field", "track/worst")
+    console.shows("#shown", "since step")
+    assert "since step" in console.contours("1")["features"][0]["properties"]["note"]
+
+
 def test_a_gauge_of_a_field_that_was_defined_anew_says_so(console, run):
     run["water"].define("hazard", "1 + 0 * depth", unit="m").wait()
     wait_for_step(run, run.record("pier", "water", "probe", {"field": "hazard", "at": (9, 9)}).wait().step + 3)

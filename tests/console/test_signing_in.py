@@ -101,23 +101,28 @@ def test_signing_out_leaves_nothing_in_any_of_that_users_tabs(cluster, visit):
         ]
 
 
-def test_signing_out_ends_that_users_sign_in_that_is_still_on_its_way(cluster, visit):
+def test_signing_out_ends_the_sign_ins_that_are_still_on_their_way(cluster, visit):
     token = tokens.issue(cluster.folder, "flo", True)
-    first, own, another = visit(f"token={token}").drawn(), visit(), visit()
-    secrets = [(own, token), (another, cluster.token)]
-    for tab, _ in secrets:
-        tab.shows("#state", "signed out")
+    first, pasted, loading, owner = visit(f"token={token}").drawn(), visit(), visit(), visit(ticket(cluster)).drawn()
+    pasted.shows("#state", "signed out")
+    address = f"{loading.page.url.partition('#')[0]}#token={token}"
+    loading.page.goto("about:blank")
     cluster.stop("gateway0")
     try:
-        for tab, secret in secrets:
-            tab.page.fill("#token", secret)
-            tab.press("Connect")
+        pasted.page.fill("#token", token)
+        pasted.press("Connect")
+        with loading.page.expect_request("**/"):
+            loading.page.evaluate("address => void setTimeout(() => (location.href = address))", address)
         first.press("Sign out")
-        own.page.wait_for_function("() => !('visit/flo' in localStorage)")
+        pasted.page.wait_for_function("() => !('visit/flo' in localStorage)")
     finally:
         cluster.cont("gateway0")
-    another.drawn()
-    is_signed_out(own, "You have signed out")
+    for tab in (pasted, loading):
+        is_signed_out(tab, "signed out")
+    owner.shows("#state", "running")
+    pasted.page.fill("#token", token)
+    pasted.press("Connect")
+    pasted.drawn()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 883: a browser keeps each address's storage apart")

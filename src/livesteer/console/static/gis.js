@@ -29,12 +29,13 @@ export function offerGis(link, map) {
 
 async function saveContours(link, map) {
   const levels = readStructure("levels", byId("levels").value, true);
-  const { spec, field, plane, window, caution = "" } = (await map.exactScene()) ?? {};
+  const { spec, field, plane, window, notes = [] } = (await map.exactScene()) ?? {};
   if (!window || plane.axis !== "z") throw new Error("Contours need a map of a field in x and y");
   const { step, time, missing, result } = window.reply;
   const values = Float64Array.from(window.values, (value, i) => (window.mask?.[i] ? NaN : Number(value)));
   const picture = { data: await toBase64(new Blob([values])), columns: window.value.shape[1], extent: window.extent };
-  const facts = { field, step, time: Number(time), unit: result.unit ?? "", complete: !missing.length, note: caution };
+  const note = notes.filter((each) => each !== "recorded").join("; ");
+  const facts = { field, step, time: Number(time), unit: result.unit ?? "", complete: !missing.length, note };
   const asked = { object: spec.name, levels, lines: byId("lines").checked, ...picture, ...facts };
   const text = await link.post("console/contours", asked);
   download(`${spec.name} ${field} step ${step}.geojson`, new Blob([text], { type: "application/geo+json" }));

@@ -43,9 +43,9 @@ export class Link extends EventTarget {
   #seen = [0, -1, 0];
 
   /** With null for a ticket or token, the tab goes on with its own session. */
-  open(secret) {
+  open(secret, givenAt = Date.now()) {
     if (secret === "") return this.#refuse("that link is cut short");
-    if (secret !== null) this.#login.give(secret);
+    if (secret !== null) this.#login.give(secret, givenAt);
     this.#connect();
   }
 
@@ -194,8 +194,8 @@ export class Link extends EventTarget {
     const socket = this.#socket;
     try {
       const session = await this.#send("Login", { token: this.#login.secret });
-      this.#login.accepted(session);
       if (this.#login.hasEnded) return this.#refuse(SIGNED_OUT);
+      this.#login.accepted(session);
       // Nothing shown or unsent may carry over to another run or user.
       const differs = (name) => this.session && session[name] !== this.session[name];
       if (["run_id", "user", "can_steer"].some(differs)) return location.reload();

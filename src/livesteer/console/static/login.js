@@ -21,7 +21,7 @@ export function secretIn(address) {
 
 export class Login {
   #given = null; // It has been neither accepted nor refused yet.
-  #visits = {}; // as they were when it was given, so that a signing out since then holds for it too
+  #givenAt = 0;
   #tabs = new BroadcastChannel("logins");
 
   /** `on` has ended(), for a signing out in another tab, and offered(user, secret), which answers `askOtherTabs`. */
@@ -43,16 +43,15 @@ export class Login {
     return sessionStorage.refusal ?? "";
   }
 
-  give(secret) {
+  give(secret, at) {
     this.refused("");
-    [this.#given, this.#visits] = [secret, { ...localStorage }];
+    [this.#given, this.#givenAt] = [secret, at];
   }
 
   accepted({ user, key }) {
     if (this.#given === null) return;
     const secret = IS_TLS && !isTicket(this.#given) ? this.#given : key;
-    const visit = this.#visits[visitOf(user)] ?? (localStorage[visitOf(user)] ??= randomName());
-    Object.assign(sessionStorage, { user, secret, visit });
+    Object.assign(sessionStorage, { user, secret, visit: (localStorage[visitOf(user)] ??= randomName()) });
     this.#given = null;
   }
 
@@ -63,6 +62,7 @@ export class Login {
   }
 
   endVisit(user) {
+    localStorage.signedOutAt = Date.now();
     localStorage.removeItem(visitOf(user));
   }
 
@@ -70,8 +70,10 @@ export class Login {
     this.#tabs.postMessage(null);
   }
 
-  /** Whether its user has signed out, in any tab. */
+  /** Whether its user has signed out, in any tab. A sign-in has no user yet, so anybody's signing out ends it. */
   get hasEnded() {
+    const endedAt = Number(localStorage.signedOutAt);
+    if (this.#given !== null) return this.#givenAt < endedAt && endedAt <= Date.now();
     const { user, visit } = sessionStorage;
     return user !== undefined && localStorage[visitOf(user)] !== visit;
   }

@@ -7,10 +7,10 @@ import { secretIn } from "./login.js";
 
 export function offerSignIn(link) {
   /** The secret leaves the address, where it would be bookmarked or shown on a shared screen. */
-  function openAddress() {
+  function openAddress(givenAt) {
     const secret = secretIn(location.hash);
     writeAddress(viewInAddress());
-    link.open(secret);
+    link.open(secret, givenAt);
   }
 
   // An offer holds no secret. Taking it asks again, so that it fails once that user's tabs are closed or signed out.
@@ -46,7 +46,7 @@ export function offerSignIn(link) {
     chosen = null;
     link.open(secretIn(text) ?? text);
   };
-  openAddress();
+  openAddress(Date.now() - performance.now()); // when the address was opened
 }
 
 function show(session) {

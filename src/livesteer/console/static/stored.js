@@ -1,5 +1,6 @@
 // Scenes of what the run has kept: a recorded map, or a track. Each is one picture, which doesn't follow the camera.
 
+import { quantity } from "./format.js";
 import { Failure } from "./link.js";
 import { trackWords } from "./orders.js";
 import { Plane } from "./plane.js";
@@ -13,7 +14,9 @@ export async function recordedScene(link, spec, { name, index, step: first, args
     throw new Failure({ code: "unavailable", message: `${name} has no map yet; its first comes when the run goes on` });
   const { reply } = await link.ask("ReadRecorded", { name, order: index, at_step: step });
   if (!isWindow(reply.result)) throw new Failure({ code: "bad_request", message: `${name} holds no picture` });
-  return sceneOf(spec, args, reply, { field: args.field, tolerance: args.tolerance ?? 0, notes: ["recorded"] });
+  const tolerance = args.tolerance ?? 0;
+  const notes = [...(tolerance ? [`to within ${quantity(tolerance, reply.result.unit, 2)}`] : []), "recorded"];
+  return sceneOf(spec, args, reply, { field: args.field, tolerance, notes });
 }
 
 /** With `isWhen`, it shows the time at which each extreme was reached. */
