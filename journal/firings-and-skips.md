@@ -23,10 +23,13 @@ The log now keeps one index, `reopened`: its head at the newest skip or branch.
 
 | The alarm | Its new firing |
 |---|---|
-| Reopened | Runs ahead. It outlives a logged `forget` if a live run's would have been in time |
+| Reopened, with a logged `forget`, and passed before the first step that a skip changed | Waits its turn, and is rejected ([bug 1408](bugs/bug-1408-what-if-changes-the-past-before-its-skip.md)) |
+| Otherwise reopened | Runs ahead. It outlives a logged `forget` if a live run's would have been in time |
 | Reopened, but a firing as early had come too late for its `forget` | Waits its turn, and is rejected again |
 | Not reopened, with a logged `forget` | Waits its turn, and is rejected. So a plain resume adds no action |
 | Not reopened, and still in force | Runs ahead if it would wait over ten steps |
+
+None runs ahead of a command that was confirmed since the newest skip, and could end otherwise for it ([bug 1403](bugs/bug-1403-late-firing-breaks-every-resume.md)).
 
 Letting every firing of a resume run ahead was weighed. A stopped alarm that was forgotten and ordered anew, as its message advises, would then act beside its successor.
 

@@ -12,4 +12,4 @@ A model found it, testing the [stopping of dear orders](../firm-orders.md), whic
 
 **Test.** `test_a_stopped_alarm_that_a_resume_brings_back_acts_at_once`, in `tests/past/test_skipped_firings.py`.
 
-**Cost.** The steps after that action differ from the first attempt's. If a later command then ends otherwise, the resume stops and asks for `revise`.
+**Cost.** The steps after that action differ from the first attempt's. That could stop the resume, which was [bug 1403](bug-1403-late-firing-breaks-every-resume.md).

@@ -1,13 +1,15 @@
-# Bug 1208: `orders()` times out if only a gateway is up
+# Bug 1208: `orders()` timed out if only a gateway was up
 
-State: open
+State: fixed
 
 A model found it on real processes. Release cdf9a99a has it too.
 
-**How.** After the job, a gateway was started alone. `alarms()` and `series()` answered, and `orders()` timed out.
+**How.** After the job, a gateway was started alone. `alarms()` and `series()` answered, and `orders()` timed out. So did reading a forgotten track by its name.
 
-**Cause.** `listings.orders` waits until it knows that no rank is left, which only the stations can tell it.
+**Cause.** Both waited to know that no rank was left. With no station to say so, that took 21 s from the gateway's start.
 
-**Fix.** None has been tried. Start the stations too.
+**Fix.** A gateway that has heard no rank in its first 4.2 s reads them from the store.
 
-**Test.** `tests/past/test_lone_gateway.py` is a strict expected failure.
+**Test.** `tests/past/test_lone_gateway.py`.
+
+**Cost.** None.

@@ -2,15 +2,18 @@
 
 from __future__ import annotations
 
+import asyncio
+from unittest.mock import patch
+
 import pytest
 
-import livesteer
-from tests.past.ponds import DEPTH, POND
+from livesteer.gateway.past.bearings import Bearings
+from tests.past.ponds import DEPTH, POND, leave_only_gateways
 from tests.past.test_records import do, read, start
+from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
 
 
-@pytest.mark.xfail(strict=True, raises=livesteer.SteeringError, reason="bug 1208: it waits to hear from a station")
 def test_orders_are_listed_with_no_station():
     with World(POND) as world:
         do(user := start(world), "record", "quay", *DEPTH)
@@ -21,3 +24,27 @@ def test_orders_are_listed_with_no_station():
         if read(user).name != "quay":
             pytest.fail("the series is not read")
         assert [it.name for it in user.call(lambda run: run.orders(timeout=5))] == ["quay"]
+
+
+def test_a_forgotten_track_is_read_with_no_station():
+    with World(POND) as world:
+        do(user := tracks.begin(world, ["peak"]), "forget", "peak")
+        world.run(2)
+        world.job.kill()
+        for name in world.names:
+            world.kill(name)
+        world.start("gateway0")
+        tracks.check(tracks.read(user, "peak", timeout=10))
+
+
+def test_orders_that_were_confirmed_just_before_everything_died_are_listed():
+    with World(POND) as world:
+        do(user := start(world), "record", "quay", *DEPTH)
+        world.run(1)
+        with patch.object(Bearings, "note", lambda *_: asyncio.sleep(0)):  # It is called four times a second.
+            do(user, "forget", "quay")
+            do(user, "alarm", "high", *DEPTH, above=1)
+            user.call(lambda run: tracks.define(run, ["peak"]))
+            world.job.kill()
+            leave_only_gateways(world)
+        assert [it.name for it in user.call(lambda run: run.orders())] == ["high", "peak"]

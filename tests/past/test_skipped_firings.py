@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import asyncio
+from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
 
-from tests.past.ponds import DEPTH, POND, SHUT, Depth, end, in_doubt, pour, reach, restore, resume, water
+from livesteer.gateway.past.alarms import Alarms
+from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, branch, end, in_doubt, pour, reach, restore, resume, water
 from tests.past.test_firm_orders import day, order
 from tests.past.test_records import alarms, do, start
 from tests.simulator.world import World
@@ -138,3 +141,81 @@ def test_a_kept_firing_says_that_its_value_is_from_before_the_skip():
         user = resume(world, None, skip=(cause.index,), keep=in_doubt(world, [cause.index]))
         reach(world, last)
         assert "before a skip" in alarms(user)[0].problem
+
+
+def test_a_kept_firing_with_no_action_says_so_too():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=5)
+        reach(world, last := (cause := pour(user, inflow=1)).step + 20)
+        world.job.kill()
+        user = resume(world, None, skip=(cause.index,), keep=(cause.index + 1,))
+        reach(world, last)
+        assert water(world.job) == 0 and "before a skip" in alarms(user)[0].problem
+
+
+class Sluice(Pond):
+    may_stop = True
+
+    def declare(self):
+        super().declare()
+
+        def refuse_if_shut(target):
+            if not target["inflow"]:
+                raise ValueError("the sluice is shut")
+
+        @self.pond.command(check=refuse_if_shut)
+        def flush(target):
+            target["gate"] = 5.0
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_a_new_firing_in_a_plain_resume_changes_no_confirmed_outcome(is_scheduled):
+    with World(replace(POND, toy=Sluice)) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+        with patch.object(Depth, "merge", lambda *_: None):  # Its steps are missed.
+            last = pour(user, inflow=1).step + 100
+            if is_scheduled:
+                do(user, "schedule", "pond", "flush", at_step=last)
+            reach(world, last + 5)
+            if not is_scheduled:
+                last = do(user, "command_all", [("pond", "flush", {})]).step
+            world.job.kill()
+            world.run(2)
+            job = world.launch()
+            world.until(world.is_whole, "no resume", 60)
+        world.until(lambda: job.refusal or job.step > last + 20, "the run has stopped", 60)
+        assert not job.refusal and (job.ranks[0].pond["gate"], job.ranks[0].pond["inflow"]) == (5, 0)
+
+
+@pytest.mark.parametrize("branches", [False, True])
+def test_a_skip_gives_no_action_to_an_alarm_that_was_forgotten_before_it(branches):
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+        with patch.object(Depth, "merge", lambda *_: None):  # No gateway tests these steps before the forget.
+            reach(world, pour(user, inflow=1).step + 60)
+            do(user, "forget", "high")
+            reach(world, world.job.step + 20)
+        unrelated = pour(user, gate=1)
+        branch(world, [unrelated.index]) if branches else world.job.kill()
+        resume(world, None, skip=(unrelated.index,) * (not branches))
+        reach(world, unrelated.step + 20)
+        assert water(world.job) > 90
+
+
+@pytest.mark.parametrize("branches", [False, True])
+def test_an_alarm_acts_once_the_forget_that_overtook_its_firing_is_skipped(branches):
+    with World(POND) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=0.5, then=SHUT)
+        with patch.object(Alarms, "_place_of", lambda *_: asyncio.sleep(1, {})):  # The firing is slow to be logged.
+            reach(world, pour(user, inflow=1).step + 8)
+            reach(world, last := (forgotten := do(user, "forget", "high")).step + 50)
+        if user.call(lambda run: run.history())[-1].outcome.status != "rejected":
+            pytest.fail("the forget has not overtaken the firing")
+        branch(world, [forgotten.index]) if branches else world.job.kill()
+        world.launch(skip=(forgotten.index,) * (not branches))
+        reach(world, last)
+        assert water(world.job) < 30

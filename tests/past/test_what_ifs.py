@@ -282,7 +282,6 @@ def test_the_skip_of_an_action_that_ran_ahead_stands_though_its_attempt_dies_bef
         assert water(world.job) > 100 and outcome(user, alarm.index).status == "skipped"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1206: nobody tests the last attempt's steps")
 def test_an_alarm_of_a_what_if_acts_though_an_outage_lasts_until_a_resume_from_after_its_forget():
     with World(POND) as world:
         opened, forgotten = parent_that_shuts_by_hand(world, forgets=True)
@@ -301,7 +300,6 @@ def test_an_alarm_of_a_what_if_acts_though_an_outage_lasts_until_a_resume_from_a
         assert world.job.ranks[0].pond["inflow"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1207: a restored log goes by the checkpoint's index")
 def test_a_restored_log_admits_that_it_lacks_an_action_which_ran_ahead():
     with World(POND) as world:
         opened, later = parent_that_shuts_by_hand(world)
@@ -312,3 +310,37 @@ def test_a_restored_log_admits_that_it_lacks_an_action_which_ran_ahead():
         user = resume(world, world.job.checkpoints[-1])
         reach(world, later.step + 20)
         assert alarms(user)[0].index in [it.index for it in user.call(lambda run: run.history())]
+
+
+@pytest.mark.parametrize("backup_is_after", ["the branch", "the shutting", "the alarm", "the start"])
+def test_a_restored_log_takes_an_action_that_ran_ahead_from_the_checkpoint(backup_is_after):
+    with World(POND) as world:
+        user = start(world)
+        pour(user, gate=9)
+        positions = {"the start": len(world.disk.records)}
+        do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+        positions["the alarm"] = len(world.disk.records)
+        opened, shut = pour(user, inflow=1), pour(user, inflow=0)
+        positions["the shutting"] = len(world.disk.records)
+        reach(world, shut.step + 120)
+        later = [pour(user, gate=it) for it in range(3)][-1]
+        world.job.kill()
+        user = resume(world, None, skip=(shut.index,))
+        positions["the branch"] = len(world.disk.records)
+        reach(world, opened.step + 60)
+        [fired], depth, saved = alarms(user), water(world.job), world.job.checkpoints[-1]
+        acted = outcome(user, fired.index)
+        restore(world, positions[backup_is_after])
+        for _ in range(2):
+            user = resume(world, saved)
+            reach(world, later.step + 10)
+            assert alarms(user) == [fired] and (last := pour(user, gate=7)).index > fired.index
+            history = {it.index: it.outcome for it in user.call(lambda run: run.history()) if not it.outcome.action}
+            assert (history[fired.index].status, history[fired.index].step) == ("applied", acted.step)
+            assert history[later.index].status == ("applied" if backup_is_after == "the branch" else "skipped")
+            assert water(world.job) == depth
+            world.job.kill()
+            world.run(1.5)
+        assert water(world.replay(last.step + 5, saved)) == depth
+        if backup_is_after in ("the branch", "the shutting"):  # Before those, the log has lost what had applied.
+            assert water(world.replay(last.step + 5)) == depth

@@ -1,4 +1,4 @@
-"""A reading whose track the ranks no longer have, by the time that they are asked for it."""
+"""Readings of tracks that the run has overtaken: by a command, a `forget` or a resume."""
 
 from __future__ import annotations
 
@@ -7,9 +7,14 @@ from contextlib import contextmanager
 from dataclasses import replace
 from unittest.mock import patch
 
+import numpy as np
+import pytest
+
+from livesteer import BadRequest
 from livesteer.gateway.tracks import Tracks
+from livesteer.tracks import windows
 from livesteer.tracks.windows import FORGOTTEN_MAX
-from tests.past.ponds import POND, reach, resume
+from tests.past.ponds import POND, leave_only_gateways, pour, reach, resume
 from tests.past.test_records import do, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
@@ -56,3 +61,97 @@ def test_a_reading_gets_the_track_that_has_replaced_its_own():
                 user.call(lambda run: tracks.define(run, ["peak"]))
         tracks.check(reply := reading.result())
         assert reply.since_step >= forgotten.step
+
+
+def test_a_reading_has_its_readers_confirmed_commands_though_the_gateway_holds_a_recent_sheet():
+    with World(replace(POND, step_s=0.02, lane="boundary")) as world:
+        user, other = tracks.begin(world, ["peak"]), world.user("bob").ready()
+        for gate in range(8):
+            world.run(0.1)
+            tracks.read(other, "peak")
+            done = pour(user, gate=gate)
+            tracks.check(reply := tracks.read(user, "peak"))
+            assert reply.index >= done.index and reply.step >= done.step
+
+
+def forget_many_at_one_step(world):
+    """Returns the last step of each."""
+    user, names = start(world), [f"peak{it}" for it in range(11)]
+    before = pour(user, gate=1)
+    for name in names:
+        user.call(lambda run, name=name: run["sea"].track(name, "h", "max", shape=(4, 4)))
+    reach(world, 250)  # The next attempt has the time for copies of its own.
+    do(user, "pause")
+    for name in names:
+        last = do(user, "forget", name)
+    do(user, "proceed")
+    world.run(2)
+    return before, last, {name: tracks.read(user, name).value.tolist() for name in names}
+
+
+@pytest.fixture
+def _few_are_held(monkeypatch):
+    """As if the tracks were large."""
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 8)
+
+
+@pytest.mark.usefixtures("_few_are_held")
+def test_a_resume_keeps_the_final_maps_of_more_tracks_than_the_ranks_hold():
+    with World(POND) as world:
+        _, last, maps = forget_many_at_one_step(world)
+        world.job.kill()
+        user = resume(world, None)
+        reach(world, 100)
+        assert tracks.read(user, "peak0").step < 150
+        reach(world, last.step + 60)
+        for _ in range(2):
+            np.testing.assert_equal({name: tracks.read(user, name).value.tolist() for name in maps}, maps)
+            assert {it.name for it in user.call(lambda run: run.orders(forgotten=True))} == maps.keys()
+            world.job.kill()
+            leave_only_gateways(world)
+
+
+@pytest.mark.usefixtures("_few_are_held")
+def test_a_start_from_an_old_checkpoint_that_is_given_up_loses_no_final_map():
+    with World(POND) as world:
+        *_, maps = forget_many_at_one_step(world)
+        newest = world.job.checkpoints[-1]
+        for checkpoint, step in ((None, 230), (newest, newest.step + 20)):
+            world.job.kill()
+            user = resume(world, checkpoint)
+            reach(world, step)
+        np.testing.assert_equal({name: tracks.read(user, name).value.tolist() for name in maps}, maps)
+
+
+UNPACED = pytest.mark.xfail(strict=True, raises=BadRequest, reason="bug 1405: no gateway paces those forgets")
+HELD = pytest.mark.parametrize("held", [FORGOTTEN_MAX, pytest.param(8, marks=UNPACED)])
+
+
+@HELD
+def test_tracks_that_are_forgotten_through_two_gateways_at_once_keep_their_final_maps(held, monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", held)
+    with World(replace(POND, gateways=3)) as world:
+        user, names = start(world), [f"peak{it}" for it in range(12)]
+        for name in names:
+            user.call(lambda run, name=name: run["sea"].track(name, "h", "max", shape=(4, 4)))
+        others = [world.user(f"user{it}", (it,)).ready() for it in range(2)]
+        world.run(1)
+
+        async def forget(run, own):
+            await asyncio.gather(*[run.forget(it) for it in own])
+
+        for first, other in enumerate(others):
+            other.process.create_task(forget(other.run, names[first::2]))
+        world.run(5)
+        assert all(tracks.read(user, it).forgotten for it in names)
+
+
+@HELD
+def test_a_what_if_has_the_final_maps_of_tracks_that_are_forgotten_together(held, monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", held)
+    with World(POND) as world:
+        before, last, maps = forget_many_at_one_step(world)
+        world.job.kill()
+        user = resume(world, None, skip=(before.index,))
+        reach(world, last.step + 60)
+        assert {tracks.read(user, name).attempt for name in maps} == {2}

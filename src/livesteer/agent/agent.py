@@ -230,6 +230,7 @@ class Agent:
     def _speak(self, answers: list[tree.Answers], is_usual: bool, in_full: bool) -> bool:
         """Say all in one write, unless it is large. The courier adds usual answers. False if it needs another look."""
         if not (link := self._uplink.link):
+            self._ranks.catalogue()  # The backlog's answers can be read only by the declarations of their time.
             self._want()
             return not is_usual
         link.corked = True
@@ -290,7 +291,7 @@ class Agent:
             self.frames.outlive(message.attempt)
 
     def _recall(self, link: Link, recall: tree.Recall) -> None:
-        for message in self._backlog.recall(recall, self.frames.ranks):
+        for message in self._backlog.recall(recall, self.frames.attempt, self.frames.ranks):
             link.post(message)
         link.flush()
         self.meter.charge_reports()

@@ -1,6 +1,7 @@
 """What a node's ranks have answered for records and alarms, kept for a gateway that has missed it.
 
-No gateway says what it has got, since that would be a message for each node and step. So all is kept, up to a limit.
+No gateway says what it has got, since that would be a message for each node and step. So all is kept, up to a limit,
+even after a resume.
 """
 
 from __future__ import annotations
@@ -28,40 +29,38 @@ class _Turn(Struct, gc=False):
 
 class Backlog:
     def __init__(self) -> None:
-        self._attempt = 0
-        self._turns: OrderedDict[int, _Turn] = OrderedDict()
+        self._turns: OrderedDict[tuple[int, int], _Turn] = OrderedDict()  # by attempt and number
+        self._ranks: dict[int, int] = {}  # that have answered, by attempt
         self._size = 0
 
     def keep(self, answers: tree.Answers) -> None:
-        if answers.attempt != self._attempt:
-            self._attempt, self._size = answers.attempt, 0
-            self._turns.clear()
         if answers.answered != answers.asked:
             return
         turns, now, data = self._turns, monotonic(), bytes(answers.records[0])
-        if not (turn := turns.get(answers.asked[1])):
-            turn = turns[answers.asked[1]] = _Turn(now)
+        if not (turn := turns.get(key := (answers.attempt, answers.asked[1]))):
+            turn = turns[key] = _Turn(now)
             self._size += turn.size
         turn.parts.append((answers.mark, answers.ranks, data))
         turn.ranks |= bits.unpack_known(answers.ranks)
+        self._ranks[answers.attempt] = self._ranks.get(answers.attempt, 0) | turn.ranks
         turn.size += len(data)
         self._size += len(data)
         while turns and (self._size > KEPT_BYTES_MAX or next(iter(turns.values())).taken_at < now - KEPT_S):
             self._size -= turns.popitem(last=False)[1].size
 
-    def recall(self, recall: tree.Recall, node_ranks: bytes) -> list[tree.Answers | tree.Lacking]:
+    def recall(self, recall: tree.Recall, attempt: int, node_ranks: bytes) -> list[tree.Answers | tree.Lacking]:
         """Each rank answers turns in order. So once all have answered one, no more of an earlier one can come."""
-        if recall.attempt != self._attempt:
-            return []
-        everyone, first, size = bits.unpack(node_ranks), recall.first, 0
-        whole = (number for number, it in self._turns.items() if number >= recall.first and not everyone & ~it.ranks)
-        if first not in self._turns or everyone & ~self._turns[first].ranks:
+        everyone = bits.unpack(node_ranks) if recall.attempt == attempt else self._ranks.get(recall.attempt, 0)
+        turns, first, size = self._turns, recall.first, 0
+        later = ((key[1], it) for key, it in turns.items() if key[0] == recall.attempt and key[1] >= recall.first)
+        whole = (number for number, it in later if not everyone & ~it.ranks)
+        if not (turn := turns.get((recall.attempt, first))) or everyone & ~turn.ranks:
             first = next(whole, first)
         messages: list[tree.Answers | tree.Lacking] = []
         if first > recall.first:
             messages.append(tree.Lacking(recall.attempt, recall.first, first))
         for number in range(first, first + recall.count):
-            turn = self._turns.get(number)
+            turn = turns.get((recall.attempt, number))
             if not turn or size > _RECALLED_BYTES_MAX:
                 break
             size += turn.size

@@ -10,17 +10,18 @@ from pathlib import Path
 from time import monotonic
 
 from livesteer.agent.portions import in_portions
-from livesteer.frames import board, outbox
+from livesteer.frames import board, control, outbox
 from livesteer.frames.board import Board, LastBoundary
 from livesteer.frames.outbox import Outbox
 from livesteer.frames.reader import RankReader
 from livesteer.model import bits
-from livesteer.model.catalogue import Catalogue, newest
+from livesteer.model.catalogue import Catalogue, newest, with_former
 from livesteer.views import batch as batches
 from livesteer.wire import codec, tree
 
 _decode_catalogue = codec.decoder(Catalogue).decode
 _SHORT_S = 1.0
+_EARLIER_MAX = 4
 _AHEAD_MAX, _AHEAD_BYTES_MAX = 8, 1 << 20  # So many labels, each of this size, may wait in an outbox for slower ranks.
 _FRAMELESS_S = 10.0
 
@@ -42,11 +43,16 @@ class NodeRanks:
         self._gateways = gateways
         self._catalogue = Catalogue()
         self._catalogue_word = 0
+        self._before = Catalogue()  # The last that was read, in any attempt.
+        self._size = 0  # of the attempt
 
     def follow(self, attempt: int, readers: list[RankReader]) -> bool:
         """Open what these ranks have made, and give each a place. True if anything has changed."""
         if attempt != self.attempt:
             self.close()
+            if self._catalogue.held.orders:
+                earlier = (*self._before.held.earlier, (self.attempt, self._size))[-_EARLIER_MAX:]
+                self._before = self._before.holding(self._before.held.former, earlier)
             self.attempt = attempt
             self._catalogue = Catalogue()
             self._catalogue_word = 0
@@ -56,7 +62,7 @@ class NodeRanks:
                         path.unlink(missing_ok=True)
         elif len(self.outboxes) == len(readers):
             return False
-        known = len(self.outboxes)
+        known, self._size = len(self.outboxes), readers[0].ints[control.SIZE]
         for reader in readers:
             with contextlib.suppress(OSError, ValueError):  # The rank may have had no room for its outbox yet.
                 if reader.rank not in self.outboxes:
@@ -120,7 +126,8 @@ class NodeRanks:
             for rank in self.outboxes:
                 with contextlib.suppress(FileNotFoundError):
                     files[(self._folder / f"objects-{self.attempt}-{rank}").read_bytes()] = None
-            self._catalogue = newest(list(map(_decode_catalogue, files))) if files else self._catalogue
+            if files:
+                self._catalogue = self._before = with_former(newest(list(map(_decode_catalogue, files))), self._before)
         return self._catalogue
 
     def take_answers(self, is_patient: bool = False) -> list[tree.Answers]:

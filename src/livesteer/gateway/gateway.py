@@ -244,6 +244,7 @@ class Gateway:
     def received(self, child: Child, message: Any) -> None:
         if type(message) is tree.Answers and message.serial == tree.TURN:
             self.past.collector.take(message)
+            self.past.leftovers.take(message)
         elif type(message) is tree.Answers:
             mark = message.mark
             allowance = message.allowance
@@ -266,6 +267,7 @@ class Gateway:
             self.recorder.take(message)
         elif isinstance(message, tree.Lacking):
             self.past.collector.give_up(message)
+            self.past.leftovers.give_up(message)
 
     async def _ask_nodes(self) -> Any:
         found, _ = await self.tallies.ask_nodes(self.run_state.attempt, details.PATH, {}, 3 * self.cluster.silence_s)

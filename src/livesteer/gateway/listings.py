@@ -36,12 +36,7 @@ async def orders(
     log: CommandLog, recorder: Recorder, past: Past, tracks: TrackStore, request: api.ListOrders
 ) -> api.OrderList:
     run_state = recorder.run_state
-
-    def has_no_ranks() -> bool:
-        is_gone = run_state.dead or run_state.vitals.ended or (run_state.settled and not run_state.heard)
-        return is_gone and bool(log.sealed or log.saved)
-
-    while not (run_state.published or has_no_ranks()):
+    while not (run_state.published or (run_state.has_no_ranks and (log.sealed or log.saved))):
         await asyncio.sleep(_LOOK_S)
     if run_state.published:
         await recorder.until(lambda: run_state.published and run_state.applied >= request.seen.index)

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from livesteer.budget.allowance import Allowance
 from livesteer.model import bits, cover
-from livesteer.model.catalogue import query_key
+from livesteer.model.catalogue import FORMER_MAX, query_key
 from livesteer.model.cluster import Cluster
 from livesteer.model.definitions import with_definitions
 from livesteer.model.entries import DEFINE, Command
@@ -26,6 +26,7 @@ THE_RUN = ObjectSpec("", "parameters")  # It stands for an object, in a question
 
 _decode_spec = codec.decoder(ObjectSpec).decode
 _SETTLING_SILENCES = 30
+_LISTENING_SILENCES = 6
 _GRACE_SILENCES = 3
 _VIEWS_KEPT = 1024
 _REASONS = {
@@ -33,6 +34,11 @@ _REASONS = {
     "silent": "it has fallen silent",
     "lost": "its link to the steering network is down",
 }
+
+
+@lru_cache(4 * FORMER_MAX)
+def _with_key(data: bytes) -> tuple[ObjectSpec, str]:
+    return (spec := _decode_spec(data)), query_key(spec)
 
 
 class SentOrder(Struct, eq=False):
@@ -152,6 +158,12 @@ class RunState:
         return self.is_whole or now > due_at
 
     @property
+    def has_no_ranks(self) -> bool:
+        """Whether the past is to be read from the store. After the job, there may be no station to say so."""
+        has_listened = self.settled or self._clock() > self._started_at + _LISTENING_SILENCES * self._cluster.silence_s
+        return self.dead or self.vitals.ended or (has_listened and not self.heard)
+
+    @property
     def reached(self) -> int:
         """The latest step of which anything has been heard. News of an object can come before that of its step."""
         return max(self.step, self._children.catalogue.step)
@@ -205,6 +217,11 @@ class RunState:
         if name not in self.specs:
             raise BadRequest(f"there is no object {name[:100]!r}; the run has {', '.join(self.specs) or 'none'}")
         return self.specs[name]
+
+    def former_specs(self, name: str) -> list[tuple[ObjectSpec, str]]:
+        """How that object was declared earlier in this attempt, each with its query key."""
+        found = map(_with_key, self._children.catalogue.held.former)
+        return [(spec, key) for spec, key in found if spec.name == name and key != self.keys.get(name)]
 
     def expected_orders(self) -> Orders:
         """As a command that is logged now will find them, unless another gateway's comes first."""
@@ -274,7 +291,7 @@ class RunState:
         self._stalls = stalls
         self.dead = "dead" in stalls
         catalogue = children.catalogue  # A rank out of reach may have declared a deleted object again.
-        if (listed := catalogue.orders[1]) != self._orders_listed:
+        if (listed := catalogue.held.orders) != self._orders_listed:
             self._orders_listed = listed
             self.orders = codec.decoder(Orders).decode(listed) if listed else Orders()
             before, self._defined = self._defined, frozenset([it.index for it in self.orders.of(DEFINE)])

@@ -80,7 +80,7 @@ class Tracks:
             self._held.popitem()[1].cancel()
 
     async def fetch(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> Sheet:
-        """From a step that is no older than the newest of which this gateway had heard when it was called."""
+        """With the commands in `seen`, and no older than the newest step that had been heard of at the call."""
         run_state = self._run_state
         attempt, step = max((run_state.attempt, run_state.step), (seen.attempt, seen.step))
         step = step if order.closed_step is None else -1
@@ -133,24 +133,23 @@ class Tracks:
         sheet = None if run_state.is_current else await self._store.read(asked.name, asked.order)
         if sheet and sheet.order.closed_step is not None:
             if asked.order is None:  # Ranks that are yet to be heard may have a newer track of that name.
-                await self._until(lambda: run_state.is_current or self._has_no_ranks(), deadline)
+                await self._until(lambda: run_state.is_current or run_state.has_no_ranks, deadline)
             return None if run_state.is_current else sheet
         if not (sheet and sheet.ended and sheet.attempt >= max(self._store.attempt, seen.attempt)):
             return None
         if sheet.attempt < run_state.newest_attempt:  # That one has taken no step, unless it is about to.
-            await self._until(lambda: run_state.is_current or self._has_no_ranks(), deadline)
+            await self._until(lambda: run_state.is_current or run_state.has_no_ranks, deadline)
         return None if run_state.is_current else sheet
 
-    def _has_no_ranks(self) -> bool:
-        run_state = self._run_state
-        return run_state.dead or run_state.vitals.ended or (run_state.settled and not run_state.heard)
-
     def _is_final_or_shown(self, sheet: Sheet, seen: api.Seen) -> bool:
-        """A paused step changes with each command, and again when the solver finishes it."""
+        """Whether a held sheet has the confirmed commands, or can never have more.
+
+        News of a command can come long before that of its step. A paused step changes again when the solver ends it.
+        """
         run_state, account = self._run_state, sheet.account
-        return not account.is_paused or (
-            run_state.vitals.paused and account.index >= max(run_state.applied, seen.index)
-        )
+        if account.is_paused:
+            return run_state.vitals.paused and account.index >= max(run_state.applied, seen.index)
+        return account.index >= seen.index or sheet.ended or sheet.order.closed_step is not None
 
     async def _from_store(self, asked: api.Tracked, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
         sheet = await self._store.read(asked.name, asked.order)

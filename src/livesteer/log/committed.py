@@ -138,6 +138,10 @@ class Committed:
     def reopened(self) -> int:
         return self._state.control.reopened
 
+    def has_changed(self, index: int, step: int) -> bool:
+        """Whether a skip has changed that step, since this entry was logged."""
+        return any([index <= head and first <= step for head, first in self._state.control.changes])
+
     @property
     def last_old_attempt(self) -> int:
         """The newest from before this log was restored or branched off, or 0."""

@@ -5,6 +5,7 @@ that was its cause. A branch skips all such firings, and tests their alarms anew
 good, so it neither drops nor repeats an action in doubt unless it is told to, by `skip` or by `keep`.
 
 A firing that is skipped with no other change before it, but for other firings, is not tested anew: it stays out.
+One that came too late for a `forget` is tested anew if that is skipped.
 """
 
 from __future__ import annotations
@@ -13,7 +14,20 @@ import math
 from collections.abc import Iterable, Sequence
 
 from livesteer.log.rules import Draft
-from livesteer.model.entries import ALARM, DEFINE, GROUP, PAUSING, RAN, RECORD, TRACK, Command, Entry, Outcome, Progress
+from livesteer.model.entries import (
+    ALARM,
+    DEFINE,
+    FORGET,
+    GROUP,
+    PAUSING,
+    RAN,
+    RECORD,
+    TRACK,
+    Command,
+    Entry,
+    Outcome,
+    Progress,
+)
 from livesteer.model.errors import BadRequest
 from livesteer.wire import codec
 
@@ -34,6 +48,8 @@ def to_retest(
     commands = {it.index: _decode(it.body) for it in orders if it.index not in control.skipped}
     firings = {index: it for index, it in commands.items() if not it.key and "alarm" in it.args}
     retested = {index for index, it in firings.items() if it.args["order"] in skip}
+    for at, forget in [(at, it) for at, it in commands.items() if at in skip and it.name == FORGET]:
+        retested |= {index for index, it in firings.items() if index > at and _came_too_late(it, at, forget)}
     if reached := control.skips_reached_by(progress):  # The last attempt has settled what follows from these.
         retested |= control.retested.intersection(control.skipping)
     news = [it for it in skipping if it[0].index not in reached]
@@ -58,6 +74,12 @@ def first_changed(draft: Draft, skipping: Iterable[tuple[Entry, Outcome | None]]
         if not is_idle and (ran := draft.state.actions.get(entry.index, outcome)) and ran.status in RAN:
             first = min(first, ran.step or 0)
     return first
+
+
+def _came_too_late(firing: Command, index: int, forget: Command) -> bool:
+    """Whether that earlier `forget` is why it was rejected."""
+    is_its_own = firing.args["order"] < index and firing.args["alarm"] == forget.args["name"]
+    return is_its_own and "ahead" not in firing.args and "outlives" not in firing.args
 
 
 def _refusal(indices: list[int], first: Command) -> BadRequest:

@@ -171,7 +171,7 @@ class History:
                 page += await _read(self._store, position, last - position + 1)
                 position = first + len(page)
             for record in reversed(page):
-                index = record.head
+                index = (record.gap or record).head
                 for it in record.decisions:
                     index += isinstance(it.result, bytes)
                     if it.seq == seq and it.client == client:

@@ -26,7 +26,7 @@ TAG_BYTES = 8
 EPOCH_BITS = 36  # a client's birth is a position, with the epoch above these bits
 EPOCHS = 1 << 53 - EPOCH_BITS  # so that a birth is exact in JavaScript
 BORN_FIRST = 1  # the birth of a name that may be older than every record
-_LOST_BODY = msgspec.msgpack.encode(Command("", LOST, {}, parts=(Command("", LOST, {}),)))
+LOST_BODY = msgspec.msgpack.encode(Command("", LOST, {}, parts=(Command("", LOST, {}),)))
 
 
 class Damaged(Unavailable):
@@ -80,6 +80,7 @@ class Control(Struct, frozen=True, omit_defaults=True):
     retested: frozenset[int] = frozenset()  # Alarms' firings that were skipped with what may have caused them.
     kept: frozenset[int] = frozenset()  # Those that a resume has kept, though it skipped what may have caused them.
     reopened: int = 0  # The entries up to this one are from before the newest skip or branch, and so for other values.
+    changes: tuple[tuple[int, int], ...] = ()  # What `reopened` has been, each with the first step that skips changed.
     # In a branch, the attempts up to this one hold only for the steps before this.
     parted: tuple[int, int] | None = None
     revoked: frozenset[str] = frozenset()  # the digests of tokens, which no copy of the run's folder can bring back
@@ -145,16 +146,17 @@ class Record(Struct, frozen=True, array_like=True):
     actions: list[Outcome] = []  # each replaces what was known of the action that its entry scheduled
     revisions: list[Outcome] = []  # each replaces an entry's saved outcome
     kinds: tuple[str, ...] = ()  # that a reader must know, and no earlier record has named
-    gap: Gap | None = None  # A record that has one has no decisions.
+    gap: Gap | None = None  # Its entries come before those of the decisions.
 
     def entries(self) -> Iterator[Entry]:
         index, hash = self.head, self.hash
+        if gap := self.gap:
+            yield from (Entry(it, LOST_BODY, gap.hash) for it in range(self.head + 1, gap.head + 1))
+            index, hash = gap.head, gap.hash
         for decision in self.decisions:
             if isinstance(decision.result, bytes):
                 index, hash = index + 1, chain(hash, decision.result)
                 yield Entry(index, decision.result, hash)
-        if gap := self.gap:
-            yield from (Entry(index, _LOST_BODY, gap.hash) for index in range(self.head + 1, gap.head + 1))
 
     def all_outcomes(self) -> list[Outcome]:
         if not self.gap:

@@ -17,12 +17,14 @@ from typing import TYPE_CHECKING, NamedTuple
 from msgspec.structs import replace
 
 from livesteer.log import firings
-from livesteer.log.records import Gap
+from livesteer.log.records import LOST_BODY, Control, Gap
 from livesteer.log.rules import Draft
 from livesteer.model.entries import (
     ALARM,
     BACKLOG_MAX,
     CANCEL,
+    FORMAT,
+    GROUP,
     RAN,
     RECORD,
     TRACK,
@@ -44,6 +46,7 @@ if TYPE_CHECKING:
 NONCES_MAX = 16
 SKIPPED_MAX = 4096
 MOVES_MAX = 4096
+_OVERTAKEN_MAX = SKIPPED_MAX // 2  # Each that a restored log lacks uses up a skip.
 _ERROR_BYTES_MAX = 512 << 10  # of all the outcomes that a checkpoint brings, since they share one record
 
 
@@ -74,15 +77,19 @@ async def begin_attempt(
     retested = await _to_retest(draft, history, progress, skip, keep)
     skip += sorted(retested - set(skip))
     past = await _read_past(history, progress, skip)
-    before = draft.head, draft.saved
+    before, recovered = (draft.head, draft.saved), list[bytes]()
     try:
         may_lack = control.restores[-1:] == (draft.head,) and control.whole_epoch != control.epochs[-1]
         if progress and progress.run_id == past.run_id and may_lack:
             past = _catch_up_with(draft, past, progress)
+            recovered = _make_room_for_firings(draft, progress)
         fork(draft, past, progress, skip, revise, retested)
     except BadRequest:
         (draft.head, draft.saved), draft.control, draft.gap, draft.actions = before, control, None, {}
         raise
+    if recovered:
+        draft.recover(recovered)
+        draft.kinds.add(GROUP)
     draft.kinds |= {RECORD, ALARM}.intersection(progress.kinds if progress else ())  # A restored log may lack them.
     if keep and not control.skipped.issuperset(skip):
         draft.control = replace(draft.control, kept=control.kept | set(keep).intersection(draft.state.with_orders))
@@ -102,7 +109,7 @@ async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[i
     earlier = parted[1] if parted and parted[0] == control.attempt else math.inf
     if (step := min(firings.first_changed(draft, past.skipping), earlier)) < math.inf:
         parted = control.attempt, int(step)
-    control = replace(control, retested=control.retested & control.skipped | retested, reopened=draft.head)
+    control = replace(_reopened(draft, control, past), retested=control.retested & control.skipped | retested)
     draft.control = replace(control, branch=run_id, parted=parted, skipping=_skipping(draft, past), sealed=False)
     draft.save_skips(draft.head)
 
@@ -142,6 +149,31 @@ def _catch_up_with(draft: Draft, past: Past, progress: Progress) -> Past:
         draft.gap = Gap(draft.head, progress.hash, draft.saved)
         return past._replace(hash=progress.hash)
     return past
+
+
+def _make_room_for_firings(draft: Draft, progress: Progress) -> list[bytes]:
+    """Returns the entries that end with the checkpoint's last firing which ran ahead, if the restored log lacks that.
+
+    The checkpoint has all that such a firing said, so it is logged again. The lost commands that it overtook have
+    not applied, and are skipped.
+    """
+    orders = codec.decoder(Orders).decode(progress.orders) if progress.orders else Orders()
+    alarms = {it.state.get("index"): it for it in (*orders.live.values(), *orders.ended.values())}
+    steps = {it.index: it.step for it in progress.known_outcomes() if it.action}
+    lacking = range(draft.head + 1, max(orders.ahead, default=0) + 1)
+    bodies = []
+    for index in lacking:
+        if index not in orders.ahead:
+            bodies.append(LOST_BODY)
+            continue
+        if index not in alarms or (step := steps.get(index)) is None or index - progress.index > _OVERTAKEN_MAX:
+            raise _contradiction(f"it holds the action of an alarm, command {index}, which the restored log lacks")
+        alarm, seen = alarms[index], {name: it for name, it in alarms[index].state.items() if name != "index"}
+        firing = Command("", GROUP, seen, alarm.command.user, f"alarm:{alarm.index}", parts=alarm.command.parts)
+        bodies.append(codec.encode(replace(firing, format=FORMAT, after_step=step - 1)))
+    draft.control = replace(draft.control, skipped=draft.control.skipped.union(lacking - orders.ahead.keys()))
+    draft.head += len(lacking)
+    return bodies
 
 
 def _check_lineage(ours: Lineage, theirs: Lineage, head: int) -> None:
@@ -213,14 +245,28 @@ def fork(
     if len(skipped) > SKIPPED_MAX or len(control.rewrites) > MOVES_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
     if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
-        origin = (attempt, max(progress.attempt, 1), progress.step) if progress else (attempt, 0, -1)
-        control = replace(control, origins=(*control.origins, origin)[-MOVES_MAX:])
-    if skipped != control.skipped and draft.state.with_orders:
-        control = replace(control, reopened=draft.head)
+        parent = (max(progress.attempt, 1), _last_shared(draft, past, progress)) if progress else (0, -1)
+        control = replace(control, origins=(*control.origins, (attempt, *parent))[-MOVES_MAX:])
+    if skipped != control.skipped and (draft.state.with_orders or TRACK in draft.state.kinds):
+        control = _reopened(draft, control, past)
     control = replace(control, retested=control.retested & control.skipped | retested)
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
     draft.save_skips(progress.index if progress else 0)
     draft.save(attempt, _fitted(news))
+
+
+def _last_shared(draft: Draft, past: Past, progress: Progress) -> int:
+    """The last step that the checkpoint's past shares with its attempt. One from a replay may have skipped more."""
+    reached = draft.control.skips_reached_by(progress)
+    news = [it for it in past.skipping if it[0].index <= progress.index and it[0].index not in reached]
+    return int(min(progress.step, firings.first_changed(draft, news) - 1))
+
+
+def _reopened(draft: Draft, control: Control, past: Past) -> Control:
+    changes = control.changes
+    if (step := firings.first_changed(draft, past.skipping)) < math.inf:
+        changes = *[it for it in changes if it[1] < step], (draft.head, int(step))
+    return replace(control, reopened=draft.head, changes=changes)
 
 
 def _joined(spans: tuple[tuple[int, int], ...], first: int, last: int) -> tuple[tuple[int, int], ...]:

@@ -158,6 +158,11 @@ class Draft:
             raise Forgotten(f"command {seq} is too far behind this client's newest, {last}; look in the history")
         return answer_to(submission, receipt)
 
+    def recover(self, bodies: Sequence[bytes]) -> None:
+        """Log entries that a restored log lacks, at the indices that they had. It is done once in an epoch at most."""
+        client = f"restore:{self.control.epochs[-1]}"
+        self._decisions += [Decision(client, seq, records.tag(b""), body) for seq, body in enumerate(bodies, 1)]
+
     def _has_answered(self, client: str, seq: int) -> bool:
         return client in self.state.clients and seq <= self.state.clients[client].seq
 

@@ -134,6 +134,7 @@ class State(Struct):
             self.with_arrays += [it.index for it in entries if BLOB_KEY in it.body]
         if not self.kinds.union(record.kinds).isdisjoint((RECORD, ALARM)):
             self.with_orders += [it.index for it in entries if _ORDER.match(it.body)]
+        self.head = record.gap.head if record.gap else self.head
         for decision in record.decisions:
             accepted = isinstance(decision.result, bytes)
             self.head += accepted

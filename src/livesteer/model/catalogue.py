@@ -13,6 +13,16 @@ from msgspec.structs import replace
 from livesteer.model.errors import BadRequest
 from livesteer.model.spec import ObjectSpec, name_in
 
+FORMER_MAX, _FORMER_BYTES_MAX = 16, 128 << 10
+
+
+class Held(Struct, frozen=True, array_like=True):
+    """The orders, and what a gateway needs to know of their older answers, which the agents may still hold."""
+
+    orders: bytes
+    former: tuple[bytes, ...] = ()  # declarations that are gone
+    earlier: tuple[tuple[int, int], ...] = ()  # attempts before this one, each with its number of ranks
+
 
 class Catalogue(Struct, frozen=True, array_like=True):
     """The objects that exist on any rank. `revision` counts the times that the ranks have compared declarations.
@@ -26,7 +36,16 @@ class Catalogue(Struct, frozen=True, array_like=True):
     objects: tuple[bytes, ...] = ()  # encoded ObjectSpecs
     deleted: tuple[bytes, ...] = ()
     step: int = -1  # the run had reached it, so a command for one of these must not apply earlier
-    orders: tuple[int, bytes] = (0, b"")  # a revision of the `Orders`, and those encoded
+    orders: tuple[int, bytes | Held] = (0, b"")  # a revision of the `Orders`, and those encoded; see `held`
+
+    @property
+    def held(self) -> Held:
+        return it if isinstance(it := self.orders[1], Held) else Held(it)
+
+    def holding(self, former: tuple[bytes, ...], earlier: tuple[tuple[int, int], ...]) -> Catalogue:
+        """Most runs have neither, and send only the orders."""
+        revision, encoded = self.orders[0], self.held.orders
+        return replace(self, orders=(revision, Held(encoded, former, earlier) if former or earlier else encoded))
 
 
 def newest(catalogues: list[Catalogue]) -> Catalogue:
@@ -35,7 +54,25 @@ def newest(catalogues: list[Catalogue]) -> Catalogue:
     deleted = [spec for it in catalogues if it.revision == revision for spec in it.deleted]
     step = max([it.step for it in catalogues], default=-1)
     orders = max([it.orders for it in catalogues], key=itemgetter(0), default=(0, b""))
-    return Catalogue(revision, tuple(dict.fromkeys(objects)), tuple(dict.fromkeys(deleted)), step, orders)
+    return Catalogue(revision, tuple(dict.fromkeys(objects)), tuple(dict.fromkeys(deleted)), step, orders).holding(
+        tuple(dict.fromkeys([spec for it in catalogues for spec in it.held.former])),
+        tuple(sorted({attempt for it in catalogues for attempt in it.held.earlier})),
+    )
+
+
+def with_former(catalogue: Catalogue, before: Catalogue) -> Catalogue:
+    """Adds the newest declarations that have gone, by now or `before`, of objects that the orders may name."""
+    held, orders = before.held, catalogue.held.orders
+    if not orders or not (gone := set(before.objects).difference(catalogue.objects)):
+        return catalogue.holding(held.former, held.earlier)
+    by_key: dict[str, bytes] = {}
+    for data in (*[it for it in before.objects if it in gone], *held.former):
+        if msgpack.encode((spec := msgpack.decode(data, type=ObjectSpec)).name) in orders:
+            by_key.setdefault(query_key(spec), data)
+    former = list(by_key.values())[:FORMER_MAX]
+    while sum(map(len, former[1:])) > _FORMER_BYTES_MAX:
+        former.pop()
+    return catalogue.holding(tuple(former), held.earlier)
 
 
 def query_key(spec: ObjectSpec) -> str:

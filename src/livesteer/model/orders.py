@@ -151,12 +151,11 @@ class Orders(Struct, omit_defaults=True):
 
 
 def for_the_log(saved: bytes) -> bytes:
-    """The part of a checkpoint's registry that is checked against the log."""
-    return saved and msgpack.encode(Orders(ahead=msgpack.decode(saved, type=_Ahead).ahead))
-
-
-class _Ahead(Struct):
-    ahead: dict[int, int] = {}
+    """The part of a checkpoint's registry that is checked against the log: the alarms whose firings have run ahead."""
+    orders = msgpack.decode(saved, type=Orders) if saved else Orders()
+    alarms = [it for it in (*orders.live.values(), *orders.ended.values()) if it.state.get("index") in orders.ahead]
+    live = {str(it.index): replace(it, command=replace(it.command, args={})) for it in alarms}
+    return saved and msgpack.encode(Orders(live, ahead=orders.ahead))
 
 
 def _size(command: Command) -> int:

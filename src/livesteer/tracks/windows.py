@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import BadRequest
-from livesteer.model.orders import Order, Orders
+from livesteer.model.orders import LIVE_MAX, Order, Orders
 from livesteer.model.outlines import is_nested
 from livesteer.model.spec import ObjectSpec, Param
 from livesteer.model.staggering import staggered_axes
@@ -19,7 +19,9 @@ from livesteer.wire import codec
 
 SAMPLES_MAX = 16_000_000  # of one track
 ALL_SAMPLES_MAX = 8 * SAMPLES_MAX
-FORGOTTEN_MAX = 8  # Ranks keep so many forgotten tracks, if they have no more samples in all than one track may.
+# Ranks keep so many forgotten tracks, if they have no more samples in all than one track may. It is as many as can be
+# in force, so those that are forgotten together don't push each other out before they are copied.
+FORGOTTEN_MAX = LIVE_MAX[TRACK]
 NESTED = "nested"
 
 SHARED = ("field", "region", "shape", "axis", "offset")  # the window's parameters that a track takes too

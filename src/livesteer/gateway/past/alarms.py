@@ -29,11 +29,10 @@ from msgspec.structs import replace
 
 from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.book import Book, Placed
-from livesteer.gateway.past.collector import Collector
 from livesteer.gateway.past.finishing import NO_CELL
 from livesteer.gateway.recorder import Recorder
 from livesteer.log import Refused, Submission
-from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, Command
+from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, SCHEDULE, Command
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.model.expressions import all_beside_float32
 from livesteer.past import series, spans
@@ -41,26 +40,36 @@ from livesteer.past.peers import Copies
 from livesteer.past.store import STEP_MAX, VALUES, Store
 from livesteer.past.stretches import stretches
 from livesteer.wire import api, codec
-from livesteer.wire.past import Stretch, Turn
+from livesteer.wire.past import Note, Parcel, Stretch, Turn
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
 
 _LOOK_S = 0.5  # between tests, unless a value beyond a limit has come
+_NOTE_S = 2.0  # between notes of missed steps
 _PLACES = "ahead", "outlives"
 _PROMPT_STEPS = 10  # An action follows its alarm within so many, if nothing is down.
 
 
 class _Watch(Struct):
+    """How far an alarm has been tested. This is a stored format."""
+
     tested_step: int | None = None
     count: int = 0  # of the due step after that
     missed: int = 0
+    missed_from: int = STEP_MAX  # the first of those
     within_step: int = -1  # the last that was seen to be within the limit
     value: float | int | None = None  # if that step's was beyond the limit
     trouble: str = ""  # why it could not be tested
     problem: str = ""  # why a step was last missed
     is_at_gap: bool = False
     last: Stretch | None = None  # that was tested, without its values
+
+    def miss(self, count: int, first_step: int, problem: str) -> None:
+        self.missed, self.missed_from, self.problem = self.missed + count, min(self.missed_from, first_step), problem
+
+
+_decode_command, _decode_watch = codec.decoder(Command).decode, codec.decoder(_Watch).decode
 
 
 class _WithUnwritten:
@@ -86,13 +95,21 @@ def beyond(args: dict[str, Any], values: Any) -> Any:
 
 class Alarms:
     def __init__(
-        self, log: CommandLog, book: Book, copies: Copies, collector: Collector, recorder: Recorder, bearings: Bearings
+        self,
+        log: CommandLog,
+        book: Book,
+        copies: Copies,
+        settled: Callable[[], tuple[int, int]],
+        recorder: Recorder,
+        bearings: Bearings,
     ) -> None:
-        self._log, self._book, self._copies, self._collector, self._recorder = log, book, copies, collector, recorder
+        self._log, self._book, self._copies, self._settled, self._recorder = log, book, copies, settled, recorder
         self._bearings = bearings
         self._run_state = recorder.run_state
         self._watches: dict[int, _Watch] = {}
         self._attempt = 0  # whose past those follow
+        self._noted: dict[int, tuple[int, int]] = {}  # by alarm: the attempt and count of its last note
+        self._note_at = 0.0
         self._is_wanted = asyncio.Event()
         self._lock = asyncio.Lock()
 
@@ -115,6 +132,7 @@ class Alarms:
             with suppress(SteeringError):
                 await self._book.follow_log()
                 await self._test()
+                await self._note_misses()
 
     async def describe(self, subject_of: Callable[[Placed], series.Subject], has_ended: bool) -> list[api.Alarm]:
         subjects = [(it, subject_of(it)) for it in self._book.in_force(ALARM)]
@@ -147,7 +165,7 @@ class Alarms:
         if it := self.firing(alarm):
             index = it["index"] if alarm.command.parts else None
             told = {name: it.get(name, "") for name in told}
-            if index in self._log.kept:
+            if it["index"] in self._log.kept:
                 told["problem"] = "its firing was kept from before a skip, so this run may not have that value there"
             return api.Alarm(*asked, True, it["steps_missed"], it["step"], it["value"], index, **told)
         if watch.value is None:
@@ -166,7 +184,14 @@ class Alarms:
         log, book = self._log, self._book
         began_at = next((step for *_, step in log.origins[-1:]), -1)
         logged = [it for named in book.by_name.values() for it in named] if log.reopened else []
-        own = [it for it in logged if it.command.name == ALARM and (it.ended_step or 0) > began_at]
+        forgotten = [(it, it.ended_step or 0) for it in logged if it.command.name == ALARM]
+        # The last attempt's steps may have come only since it was resumed.
+        last_began_at = next((step for _, step in self._bearings.lineage[-3:-2]), -1) if forgotten else -1
+        own = [
+            it
+            for it, end in forgotten
+            if end > began_at or (end > last_began_at and log.has_changed(it.ended_by, end - 1))
+        ]
         return [
             *self.armed(),
             *[it for it in own if self._is_reopened(it) and book.has_ended(it) and not self.firing(it)],
@@ -178,20 +203,34 @@ class Alarms:
     async def _place_of(self, alarm: Placed, step: int) -> dict[str, bool]:
         """Whether a firing goes `ahead` of the commands that are left to repeat, and `outlives` its alarm's `forget`.
 
-        It overtakes a logged `forget` only if the alarm is reopened, and no firing as early has come too late before.
+        It overtakes a logged `forget` only if a skip has changed its step, and no firing as early has come too late.
         It acts even after that `forget` if a live run's firing would have been in time.
         """
         is_reopened, outlives = self._is_reopened(alarm), False
         if alarm.ended_step is not None:
             earlier = {it: self._book.commands[it].args for it in self._book.firings.get(alarm.index, ())}
             late = [it["step"] for at, it in earlier.items() if at > alarm.ended_by and not it.keys() & _PLACES]
-            if not is_reopened or min(late, default=STEP_MAX) <= step:
+            is_changed = self._log.has_changed(alarm.ended_by, step) or not self._log.retested.isdisjoint(earlier)
+            if not (is_reopened and is_changed) or min(late, default=STEP_MAX) <= step:
                 return {}
             outlives = len(late) < len(earlier) or step + _PROMPT_STEPS <= alarm.ended_step
         may_wait = alarm.command.parts and self._log.attempt > 1
         waits = await self._recorder.repeats_until() - self._run_state.reached if may_wait else 0
         is_ahead = waits > (0 if is_reopened else _PROMPT_STEPS)  # A plain resume keeps its order if it can.
+        is_ahead = is_ahead and await self._may_overtake()
         return {place: True for place, is_so in zip(_PLACES, (is_ahead, outlives), strict=True) if is_so}
+
+    async def _may_overtake(self) -> bool:
+        """False if a new action could change an outcome that was confirmed since the newest skip or branch."""
+        log, run_state = self._log, self._run_state
+        acted = [it for it in log.actions_from(run_state.reached) if it > log.reopened]
+        repeated = max(run_state.applied, log.reopened) + 1, log.saved + 1
+        for first, end in spans.union([*[(it, it + 1) for it in acted], repeated]):
+            while first < end and (page := await log.entries(first - 1, end - first)):
+                if not all([_always_ends_alike(_decode_command(it.body)) for it in page]):
+                    return False
+                first += len(page)
+        return True
 
     async def _test(self) -> None:
         async with self._lock:
@@ -200,7 +239,7 @@ class Alarms:
                 return
             is_over = log.sealed and run_state.settled and not run_state.attempt
             is_over |= self._bearings.attempt < log.attempt
-            settled = (STEP_MAX, 0) if is_over else self._collector.settled
+            settled = (STEP_MAX, 0) if is_over else self._settled()
             await self._go_on(armed, settled, False)
             if any([it.is_at_gap for it in self._watches.values()]):
                 try:
@@ -213,6 +252,22 @@ class Alarms:
                 if (watch := self._watches[alarm.index]).value is not None:
                     await self._fire(alarm, watch)
 
+    async def _note_misses(self) -> None:
+        """So that the count outlives the steps' rows, and this process."""
+        watches, now = self._watches, asyncio.get_running_loop().time()
+        counts = {at: (it.last.attempt, it.missed) for at, it in watches.items() if it.missed and it.last}
+        if now < self._note_at or not (news := {it for it in counts if counts[it] != self._noted.get(it)}):
+            return
+        notes = [
+            Note(_note_of(it), (counts[it.index][0], watch.tested_step or 0), codec.encode(watch))
+            for it in self._book.in_force(ALARM)
+            if it.index in news and (watch := watches[it.index]).value is None
+        ]
+        self._note_at = now + _NOTE_S
+        if notes:
+            await self._copies.here(lambda store: store.take(Parcel(notes=notes)))
+        self._noted = counts
+
     async def _go_on(self, armed: list[Placed], settled: tuple[int, int], passes_gaps: bool) -> None:
         attempt, lineage, unwritten = self._bearings.attempt, self._bearings.lineage, self._copies.unwritten
         known = self._watches if attempt == self._attempt else {}
@@ -221,14 +276,17 @@ class Alarms:
 
         def work(store: Store) -> None:
             held = store.holdings().turns
+            subjects = {it.index: series.Subject("", it.index, it.step, lineage) for it in armed}
+            watches.update(
+                {it.index: _recalled(store, it, subjects[it.index]) for it in armed if it.index not in known}
+            )
             first = min([watches[it.index].tested_step or it.step for it in armed])
             news = [it for it in unwritten if it.step >= first]
             source = _WithUnwritten(store, [it for it in news if _lacks(held.get(it.attempt, []), it.number)])
             for alarm in [
                 it for it in armed if not it.ended_step or watches[it.index].tested_step != it.ended_step - 1
             ]:
-                subject = series.Subject("", alarm.index, alarm.step, lineage)
-                _test_one(source, subject, alarm.command.args, watches[alarm.index], settled, passes_gaps)
+                _test_one(source, subjects[alarm.index], alarm.command.args, watches[alarm.index], settled, passes_gaps)
 
         await self._copies.here(work)
         self._watches, self._attempt = watches, attempt
@@ -253,6 +311,32 @@ class Alarms:
             with suppress(Refused):
                 submission = Submission(client, born, seq, b"", codec.encode(command), kinds=command.kinds)
                 self._recorder.adopt(await log.submit(submission))
+
+
+def _always_ends_alike(command: Command) -> bool:
+    """Whether its outcome depends on no value of the run, and on none of the solver's code."""
+    if command.key:
+        return command.stock and not ("field" in command.args or command.checked or command.effects)
+    return command.name == ALARM or (command.name != SCHEDULE and all(map(_always_ends_alike, command.parts)))
+
+
+def _note_of(alarm: Placed) -> str:
+    return f"missed/{alarm.index}/{alarm.step}"
+
+
+def _recalled(store: Store, alarm: Placed, subject: series.Subject) -> _Watch:
+    """The watch to begin with. Only a note can tell what was missed among the steps that the store has dropped."""
+    kept = series.first_kept(store, subject)
+    if kept == alarm.step or not (note := store.note(_note_of(alarm))):
+        return _Watch()
+    noted, (attempt, step) = _decode_watch(note.data), note.version
+    if step <= dict(subject.lineage).get(attempt, -1):
+        if step + 1 >= kept:
+            return noted
+        return _Watch(missed=noted.missed, missed_from=noted.missed_from, problem=noted.problem)
+    missed = min(noted.missed, kept - noted.missed_from)  # A resume has undone its later steps.
+    problem = f"it missed steps before {kept}, which the store has dropped"
+    return _Watch(missed=missed, missed_from=noted.missed_from, problem=problem) if missed > 0 else _Watch()
 
 
 def _lacks(held: list[spans.Span], number: int) -> bool:
@@ -284,8 +368,8 @@ def _test_one(
             watch.is_at_gap = (stretch.attempt, stretch.turn) <= settled
             return
         if missed:
-            watch.missed += missed
-            watch.problem = _lacking(first if watch.tested_step is None else watch.tested_step + 1, due.previous)
+            begins = first if watch.tested_step is None else watch.tested_step + 1
+            watch.miss(missed, begins, _lacking(begins, due.previous))
         _test_stretch(stretch, args, watch)
         if watch.value is not None:
             return
@@ -299,8 +383,7 @@ def _test_stretch(stretch: Stretch, args: dict[str, Any], watch: _Watch) -> None
     watch.last = replace(stretch, values=b"", mask=b"", rest=b"")
     watch.trouble = form.lack or ("its value is not a number" if form.columns or not form.dtype else "")
     if watch.trouble:
-        watch.missed, watch.problem = watch.missed + len(steps), watch.trouble
-        return
+        return watch.miss(len(steps), steps.item(0), watch.trouble)
     values = np.frombuffer(stretch.values, form.dtype).reshape(len(steps), math.prod(form.shape))
     shown = ~np.frombuffer(stretch.mask or bytes(values.size), bool).reshape(values.shape)
     hits, end = beyond(args, values) & shown, len(steps)
@@ -311,5 +394,5 @@ def _test_stretch(stretch: Stretch, args: dict[str, Any], watch: _Watch) -> None
     blank = np.zeros(end, bool) if may_select_none else ~shown[:end].any(1)
     watch.within_step = int(steps[:end][~blank].max(initial=watch.within_step))
     if blank.any():
-        watch.missed, watch.problem = watch.missed + int(blank.sum()), NO_CELL
+        watch.miss(int(blank.sum()), steps.item(blank.argmax()), NO_CELL)
         watch.trouble = NO_CELL * (not shown[end - 1].any())

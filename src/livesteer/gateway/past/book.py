@@ -13,8 +13,8 @@ from msgspec import Struct
 
 from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.run_state import RunState
-from livesteer.model.entries import ALARM, FORGET, GROUP, RECORD, Command, Outcome
-from livesteer.model.orders import Order
+from livesteer.model.entries import ALARM, BACKLOG_MAX, FORGET, GROUP, ORDER_KINDS, RECORD, Command, Outcome
+from livesteer.model.orders import Order, Orders
 from livesteer.past import spans
 from livesteer.wire import codec
 
@@ -60,12 +60,28 @@ class Book:
 
     def has_ended(self, placed: Placed) -> bool:
         """An attempt that repeats the log has the order in force until it comes to the entry that ended it."""
+        return placed.ended_step is not None and self.has_come_to(placed.ended_by, placed.ended_step)
+
+    def has_come_to(self, index: int, step: int) -> bool:
+        """Whether the run holds the entry that was applied at that step. A resume may have yet to repeat it."""
         log, run_state = self._log, self._run_state
-        if placed.ended_step is None or placed.ended_by > self._repeated:
-            return placed.ended_step is not None
+        if index > self._repeated:
+            return True
         if run_state.is_current:
-            return placed.ended_by <= run_state.applied
-        return log.last_step is None or placed.ended_step <= log.last_step or self._bearings.attempt < log.attempt
+            return index <= run_state.applied
+        return log.last_step is None or step <= log.last_step or self._bearings.attempt < log.attempt
+
+    async def brought_up_to_date(self, noted: Orders) -> Orders:
+        """The store's copy of the ranks' list lacks the last commands if the gateways died with the run."""
+        log, orders = self._log, noted.copy()
+        known = max([0, log.saved - BACKLOG_MAX, *[it.index for it in (*noted.live.values(), *noted.ended.values())]])
+        entries = await _fetch(log.entries, list(range(known + 1, log.saved + 1)))
+        commands = {it.index: _decode_command(it.body) for it in entries}
+        indices = [index for index, it in commands.items() if not it.key and it.name in ORDER_KINDS]
+        for it in await _fetch(log.outcomes, indices):
+            if it.status == "applied" and self.has_come_to(it.index, it.step):
+                orders.apply(it.index, commands[it.index], it.step)
+        return orders
 
     async def learn_of(self, index: int) -> None:
         """The ranks may have had an entry by another gateway."""

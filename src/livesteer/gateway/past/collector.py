@@ -27,6 +27,7 @@ _HELD_BYTES_MAX = 256 << 20  # of the turns that are open, and again of those th
 _TURN_BYTES = _HELD_BYTES_MAX // 4096  # what one counts as at least
 _PATIENCE_S, _PATIENCE_S_MAX = 0.25, 4.0
 _LAST_TURNS_S = 5.0  # with no turn coming
+_EARLIER_S = 1.0  # for any answer to a recall of an earlier attempt
 _RETURN_S = 2.0  # for a link that has just been lost
 _WINDOW_MIN, _WINDOW_MAX, _WINDOW_BYTES = 4, 256, 4 << 20  # of one recall
 
@@ -58,8 +59,9 @@ class Collector:
         self._recalls = self._recalled_bytes = 0
         self._begin(0)
 
-    def _begin(self, attempt: int) -> None:
+    def _begin(self, attempt: int, size: int = 0) -> None:
         self._attempt = attempt
+        self._everyone = (1 << size) - 1  # It is 0 for the attempt that lives.
         self._open: dict[tuple[int, int], Answered] = {}  # by recall, or 0, and turn
         self._open_bytes = 0
         self._taken: list[spans.Span] = []
@@ -143,6 +145,16 @@ class Collector:
                     return
             await asyncio.sleep(_PATIENCE_S / 10)
 
+    async def take_earlier(self, attempt: int, size: int) -> None:
+        """What the nodes still hold of an attempt that is over. Call it on a collector that follows no other."""
+        self._begin(attempt, size)
+        while self._doubts or self._whole:
+            if self._doubts and self._run_state.is_whole:
+                await self._catch_up(0, _EARLIER_S)
+            else:
+                await asyncio.sleep(_PATIENCE_S)
+        self._begin(0)
+
     async def keep_finishing(self) -> None:
         while await self._has_whole.wait():
             while self._whole:
@@ -219,7 +231,7 @@ class Collector:
         turn.records += message.records
         turn.size += size
         self._open_bytes += size
-        if turn.ranks == self._run_state.everyone:
+        if turn.ranks == (self._everyone or self._run_state.everyone):
             self._open_bytes -= self._open.pop(message.asked).size
             if self._whole_bytes < _HELD_BYTES_MAX:
                 self._whole.append(turn)

@@ -96,7 +96,7 @@ class Finisher:
 
     def _finish(self, index: int, args: dict[str, Any], answers: dict[int, batches.Answer]) -> dict[str, Any]:
         if not (planned := self._plans.get(index)) or planned.number not in answers:
-            planned = self._plans[index] = self._plan(index, args)
+            planned = self._plans[index] = self._plan(index, args, answers)
         if planned.number not in answers:
             raise BadRequest(f"no rank has {planned.spec.name!r}")
         result = batches.finish(planned.spec, planned.path, planned.plan, answers[planned.number], True)
@@ -104,9 +104,15 @@ class Finisher:
             raise BadRequest("its view asks for a second round, and the step has passed by then")
         return result
 
-    def _plan(self, index: int, args: dict[str, Any]) -> _Planned:
-        spec, key, _, _ = self._run_state.find_view(args["object"], args["view"], None)
-        self.specs[spec.name] = spec
+    def _plan(self, index: int, args: dict[str, Any], answers: dict[int, batches.Answer]) -> _Planned:
+        """For the declaration that the ranks had at that turn, which may have been long ago."""
+        for spec, key in self._run_state.former_specs(args["object"]):
+            if unattended.number_of(index, key) in answers and args["view"] in spec.views:
+                self.specs[spec.name] = max(spec, self.specs.get(spec.name, spec), key=lambda it: it.incarnation)
+                break
+        else:
+            spec, key, _, _ = self._run_state.find_view(args["object"], args["view"], None)
+            self.specs[spec.name] = spec
         if len(self._plans) >= _PLANS_MAX:
             self._plans.clear()
         return _Planned(unattended.number_of(index, key), *unattended.plan_of(spec, args))

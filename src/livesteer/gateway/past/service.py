@@ -63,7 +63,13 @@ class Past:
         self.put, self.get = self.copies.put, self.copies.get
         self._finisher = Finisher(self._book, self._run_state, lambda *seen: self._alarms.notice(*seen))
         self.collector = Collector(index, children, self._run_state, self.copies, self._finisher.finish)
-        self._alarms: Alarms = Alarms(log, self._book, self.copies, self.collector, recorder, self.bearings)
+        finisher = Finisher(self._book, self._run_state, lambda *seen: self._alarms.notice(*seen))
+        self.leftovers = Collector(
+            index, children, self._run_state, self.copies, finisher.finish
+        )  # of earlier attempts
+        self._children = children
+        self._taken: set[int] = set()  # the attempts whose last turns every node has been asked for
+        self._alarms: Alarms = Alarms(log, self._book, self.copies, self._settled, recorder, self.bearings)
         self.copies.is_urgent = lambda: bool(self._alarms.armed())
         self._collected = 0, 0  # The last turns have been taken from this attempt, while these ranks were heard.
         self._reading = asyncio.Semaphore(4)  # Each may load megabytes before its front can count them.
@@ -75,6 +81,8 @@ class Past:
             self._tasks = [
                 keep_running("finishing records", self.collector.keep_finishing),
                 keep_running("recalling records", self._recall),
+                keep_running("finishing earlier records", self.leftovers.keep_finishing),
+                keep_running("recalling earlier records", self._recall_earlier),
                 keep_running("testing alarms", self._alarms.keep_watching),
                 keep_running("copying records", self._tend),
                 keep_running("noting the run's steps", self._keep_bearings),
@@ -94,6 +102,8 @@ class Past:
         try:
             if self._has_records:
                 await asyncio.wait_for(self.collector.take_last_turns(self._hear_nodes), _LAST_TURNS_S_MAX)
+                if self._run_state.is_whole and (self._run_state.dead or self._run_state.vitals.ended):
+                    self._taken.add(self._run_state.attempt)
         except TimeoutError:
             raise Unavailable("the gateway is still fetching the last attempt's records from the nodes") from None
         if self._tasks:
@@ -111,6 +121,20 @@ class Past:
     def has_happened(self, attempt: int, step: int) -> bool:
         """Whether that step leads to the newest attempt. A resume or a branch may have gone back behind it."""
         return step <= dict(self.bearings.lineage).get(attempt, -math.inf)
+
+    def has_repeated(self, attempt: int, order: Order, index: int) -> bool:
+        """Whether the run has since gone again through all the steps of an order which that attempt had forgotten.
+
+        Since the entry `index` was logged, no skip, restore or new action may have changed those steps.
+        """
+        log, listed = self._log, self.bearings.orders
+        if (end := order.ended_step) is None or attempt <= log.last_old_attempt or log.has_changed(index, end - 1):
+            return False
+        ahead = filter(None, map(log.action_of, log.with_orders))
+        if any([it.step is not None and it.step < end for it in ahead]) or order.index in (*log.skipped, *log.skipping):
+            return False
+        is_in_force = any([it.index == order.index for it in listed.live.values()])
+        return bool(listed.revision) and not is_in_force and self.bearings.reached >= end
 
     def problems(self) -> list[str]:
         run_state = self._run_state
@@ -161,6 +185,8 @@ class Past:
         await self._catch_up()
         await self._book.follow_log()
         book, listed = self._book, self.bearings.orders
+        if listed.revision and not self._run_state.published:
+            listed = await book.brought_up_to_date(listed)
         logged = sorted([it for named in book.by_name.values() for it in named], key=lambda it: it.index)
         live = list(listed.live.values()) if listed.revision else [it.as_order() for it in logged if not it.ended_by]
         stops = {it.index: it.stopped_step for it in (*listed.live.values(), *listed.ended.values())}
@@ -202,6 +228,7 @@ class Past:
             (request.until_step, None) if isinstance(request, api.ReadSeries) else (request.at_step, request.at_time)
         )
         begun = [it for it in named if (step is None or it.step <= step) and (time is None or not it.time > time)]
+        begun = [it for it in begun if self._book.has_come_to(it.index, it.step)]
         at = indices.index(request.order or (begun or named[:1])[-1].index)
         return named[at], indices[:at]
 
@@ -233,6 +260,22 @@ class Past:
             await self.copies.here(bool)
             await asyncio.wait_for(self.copies.catch_up(), _TEND_S)
         await self.collector.keep_recalling()
+
+    def _left_behind(self) -> list[tuple[int, int]]:
+        """The attempts that a resume followed while their nodes were out of reach, each with its number of ranks."""
+        earlier = [it for it in self._children.catalogue.held.earlier if it[1] and it[0] not in self._taken]
+        return earlier and [it for it in earlier if it[0] in dict(self.bearings.lineage)]
+
+    def _settled(self) -> tuple[int, int]:
+        """An attempt and a turn, before which nothing more will be added to the store."""
+        return min([self.collector.settled, *[(attempt, 0) for attempt, _ in self._left_behind()]])
+
+    async def _recall_earlier(self) -> None:
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            for attempt, size in self._left_behind() if self._has_records else ():
+                await self.leftovers.take_earlier(attempt, size)
+                self._taken.add(attempt)
 
     async def _keep_bearings(self) -> None:
         run_state = self._run_state

@@ -1,0 +1,137 @@
+"""What records and alarms say after a resume, or a gateway's restart."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+from unittest.mock import patch
+
+import pytest
+
+from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, gateways, pour, reach, resume
+from tests.past.test_records import alarms, do, read, start
+from tests.simulator.world import World
+
+
+@pytest.mark.parametrize("fault", ["restart", "resume", "resume from before a second gap"])
+def test_an_alarm_still_counts_missed_steps_that_the_store_has_dropped(fault):
+    with World(POND) as world:
+        world.cluster.store_bytes = 10_000
+        user = start(world)
+        first = do(user, "alarm", "high", *DEPTH, above=30).step
+
+        def miss_steps():
+            with patch.object(Depth, "merge", lambda *_: None):
+                world.run(1)
+            world.run(3)
+            return alarms(user)[0].steps_missed
+
+        missed = miss_steps()
+        world.until(lambda: world.job.step > first + 400, "the run has stopped", 60)
+        saved = world.job.checkpoints[-1]
+        assert missed and read(user, "high").dropped_before > first + 100
+        if fault == "restart":
+            missed = miss_steps()
+            world.kill("gateway0")
+            world.start("gateway0")
+        else:
+            most = miss_steps() if "second" in fault else missed
+            world.job.kill()
+            user = resume(world, saved)
+        world.run(5)
+        [alarm] = alarms(user)
+        assert alarm.problem and missed <= alarm.steps_missed <= (missed if fault == "restart" else most)
+
+
+def test_a_resume_reads_the_record_in_force_and_not_a_later_one_of_its_name():
+    with World(POND) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *DEPTH)
+        reach(world, first.step + 150)
+        do(user, "forget", "quay")
+        second = do(user, "record", "quay", *DEPTH)
+        world.job.kill()
+        user = resume(world, None)
+        for order, step in ((first, first.step + 20), (second, second.step + 20)):
+            reach(world, step)
+            assert (series := read(user)).order == order.index and series.steps[0] == order.step
+
+
+def test_a_resume_from_a_replays_checkpoint_has_a_gap_where_a_skip_has_changed_the_past():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "record", "quay", *DEPTH)
+        reach(world, last := (cause := pour(user, inflow=1)).step + 50)
+        world.job.kill()
+        saved = world.replay(last - 10, skip=(cause.index,)).checkpoints[-1]
+        user = resume(world, saved, skip=(cause.index,))
+        reach(world, last + 20)
+        series = read(user)
+        assert not series.values.any() and series.gaps == [(cause.step, saved.step)]
+
+
+@pytest.mark.parametrize("shape", [POND, replace(POND, gateways=3)])
+@pytest.mark.parametrize(("down", "resumes"), [("station", 1), ("station", 2), ("station gateway", 1)])
+def test_a_resume_in_an_outage_loses_no_step_that_the_nodes_hold(shape, down, resumes):
+    with World(shape) as world:
+        user = start(world)
+        first = do(user, "record", "quay", *DEPTH).step
+        do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+        opened = pour(user, inflow=1)
+        for name in (names := [it for it in world.names if it.startswith(tuple(down.split()))]):
+            world.kill(name)
+        for ranks in (5, 3)[:resumes]:
+            world.run(3)
+            world.job.kill()
+            for name in gateways(world):
+                world.start(name)
+            job = world.launch(world.job.checkpoints[-1], ranks)
+            world.until(lambda job=job: job.checkpoints, "no resume", 60)
+        for name in names:
+            world.start(name)
+        reach(world, last := world.job.step + 100)
+        series, [alarm] = read(user, until_step=last - 20), alarms(user)
+        assert series.steps.tolist() == list(range(first, last - 19)) and not series.gaps
+        assert (alarm.step, alarm.steps_missed, world.job.ranks[0].pond["inflow"]) == (opened.step + 31, 0, 0)
+
+
+class Hasty(Pond):
+    """At step 60 it takes a checkpoint between `apply` and `publish`, and then stands still if it `hangs`."""
+
+    hangs = False
+
+    def _show(self):
+        super()._show()
+        if self.step == 60:
+            self._checkpoint(self.job.around_closing)
+            self.process.sleep(1000 * self.hangs)
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named(hangs):
+    with World(replace(POND, toy=Hasty)) as world, patch.object(Hasty, "hangs", hangs):
+        user = start(world)
+        firsts = {every: do(user, "record", f"every{every}", *DEPTH, every=every).step for every in (1, 2, 7)}
+        do(user, "alarm", "high", *DEPTH, above=30)
+        world.until(lambda: world.job.around_closing, "no checkpoint")
+        world.run(1)
+        world.job.kill()
+        user = resume(world, world.job.around_closing[0])
+        reach(world, 120)
+        for every, first in firsts.items():
+            series, due = read(user, f"every{every}", until_step=100), range(first, 101, every)
+            assert series.steps.tolist() == [it for it in due if it != 60 or not hangs]
+            assert series.gaps == [(60, 60)] * (hangs and 60 in due)
+        assert alarms(user)[0].steps_missed == hangs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1413: a series has only the living attempt's steps")
+def test_rows_that_were_shown_fill_the_gaps_of_a_resume_that_repeats_them():
+    with World(POND) as world:
+        user = start(world)
+        reach(world, last := do(user, "record", "quay", *DEPTH).step + 100)
+        world.job.kill()
+        with patch.object(Depth, "merge", lambda *_: 1 / 0):
+            user = resume(world, None)
+            reach(world, last - 50)
+        reach(world, last + 20)
+        assert not read(user).gaps
