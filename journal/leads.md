@@ -47,7 +47,7 @@ Earlier leads on [the budget](leads-settled-budget.md) and on [upkeep](leads-set
 - On a nested mesh, a slow derived field stopped all stock queries for 30 s or more.
 - Gathers in a loop beside six loops of queries got 42 to 61 through in 14 s, and 259 under 8e7a9b2, on a loaded machine.
 - Checking whether a token is revoked took a third of a saturated gateway's time.
-- `python -m bench table --quick --work 1.3 --step-ms 25 --case ordinary`, in three alternate runs, gave acks a p99 of 22 to 27 ms, where cdf9a99a gave 9 to 12. Steering added 3.6 to 4.2%, against 2.2 to 3.5, each ± 1 to 2. Both served the whole load.
+- In `abacus-timers` at 5%, agents are charged about 2 points [for five queries a second](bugs/bug-1330-one-of-a-crowd-sees-few-steps.md).
 - The table of recovery times hasn't been measured again.
 
 ## A reaction's edit of a field with a setter

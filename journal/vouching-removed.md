@@ -69,3 +69,27 @@ One pair on a busy machine served 95.3% after, and 93.9% at cdf9a99a.
 | Stage a batch's writes ahead, and then vote | `on_edit` would run before the earlier writes, and a sum that overlaps one can't be staged. Not built |
 | Let commands gather for four steps | They would miss their own target of two steps. Not built |
 | **Write on trial, vote once, and put back after a refusal** | Chosen. Unless a write is refused or 32 MB are overwritten, the solver sees the same calls in the same order |
+
+## Whether anything else costs the standard load
+
+The load ran on two nodes of 12 ranks and three cores each, in alternate runs on a machine with 32 cores. A *full* machine ran four such clusters at once, which doubled the steps to about 200 ms. There the load of 400 a second doesn't fit.
+
+| Machine | Queries a second | Commands | | cdf9a99a | 39469359 |
+|---|---|---|---|---|---|
+| Idle | 400 | 4 | Served, % | 100 in five runs | 100 in five |
+| | | | Their p99, ms | 330, 246, 332, 208, 190 | 476, 425, 195, 250, 211 |
+| | | | Commands, points | 0.42 to 0.56 | 0.61 to 0.66 |
+| Full | 400 | 4 | Served, % | 46, 75, 46, 80, 36, 64, 57, 41, 63 | 50, 60, 81, 59, 42, 73, 63, 71, 64 |
+| | | | Commands, points | 0.54 to 0.83 | 1.00 to 1.57 |
+| Full | 400 | None | Served, % | 71, 100, 90, 78, 100 | 87, 100, 100, 95, 97 |
+| Full | 200 | 4 | Served, % | 100 in nine runs | 100 in eight, and 87 |
+| | | | Their p99, ms | 329 to 503 | 390 to 1,325 |
+| | | | Commands, points | 0.42 to 0.51 | 0.59 to 0.90 |
+| Full | 200 | None | Their p99, ms | 421, 329, 392, 508, 383 | 374, 362, 392, 359, 348 |
+| | | | Upkeep, points | 0.37 to 0.46 | 0.46 to 0.55 |
+
+With lent arrays and a core for each agent, both served everything at either rate, in four runs on the full machine.
+
+With no commands, queries wait no longer than they did. So their longer waits come from the commands' reductions: where 200 a second only just fit, 0.3 points more make steps share boundaries.
+Those reductions keep a write all or none, and so they stay. Even so, more of an overload was served in seven pairs of nine, as [bug 941](bugs/bug-941-more-load-gets-fewer-answers.md)'s fix intends.
+The slower acks that we had put down to the same cause were [an import in the client](bugs/bug-1431-first-write-waits-for-an-import.md).

@@ -13,4 +13,6 @@ A model found it, testing the fix of [bug 757](bug-757-orders-are-thinned.md), w
 **Test.** `test_only_the_solvers_own_upkeep_takes_their_half_of_the_budget_from_firm_orders`, in `tests/past/test_firm_orders.py`.
 
 **Cost.** Beside such a series, the total can pass 5%. An acked series can't be refused either. Both must act at every step, so either one is broken off, which was this bug, or one becomes cheaper.
-`test_an_alarm_and_the_upkeep_that_a_client_causes_fit_the_budget_together` is expected to fail.
+
+**Tried.** With all upkeep taken off their room again, the total fits, and the test above fails: the alarm is stopped. Refusing whichever comes second can't help either, since what a series adds is known only once it has been acked and has run.
+So an acked command, somebody else's alarm or the 5% must give way, and only the last loses nothing for good. `test_an_alarm_and_the_upkeep_that_a_client_causes_fit_the_budget_together` is expected to fail.

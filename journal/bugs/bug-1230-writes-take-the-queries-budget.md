@@ -11,6 +11,6 @@ A model found it, comparing release cdf9a99a with later commits at four ranks a 
 **Cost.** A rank copies the cells that it writes on trial. If any rank refuses one, `on_edit` is called again for the writes that are put back and repeated.
 If a rank's `on_edit` has also broken its own binding by then, nothing can be put back there, and the job ends.
 
-**What is left.** A rank learns only inside `apply` that it can't write, so all or none takes one reduction for each batch. Only a quicker reduction would help. On a host where the release just fitted, this load is now one of [bug 1033](bug-1033-loads-that-cost-more-than-the-budget.md)'s.
+**What is left.** A rank learns only inside `apply` that it can't write, so all or none takes one reduction for each batch. Only a quicker reduction would help. On a host where the release just fitted, this load is now one of [bug 1033](bug-1033-loads-that-cost-more-than-the-budget.md)'s. [With no commands](../vouching-removed.md#whether-anything-else-costs-the-standard-load), queries wait no longer than they did.
 
 **Test.** `test_writes_in_a_row_share_one_vote_though_the_mesh_has_an_on_edit` and those after it, in `tests/races/test_batches_of_writes.py`. `test_a_batch_of_writes_takes_no_reduction` is expected to fail.

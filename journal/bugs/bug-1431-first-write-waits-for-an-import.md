@@ -9,7 +9,7 @@ The medians were alike. About eight acks of each run were slow, all of `add` or 
 
 **Cause.** Every write's value was passed to `np.ma`, which NumPy imports when it is first used. That stopped the client's event loop, once in each process.
 
-**Fix.** `np.ma` is asked only about a value that wraps another.
+**Fix.** `np.ma` is asked only about a value that wraps another. In four more alternate runs the p99 was 10.6, 6.8, 8.6 and 14.6 ms, and the release's 10.0, 7.3, 8.4 and 10.5.
 
 **Cost.** None.
 

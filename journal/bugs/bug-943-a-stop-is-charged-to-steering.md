@@ -14,7 +14,9 @@ A model found it, testing release cdf9a99a. One node of two was stopped for half
 
 **Left.** The library's own waits for a page of a mapped file are no longer charged, which `tests/budget/test_sensor.py` shows as an expected failure.
 And with `agree`, a stop inside a command's reduction still counts, which is one in `tests/simulator/test_meetings.py`. In the finder's case on six cores, all queries were served in four runs of four, but 1 to 13 commands were refused.
-Leaving out waits of over three times the median was tried in the last two of those runs, with no gain to be seen. The machine's load was over 50 then, so it may be worth another try.
+Leaving out waits of over three times the median was tried in the last two of those runs, with no gain to be seen. The machine's load was over 50 then.
+We also tried [bug 1006](bug-1006-stops-make-commands-dear.md)'s rule with `agree`: a period that takes far longer than usual has its waits forgotten. That passes the simulator's case, and can't see stops of 15 ms.
+But groups whose handlers are slow on different ranks then added 14.7% in the simulator, with a status of 4.2. They add 4.2% without it, so it was dropped.
 Since [writes share their votes](bug-1230-writes-take-the-queries-budget.md), the finder's script has passed twice on eight cores and once on six, with nothing refused. But commands were still charged 1.8 to 3.8 points.
 
 **Test.** `tests/budget/test_stops.py` stops a process for 0.5 s inside a timed call. It uses the real clocks, since the simulator replaces the one at fault.

@@ -6,13 +6,11 @@ import pytest
 
 from livesteer.budget.orders import OrdersPace
 from livesteer.budget.reading import Spent
+from tests.support import unmet
 
 BUDGET, TARGET, KEPT = 0.05, 0.045, 0.0125
 
-
-REPAYING = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="at their floor, repaying the credit takes longer"
-)
+REPAYING = unmet("bug 1430: at their floor, records take over 100 s to pay back their credit")
 
 
 @pytest.mark.parametrize(
@@ -33,6 +31,33 @@ def test_records_that_are_too_dear_settle_at_what_the_budget_has_left(upkeep, an
         shares = Spent(upkeep=upkeep, answers=answers, orders=0.08 * orders.pace)
         orders.settle(shares, shares, BUDGET, TARGET, 0.5, 5, KEPT)
     assert shares.orders == pytest.approx(allowed)
+
+
+def test_records_leave_room_for_frames_that_are_too_cheap_to_be_given_up():
+    orders = OrdersPace()
+    orders.records_part = 1.0
+    for _ in range(200):
+        shares = Spent(upkeep=0.03, frames=0.004, orders=0.08 * orders.pace)
+        orders.settle(shares, shares, BUDGET, TARGET, 0.5, 5, KEPT)
+    assert not orders.needs_frames_time and sum(shares) == pytest.approx(TARGET)
+
+
+@pytest.mark.parametrize(
+    ("periods", "is_thinned"),
+    [
+        pytest.param([Spent(upkeep=0.01, orders=0.045)] * 10, True, id="a slight excess that lasts"),
+        pytest.param([Spent(upkeep=0.01, orders=0.08)] * 7, False, id="a swell"),
+        pytest.param([Spent(upkeep=0.01, answers=0.02, orders=0.03)] * 40, False, id="an excess of queries"),
+        pytest.param(([Spent(upkeep=0.06)] * 9 + [Spent(upkeep=0.06, orders=0.04)]) * 20, False, id="a rare record"),
+    ],
+)
+def test_records_lose_their_credit_only_by_passing_the_budget_for_seconds_on_end(periods, is_thinned):
+    orders, paces = OrdersPace(), []
+    orders.records_part = 1.0
+    for shares in periods:
+        orders.settle(shares, shares, BUDGET, TARGET, 0.5, 5, KEPT)
+        paces.append(orders.pace)
+    assert (min(paces) < 1) == is_thinned
 
 
 @pytest.mark.parametrize("seed", range(50))

@@ -41,6 +41,15 @@ def test_short_steps_fit_the_budget(gauge):
         assert measure(world, 10).added < BUDGET
 
 
+def test_a_gauge_that_is_only_a_little_too_dear_is_soon_held_to_the_budget():
+    with CoreWorld(SHORT_STEPS, "", True, nodes=1, ranks_per_core=1) as world:
+        world.enter_context(watch(Boundary, "_serve", before=lambda *_: world.scheduler.running.compute(ORDERED_S / 2)))
+        world.boot()
+        place = {"field": "level", "at": (1, 0.5)}
+        world.user("ann").call(lambda run: done(run.record("gauge", "row", "probe", place)))
+        assert measure(world, 10).added < BUDGET
+
+
 @unmet("bug 942: a record runs ahead of the budget before it leaves steps out")
 def test_a_gauge_fits_the_budget_of_short_steps_from_the_start():
     with CoreWorld(SHORT_STEPS, "", True, nodes=1, ranks_per_core=1) as world:

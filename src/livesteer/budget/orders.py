@@ -43,6 +43,7 @@ class OrdersPace:
         self._debt_s = self._firm_debt_s = self._credit_s = 0.0
         self._spent_s = self._served_s = 0.0  # by records, and the run's time that they were kept for. Both fade.
         self._plain_upkeep_s = 0.0  # of a step, in the last period that had no commands
+        self._over_s = 0.0  # for which records have passed the budget in every period, even with no requests
         self._turn = 0.0
 
     @property
@@ -87,9 +88,14 @@ class OrdersPace:
         self.firm_fitting = for_firm / firm if firm > for_firm and self._firm_debt_s > self._credit_s else 1.0
 
         requests = min(sum(recent) - recent.fixed, kept)
-        assured = min(target - upkeep, budget - upkeep - requests, ADMITTED * budget)
+        frames = min(recent.frames, floor)  # Frames are given up only if they take more than this.
+        assured = min(target - upkeep - frames, budget - upkeep - requests, ADMITTED * budget)
         unused = target - sum(recent) + recent.orders
-        self._pace_records(records, max(max(assured, unused) - firm, records_floor), own_s, self._credit_s / budget)
+        allowed = max(max(assured, unused) - firm, records_floor)
+        # An excess of firm orders ends with their stop, and must not cost records a step.
+        is_over = records > allowed and now.fixed > ceiling and not self.is_firm_in_debt
+        self._over_s = self._over_s + elapsed_s if is_over else 0.0
+        self._pace_records(records, allowed, own_s, self._credit_s / budget)
 
         orders = min(now.orders, recent.orders)
         self.needs_frames_time = min(orders, recent.frames + recent.reports) > floor and (
@@ -99,7 +105,10 @@ class OrdersPace:
         return min(max(spare, kept - firm, _REQUESTS_MIN * budget), kept)
 
     def _pace_records(self, share: float, allowed: float, own_s: float, recent_s: float) -> None:
-        """Once they have used their credit, they pay it back. A period may hold none of their steps."""
+        """Once they have used their credit, they pay it back. A period may hold none of their steps.
+
+        The credit is for swells, so an excess that outlasts `recent_s` gets no more of it, however slight it is.
+        """
         credit_s = self._credit_s
         self._debt_s = min(max(self._debt_s + min((share - allowed) * own_s, credit_s / 2), 0.0), 1.25 * credit_s)
         kept = recent_s / (recent_s + own_s)
@@ -107,7 +116,7 @@ class OrdersPace:
         self._served_s = kept * self._served_s + self.pace * own_s
         allowed -= min(_REPAID * allowed, self._debt_s / recent_s)
         fits = allowed * self._served_s / self._spent_s if self._spent_s else 1.0
-        if self._debt_s > credit_s:
+        if self._debt_s > credit_s or self._over_s > recent_s:
             self.pace = max(min(fits, self.pace, self.pace * allowed / share if share else 1.0), _PACE_MIN)
         elif self.pace < 1:
             self.pace = max(min(fits, 2 * self.pace, 1.0), _PACE_MIN)
