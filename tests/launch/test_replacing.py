@@ -248,6 +248,16 @@ def test_a_station_can_vouch_that_a_wrong_successor_never_ran(site, since):
     tool(site, "replace", "127.0.0.4" if "itself" in since else WRONG, NEW, code=0 if since == "nothing" else 2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 811: it may have restarted in an earlier copy")
+def test_a_station_that_has_served_no_gateway_can_vouch_too(site):
+    site.init("--nodes", "localhost", "--gateway-hosts", NODE)
+    ack(site.folder, 1)
+    start_station(site, "station")
+    tool(site, "replace", NODE, WRONG)
+    until(lambda: asyncio.run(swap(it := load_cluster(site.folder), it.stations[0])), "the station to hear of it")
+    tool(site, "replace", WRONG, NEW)
+
+
 def test_a_station_that_was_frozen_does_not_vouch_alone(site):
     (frozen, lost), copy = name_a_successor(site, "--station-hosts", "127.0.0.5,127.0.0.6", stations=2)
     frozen.send_signal(signal.SIGSTOP)
