@@ -8,9 +8,10 @@ A model found it, testing the clients. Release cdf9a99a has it too.
 
 **Cause.** A note stated a unit only after `unit` or `units` and one of a few marks.
 
-**Fix.** The bar and `unit(s)` are known too. And a title or comment of several cells that are all known units states those, for a column whose heading has none.
+**Fix.** The bar and `unit(s)` are known too. And a title or comment of several cells that are all known units states those of its two columns.
+
+**The fix caused a bug.** A model, testing it, had sound files refused. A date or a latitude in a title counted as a unit, and so did a third column's. A unit now counts only in its own column, and can't begin with a digit.
 
 **Test.** `test_a_line_of_nothing_but_units_is_not_passed_over`, in `tests/client/test_series_file.py`, failed before. The finder's script passes.
-In 34,440 generated tables, no number was read otherwise than before.
 
-**Cost.** If such a line gives several columns' units and is not just below the headings, the file may be refused. Put the unit in the heading.
+**Cost.** None.

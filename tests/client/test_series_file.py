@@ -301,6 +301,10 @@ def test_no_row_with_another_delimiter_is_taken_for_a_title(tmp_path, above, bel
         ("time,inflow,level\n# s,m3/s,m\n0,5,1", ["s", "m3/s"]),
         ("time,inflow,level\n# s,-,m\n0,5,1", ["s", ""]),
         ("Units in m3/s\ntime,inflow\n0,5", ["", "m3/s"]),
+        ("# s,m3/s,m\ntime,inflow,stage\n0,5,1", ["s", "m3/s"]),
+        ("time,stage,inflow\n# ,m,cfs\n0,5,1", ["", "cfs"]),
+        *[(f"{it}\ntime,inflow\n0,5", ["", ""]) for it in ("12/03/2024,", ",2023/24", "1%,", ",N/A", ",Jan/24")],
+        *[(f"# {it}\ntime inflow\n0 5", ["", ""]) for it in ("01/10/2023 30/09/2024", "51.5°N 0.12°W", 'a "b')],
         ("# n/a\n# - -\ntime,inflow\n0,5", ["", ""]),
     ],
 )

@@ -104,9 +104,11 @@ def _series(text: str, wanted: _Wanted, decimal: str | None, cures: Cures) -> li
     cells = [(line, row[at] if at < len(row) else "") for line, row in rows for at in places]
     numbers = numbers_of(cells, decimal, cures.decimal, is_continental=delimiter not in ", ")
     time, value = [f"{''.join(names[at : at + 1])} [{''.join(units[at : at + 1])}]" for at in places]
-    read = [it for it in lines[start:first] if _are_units(it.cells(delimiter), len(units))]
     others = [it for at, it in enumerate(lines) if it.is_comment or at < (start if names else first)]
-    notes = [it.text for it in others if it not in read]
+    notes = [it.text for it in others]
+    notes += [
+        note for it in others if it.number < rows[0].line for note in series_notes.of_row(it.cells(delimiter), places)
+    ]
     headed = headings.of_time(time).unit, headings.of_value(value, wanted.parameter).unit
     stated = series_notes.units([*notes, *_columns_of_units(names, rows, places)], wanted.parameter, headed)
     times, values = Column(numbers[::2], stated[0]), Column(numbers[1::2], stated[1])

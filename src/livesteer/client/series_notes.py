@@ -9,6 +9,8 @@ from livesteer.client import headings, meanings
 _CHARS_MAX = 1000  # that are read of a note
 _UNITS_MAX = 5  # that a refusal names
 _SCALED = re.compile(r"(?i)\d|(cu|cubic|sq|square|thousands?|millions?)\b")  # so that no word in it is the unit
+_BARE = re.compile(r"(?i)\s*units (?:in )?(\S+)\s*")
+_NO_UNIT = re.compile(r"(?i)^\W*\d|\d\d|^n/a$")
 _KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))unit(?:s|\(s\))?(?:[ _]of[ _](\w+))?\"?\s*[:=,;|\t]")
 
 
@@ -23,10 +25,8 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
     """
     times, values = [headed[0]], [headed[1]]
     for note in dict.fromkeys(it[:_CHARS_MAX] for it in notes):
-        if bare := _row_of_units(note):
-            times += [headings.of_time(it).unit for it in bare if not headed[0] and _is_of_time(it)]
-            values += [headings.of_value(it).unit for it in bare if not (headed[1] or _is_of_time(it))]
-            continue
+        if (bare := _BARE.fullmatch(note)) and _is_value_unit(bare[1]):
+            note = f"Units: {bare[1]}"
         if _KEY.search(note):
             for at, (subject, text) in enumerate(statements := _statements(note)):
                 leads_pair = (at, len(statements)) == (0, 2) and not (subject or headings.of_time(text).name)
@@ -45,16 +45,22 @@ def units(notes: list[str], parameter: str, headed: tuple[str, str]) -> tuple[st
     return _joined(times), _joined(values)
 
 
-def _row_of_units(note: str) -> list[str]:
-    """Its cells, if it has several and they are nothing but units, as in `(h),(cfs)`, `,cfs` or `Units cfs`."""
-    cells = [it.strip('"()[]') for it in re.split(r"[,;|\s]", re.sub(r"(?i)^\s*units (in )?", " ", note.rstrip(" ")))]
-    stated = [it for it in cells if it.strip("-")]
-    are_units = all(_is_of_time(it) or headings.of_value(it) == ("", it) for it in stated)
-    return stated if are_units and len(cells) > 1 else []
+def of_row(cells: list[str], places: list[int]) -> list[str]:
+    """As notes, what a line of nothing but units, such as `(h),(cfs)` or `,cfs`, has in the two columns."""
+    cells = [it.strip("()[]-") for it in cells]
+    if len(cells) < 2 or not all(_is_time_unit(it) or _is_value_unit(it) for it in cells if it):
+        return []
+    time, value = ["".join(cells[at : at + 1]) for at in places]
+    return [f"Time units: {time}"] * _is_time_unit(time) + [f"Units: {value}"] * _is_value_unit(value)
 
 
-def _is_of_time(cell: str) -> bool:
-    return headings.of_time(cell) == ("", cell)
+def _is_time_unit(cell: str) -> bool:
+    return bool(cell) and headings.of_time(cell) == ("", cell)
+
+
+def _is_value_unit(cell: str) -> bool:
+    """A date or a latitude has the marks of a unit too."""
+    return bool(cell) and headings.of_value(cell) == ("", cell) and not _NO_UNIT.search(cell)
 
 
 def _rival(text: str, headed: str) -> str:
