@@ -18,6 +18,9 @@ Ctrl-C or an exit within a reaction ends the pause on all ranks. A rank whose wr
 | Only keep the BMI runner from raising | Any solver that catches a reaction's error has the same fault |
 | Reject the pause | The error may come after the pause has applied |
 
+**The fix caused a bug.** A model, testing it, saw a failed group stay half applied later in such a pause, since none was taken back while any error was held. Now only an exit or a write that broke off prevents that.
+`test_a_group_is_taken_back_in_a_pause_in_which_a_value_was_refused` failed before.
+
 **Test.** `test_a_reactions_error_is_raised_once_the_pause_is_over`, in `tests/races/test_plans_and_pauses.py`, and two tests of pauses in `tests/bmi/test_command.py`, failed before. The finder's script passes.
 
 **Cost.** A job that such an error ends now ends only with the pause. The command's outcome shows the error at once.

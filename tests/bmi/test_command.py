@@ -250,3 +250,16 @@ def test_scalars_show_a_write_to_a_field_in_a_pause(tmp_path):
         shown = run["outputs"].values()
         run.proceed().wait()
         assert (shown.step, shown.value) == (step, {"total": 211})
+
+
+def test_a_group_is_taken_back_in_a_pause_in_which_a_value_was_refused(tmp_path):
+    with steered(tmp_path, "--allow-pause", ZOO, "zoo") as run:
+        run.pause().wait()
+        assert run["inputs"].set(rain=-1).wait().status == "failed"
+        group = [
+            ("grid3_faces", "add", {"field": "stage", "value": 1}),
+            ("grid1", "set", {"field": "ignored", "value": 1}),
+        ]
+        outcome = run.command_all(group).wait()
+        run.proceed().wait()
+        assert (outcome.status, outcome.undone, run["grid3_faces"].max("stage").value) == ("failed", True, 10)

@@ -485,10 +485,10 @@ class Applier:
         """
         if self._reacted or (firm and not firm.undone):
             return False
-        owners = [it for it in self.targets.values() if isinstance(it, Fielded)]
+        failures, owners = self._failures, [it for it in self.targets.values() if isinstance(it, Fielded)]
         is_right = self._bindings.edited.isdisjoint([f"{it.spec.name}.{name}" for it in owners for name in it.stored])
         is_right = is_right and bool(firm or left is None or left == originals.fingerprint())
-        if is_done := self._put_back_cells(originals, is_right and self._failures.held is None):
+        if is_done := self._put_back_cells(originals, is_right and not (failures.spoiled or failures.is_exit)):
             originals.put_back_values()
         return is_done
 
