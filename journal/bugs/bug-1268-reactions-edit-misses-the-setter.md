@@ -25,11 +25,15 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 
 Reactions to commands of earlier formats keep the loss, so that their logs replay as they ran.
 
+**The fix caused a bug.** A model, testing it, had a series' reaction write one column of two million cells. Comparing the field at each step added 27% to it.
+Now, once an edit has outlasted a call of the getter, that binding's array is no longer compared: the setter just gets it after each reaction that calls `edit`.
+
 **Test.** `tests/races/test_reactions_edits.py`, and the tests of reactions in `tests/rank/objects/test_drafts.py`, of which 17 cases failed before. The finder's script passes.
 
-**Cost.** One more call of the getter for each `edit` in a reaction. With a setter, the whole field is also fetched and compared a few times, and the setter is called if it has changed.
+**Cost.** One more call of the getter for each `edit` in a reaction. With a setter, that is called too. If the getter copies or fills a buffer, the whole field is fetched and compared a few times, and with any other that lasts until the first change.
 A reaction raises, as a handler does, if it changes a cell both in a copy and in the solver's array.
 
 **What is left.** If the getter gives the same buffer each time, and fills it again, an edit is lost if the reaction then sets the rows or the layout. To find the edit, the buffer must be read before the getter is called.
 But a regrid may have freed it, and only the getter can tell, so reading it first could crash a sound solver. That is an expected failure in `test_drafts.py`.
 Likewise an edit of a kept copy is lost if the solver overwrites that copy before the reaction ends, as its `on_edit` may: a sound solver that edits its own array twice makes the same calls.
+And a buffer that is filled again passes for one that keeps its edits, if a reaction has called the setter itself. A later reaction that doesn't then loses its edit, as in the release.

@@ -8,6 +8,7 @@ import pytest
 
 from livesteer import Field, UsageError
 from livesteer.model.entries import FORMAT
+from livesteer.rank.objects import drafts
 from tests.commands.ranks import Ranks
 from tests.support import unmet
 
@@ -162,7 +163,7 @@ GETTERS = {
 }
 
 
-def react(getter, *moves, has_setter=True, rules=FORMAT):
+def react(getter, *moves, has_setter=True, rules=FORMAT, times=1):
     q = {"age": np.full(3, 5.0), "host": np.full(3, 5.0), "ids": [0, 1, 2], "edits": []}
     q["set"] = lambda new: q.update(age=new.copy()) or np.copyto(q["host"], new)
 
@@ -176,7 +177,8 @@ def react(getter, *moves, has_setter=True, rules=FORMAT):
         return floats
 
     ranks = Ranks(declare)
-    assert ranks.apply(ranks.command("go"), rules=rules).fate == "applied"
+    for _ in range(times):
+        assert ranks.apply(ranks.command("go"), rules=rules).fate == "applied"
     return q["age"].tolist()
 
 
@@ -235,3 +237,13 @@ def test_a_reaction_of_format_4_is_repeated_as_it_ran():
 )
 def test_a_reactions_edit_outlasts_new_rows(getter):
     assert react(getter, edit, move) == [5, 6, 5]
+
+
+@pytest.mark.parametrize("getter", GETTERS)
+def test_later_reactions_copy_no_array_that_has_kept_an_edit(monkeypatch, getter):
+    copies, copy = [], drafts._end_to_end
+    monkeypatch.setattr(drafts, "_end_to_end", lambda it: copies.append(1) or copy(it))
+    react(getter, edit, look, edit)
+    once = len(copies)
+    assert react(getter, edit, look, edit, times=4) == [5, 13, 5]
+    assert (len(copies) == 2 * once) == (getter in ("own", "kept"))

@@ -31,6 +31,7 @@ class Binding:
     """The base suits memory that commands can write to directly."""
 
     writes_may_fail = False  # True while a write can still fail after `check_writable` has passed.
+    keeps_edits = False  # True once a reaction's edit of the getter's array has outlasted a call of the getter.
     setter: Callable[[Any], object] | None = None  # If there is one, a write gives it new values and changes no array.
 
     def read(self) -> Any:

@@ -16,7 +16,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.rank.bindings.binding import COPY, Unusable
+from livesteer.rank.bindings.binding import COPY, Binding, Unusable
 from livesteer.rank.bindings.device.arrays import DeviceArrays
 from livesteer.rank.bindings.storage import Plain
 
@@ -114,35 +114,48 @@ class Draft:
 class Loan:
     """The getter's array may be the solver's own, a copy that it keeps, or a buffer that each call fills again.
 
-    Nothing tells these apart. So edits that a call of the getter has undone go to the setter at once, and all the
-    others once it `has_ended`. The setter may move the solver to another array, which must not happen sooner.
+    Edits that a call of the getter has undone go to the setter at once. Otherwise the setter gets the array once the
+    reaction `has_ended`, and no sooner, since it may move the solver to another. The array is compared only until the
+    binding is known to keep its edits.
     """
 
     def __init__(
-        self, arrays: DeviceArrays, read: Callable[[], Any], table: Callable[[], object], has_ended: Callable[[], bool]
+        self,
+        arrays: DeviceArrays,
+        binding: Binding,
+        read: Callable[[], Any],
+        table: Callable[[], object],
+        has_ended: Callable[[], bool],
     ) -> None:
-        self.arrays, self._read, self._table, self._has_ended = arrays, read, table, has_ended
+        self.arrays, self._binding, self._read, self._table, self._has_ended = arrays, binding, read, table, has_ended
         self._first_table = table()
-        self._before = _end_to_end(arrays)
-        self._edited = np.zeros(0, np.int64)
+        self._before = None if binding.keeps_edits else _end_to_end(arrays)
 
     def send(self) -> None:
+        if self._before is not None:
+            self._before = self._compare(self._before)
+        if self._before is None and self._has_ended() and (present := self._present()) is not None:
+            present.hand_over()
+
+    def _compare(self, before: np.ndarray) -> np.ndarray | None:
+        """Returns the cells as they are now, or None if the binding has kept an edit."""
         if self._table() is not self._first_table and self._present() is None:  # A regrid may have freed the array.
-            return
+            return before
         after = _end_to_end(self.arrays.afresh())
-        places = _changes(self._before, after)
-        self._edited = np.union1d(self._edited, places)
         if (present := self._present()) is None:
-            return
-        now = _end_to_end(present)
+            return before
+        now, places = _end_to_end(present), _changes(before, after)
         undone = np.intersect1d(places, _changes(after, now))
-        if np.isin(undone, _changes(self._before, now)).any():
+        if np.isin(undone, _changes(before, now)).any():
             raise Unusable(_SAME_CELLS)
-        now[undone] = after[undone]
-        if len(due := self._edited if self._has_ended() else undone):
-            present.put(due, now[due])
+        if len(undone):
+            now[undone] = after[undone]
+            present.put(undone, now[undone])
             self._read()
-        self._before = now
+        elif len(places):
+            self._binding.keeps_edits = True
+            return None
+        return now
 
     def _present(self) -> DeviceArrays | None:
         """None if the solver has moved on to another array."""

@@ -441,7 +441,9 @@ class Fielded(Steerable):
         if is_copy:
             return self._open_draft(field, arrays)
         if not (isinstance(loan := bindings.drafts.get((self, field)), Loan) and arrays.is_in(loan.arrays)):
-            loan = bindings.drafts[self, field] = Loan(arrays, read, lambda: self.table, lambda: not bindings.reacting)
+            loan = bindings.drafts[self, field] = Loan(
+                arrays, self.bound[field], read, lambda: self.table, lambda: not bindings.reacting
+            )
             bindings.writes[loan] = partial(self._finish_write, field, None, loan.send)
         return arrays.as_given(), None
 
