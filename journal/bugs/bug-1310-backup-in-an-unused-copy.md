@@ -7,13 +7,15 @@ Found by a model, testing the fix of [bug 1305](bug-1305-copied-disks-count-as-p
 **Cause.** The copy has a whole log and marks that agree with it, and no gateway is left to ask.
 
 **Fix.** The marks name the folder that was copied. If the run has gone on there, `backup` fails. If it hasn't, the backup also takes that folder's records.
-If that folder is out of reach, the backup doesn't count as whole, so a restore from it needs `--accept-loss`. `--data` is the operator's word that the copy is what is wanted. `branch` and exports read any copy as an archive.
+If that folder is out of reach, or the marks name only a `--data`, the backup doesn't count as whole, so a restore from it needs `--accept-loss`. Giving the copy's own `runs` as `--data` is the operator's word that it is what is wanted. `branch` and exports read any copy as an archive.
 
 **Why no rule can mend the rest.** Take two histories. In one the run was killed, and its folder then archived. In the other the folder was copied at that same moment, and the run went on.
 On a machine that can't read the original, the copy has the same bytes in both. So `backup` exits with 0 in the second, or fails in the first.
 
 **Tried and undone.** `backup` failed in every unused copy. That refused a folder that had been put back, and a whole archive. Two older tests and the finder's control showed it.
 
-**Test.** The last four in `tests/launch/test_moving_under_load.py`, of which the very last is expected to fail, and the last in `tests/launch/test_restored_past.py`.
+A model, testing the fix, lost 5 of 9 commands in two cases that it had left out: a folder of `livesteer run`, and any `--data`, which had counted as the word. Both now follow the rule.
 
-**Cost.** A cluster's folder that was moved to another file system, and not used since, gives a backup that needs the word.
+**Test.** The last six in `tests/launch/test_moving_under_load.py`, of which the very last is expected to fail, and the last in `tests/launch/test_restored_past.py`.
+
+**Cost.** A folder that was moved to another file system, and not used since, gives a backup that needs the word.

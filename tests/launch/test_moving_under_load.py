@@ -6,11 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from livesteer.launch import restore as remains
+from livesteer.launch.folder import write_cluster
 from livesteer.log.restoring import seed_path
 from livesteer.log.script import WholeLog
-from livesteer.model.cluster import load_cluster
+from livesteer.model.cluster import Layout, load_cluster
 from livesteer.model.entries import Command
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.rank.log.takeover import note_attempt
@@ -228,6 +230,29 @@ def test_a_copys_backup_passes_for_whole_only_beside_its_original(site, is_in_re
     site.folder = copy
     tool(site, "backup", site.home / "backup")
     assert restore(site, site.home / "backup")[1] != is_in_reach
+
+
+def test_a_copy_of_a_local_runs_folder_is_held_against_its_original_too(site):
+    tool(site, "init")
+    write_cluster(site.folder, replace(load_cluster(site.folder), layout=Layout()))  # as `livesteer run` writes it
+    ack(site.folder, 1)
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    ack(site.folder, 1)
+    site.folder = copy
+    assert "has gone on" in tool(site, "backup", site.home / "backup", code=2)
+
+
+def test_a_copy_of_the_gateways_data_does_not_vouch_for_a_copy_of_the_folder(site):
+    tool(site, "init")
+    with Log(site.folder, site.home / "data") as log:
+        log.ack()
+        copy, data = [shutil.copytree(site.home / it, site.home / f"{it}2") for it in ("run", "data")]
+        log.ack()
+    shutil.rmtree(site.home / "data")
+    site.folder = copy
+    tool(site, "backup", site.home / "backup", "--data", data)
+    site.folder = site.home / "elsewhere"
+    assert "may have gone on" in lose(site, site.home / "backup")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1310: it may be an archive")

@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import asyncio
-import re
 import shutil
 import signal
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
+import livesteer
 from livesteer.cli import recovery
 from livesteer.launch import topology
 from livesteer.launch.losses import Answer, Prober
@@ -21,7 +21,7 @@ from livesteer.model.errors import Unavailable
 from livesteer.past.peers import Peer
 from livesteer.past.store import Store, path_of, reading_store
 from livesteer.tree.topology import swap
-from livesteer.wire import blobs, codec
+from livesteer.wire import blobs, codec, link, secure, tree
 from livesteer.wire.past import Holdings, Note, Parcel
 from tests.launch.test_moving import Log, ack, gateway, site, tool  # noqa: F401
 from tests.log.test_exports import BLOB, DATA
@@ -226,6 +226,19 @@ def name_a_successor(site, *options, stations=1):
     return jobs, shutil.copytree(site.folder, site.home / "copy")
 
 
+def run_successor(site, copy):
+    """Until it has confirmed something."""
+
+    def sets_budget():
+        with suppress(Unavailable), livesteer.connect(copy) as run:
+            run.set_budget(0.2)
+            return True
+
+    job = gateway(site, "wrong", "--dir", copy)
+    until(sets_budget, "a change of the budget")
+    return job
+
+
 @pytest.mark.parametrize(
     "since",
     [
@@ -239,7 +252,7 @@ def name_a_successor(site, *options, stations=1):
 def test_a_station_can_vouch_that_a_wrong_successor_never_ran(site, since):
     (station,), copy = name_a_successor(site)
     if since.startswith("it ran"):
-        site.kill(gateway(site, "wrong", "--dir", copy))
+        site.kill(run_successor(site, copy))
     elif since.startswith("the station"):
         site.kill(station)
         start_station(site, "again", *["--dir", site.home / "earlier"] * ("earlier" in since))
@@ -261,20 +274,33 @@ def test_a_station_that_has_served_no_gateway_can_vouch_too(site):
 def test_a_station_that_was_frozen_does_not_vouch_alone(site):
     (frozen, lost), copy = name_a_successor(site, "--station-hosts", "127.0.0.5,127.0.0.6", stations=2)
     frozen.send_signal(signal.SIGSTOP)
-    site.kill(gateway(site, "wrong", "--dir", copy), lost)
+    site.kill(run_successor(site, copy), lost)
     frozen.send_signal(signal.SIGCONT)
     assert "has never used" in tool(site, "replace", WRONG, NEW, code=2)
 
 
-@pytest.mark.parametrize("then", ["thaws", "ends"])
-def test_no_successor_opens_a_copys_log_while_every_station_could_vouch_that_it_never_ran(site, then):
-    (station,), copy = name_a_successor(site)
+@pytest.mark.parametrize("then", ["thaws", "ends", "is replaced"])
+def test_a_successor_in_a_copy_confirms_nothing_while_every_station_could_vouch_that_it_never_ran(site, then):
+    def begins():
+        cluster, begin = load_cluster(copy), [tree.Hello(""), tree.Begin("nonce", None, [], 0)]
+        decoder = codec.decoder(tree.Verdict | tree.Beat)
+        answer = link.exchange(cluster.gateways[0].tree, begin, decoder, 60, secure.run_keys(cluster))
+        return isinstance(answer, tree.Granted)
+
+    (station,), copy = name_a_successor(site, "--station-hosts", "127.0.0.5")
     station.send_signal(signal.SIGSTOP)
-    job = site.role("gateway", "--dir", copy, name="wrong")
-    until(lambda: re.search("waiting for a station|serving clients", site.output("wrong")), "the gateway")
-    assert "serving clients" not in site.output("wrong")
-    station.send_signal(signal.SIGCONT) if then == "thaws" else site.kill(station)
-    until(lambda: "serving clients" in site.output("wrong"), "the gateway to go on")
+    site.kill(gateway(site, "wrong", "--dir", copy))
+    job = gateway(site, "again", "--dir", copy)
+    assert not begins()
+    with pytest.raises(Unavailable), livesteer.connect(copy, timeout=2) as run:
+        run.set_budget(0.2)
+    if then == "is replaced":
+        site.must("livesteer", "replace", "127.0.0.5", "127.0.0.6", "--dir", copy)
+    elif then == "thaws":
+        station.send_signal(signal.SIGCONT)
+    else:
+        site.kill(station)
+    until(begins, "the gateway to go on")
     site.kill(job)
     tool(site, "replace", WRONG, NEW, code=2)
 

@@ -294,7 +294,7 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     # Opening a SQLite log takes it over, which a gateway that was started on the wrong machine must not do.
     place = cluster.gateways[role.index]
     (await secure.listen(secure.run_keys(cluster), place.tree, role.listen, asyncio.Protocol)).close()
-    await topology.succeed(Path(role.folder), cluster, role.index, data)
+    topology.void_predecessors_locks(Path(role.folder), cluster, role.index, data)
     log = await open_for_gateway(cluster, Path(role.folder), data, role.index)
     stack.push_async_callback(log.close)
     gateway = Gateway(cluster, role.index, log, data, role.listen)
@@ -304,6 +304,9 @@ async def _open_gateway(role: Role, cluster: Cluster, stack: AsyncExitStack) -> 
     front.connections.keyring.is_original = cluster.home == Path(role.folder).stat().st_ino
     revocations = Revocations(Path(role.folder), cluster, front.connections.keyring, log)
     gateway.services[tree.Revoked] = revocations.answer
+    if topology.must_tell_a_station(Path(role.folder), cluster):
+        gateway.introduction = asyncio.create_task(topology.tell_a_station(cluster))
+        stack.callback(gateway.introduction.cancel)
     await _start(gateway, stack)
     gateway.spawn(tell_former_gateways(Path(role.folder), cluster))
     await revocations.keep_up(role.index, gateway.spawn)

@@ -8,8 +8,8 @@
 6. A topology is in the log or the folder before any role hears of it, so no version is ever given twice.
 7. Before a person replaces a gateway, those that stay give each other their arrays and records.
 8. A lone gateway that is serving is handed over only to a host that shares its data folder. Any copy would be stale.
-9. A lone successor tells a station before it opens its log in a copy of the folder. So the first folder's log is still
-   the newest if every station says that the last gateway it knew is the one that wrote that log.
+9. A lone successor in a copy of the folder confirms nothing until it has told a station. So the first folder's log is
+   still the newest if every station says that the last gateway it knew is the one that wrote that log.
 
 journal/topology.md gives the reasons.
 """
@@ -18,7 +18,6 @@ from __future__ import annotations
 
 import asyncio
 import json
-import logging
 import secrets
 import time
 from collections.abc import Callable
@@ -44,8 +43,6 @@ LOGGING_S = 20.0  # for a gateway to log a topology, which may have to wait for 
 FOLDER_EVERY_S = 0.5
 _GLANCE_S, _PROBE_S = 0.5, 3.0
 _MOVES_KEPT = 64
-
-logger = logging.getLogger(__name__)
 
 
 def hosts_by_kind(cluster: Cluster) -> dict[str, list[str]]:
@@ -229,31 +226,38 @@ async def check_successors_log(folder: Path, cluster: Cluster, old: str) -> None
                 raise
 
 
-async def succeed(folder: Path, cluster: Cluster, index: int, data: Path) -> None:
-    """For a gateway, before it opens its files. Its predecessor on another host may be frozen, and hold their locks."""
-    place = cluster.gateways[index]
-    if cluster.layout.id and marks.is_left_behind(cluster, index, marks.mark_in(folder, cluster.log_id, index)):
-        if cluster.layout.version and not cluster.log.endpoints and cluster.home != folder.stat().st_ino:
-            await _tell_a_station(cluster)
-        if (
-            cluster.gateways[index] == place == load_cluster(folder).gateways[index]
-        ):  # It may have been replaced itself.
-            disown(data)
+def void_predecessors_locks(folder: Path, cluster: Cluster, index: int, data: Path) -> None:
+    """For a gateway, before it opens its files. The one that it follows on another host may be frozen."""
+    mark = marks.mark_in(folder, cluster.log_id, index)
+    is_first_start = cluster.layout.id and marks.is_left_behind(cluster, index, mark)
+    # The folder is read last, since this gateway may itself have been frozen and replaced.
+    if is_first_start and cluster.gateways[index] == load_cluster(folder).gateways[index]:
+        disown(data)
 
 
-async def _tell_a_station(cluster: Cluster) -> None:
+def must_tell_a_station(folder: Path, cluster: Cluster) -> bool:
+    """For a gateway: whether it may be a lone successor whose log is in a copy of the folder."""
+    return bool(cluster.layout.version) and not cluster.log.endpoints and cluster.home != folder.stat().st_ino
+
+
+async def tell_a_station(cluster: Cluster) -> None:
     """One that is not running will do too, since it will start with no memory of any gateway."""
 
-    async def tell(station: str) -> bool:
-        try:
-            await calls.call(cluster, station, tree.Move(cluster.topology, prepares=True), _PROBE_S)
-        except OSError as error:
-            return isinstance(error, ConnectionRefusedError)
-        return True
+    async def tell(index: int) -> None:
+        while True:
+            try:
+                with suppress(ConnectionRefusedError):
+                    await calls.call(cluster, cluster.all_stations[index], tree.Move(cluster.topology, True), _PROBE_S)
+                return
+            except OSError:
+                await asyncio.sleep(calls.CALL_EVERY_S)
 
-    while not any(await asyncio.gather(*map(tell, cluster.all_stations))):
-        logger.warning("waiting for a station, which must know that this copy of the folder has the log from now on")
-        await asyncio.sleep(calls.CALL_EVERY_S)
+    telling = [asyncio.create_task(tell(it)) for it in range(len(cluster.all_stations))]
+    try:
+        await next(asyncio.as_completed(telling))
+    finally:
+        for task in telling:
+            task.cancel()
 
 
 async def check_shares_data(folder: Path, cluster: Cluster, root: Path | None, is_gone: bool) -> None:

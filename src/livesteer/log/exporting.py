@@ -62,7 +62,8 @@ async def export_run(
     running gateway, the file is written without it, and UsageError says so. It does the same if the run may have acked
     commands that the log here lacks. If a gateway says that it has, nothing is written.
 
-    A copy of the folder is read as an archive. With `doubts_copy` and no `data`, it is held against its original.
+    A copy of the folder is read as an archive. With `doubts_copy`, it is held against its original, unless `data`
+    is its own `runs`.
     """
     cluster = with_credentials_in(Path(folder), load_cluster(folder))
     await _ask_stations(cluster)
@@ -85,7 +86,8 @@ async def export_run(
             raise UsageError(f"{error}. If no gateway has run since the restore, {seed} is a backup") from None
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
-        is_unvouched = doubts_copy and cluster.layout.id and source.acked is None and not data
+        is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
+        is_unvouched = doubts_copy and source.acked is None and not is_wanted
         if is_unvouched and marks.read_marks(heeded) and marks.is_unused_copy(Path(folder), cluster):
             if not (original := _original_of(Path(folder), cluster)):
                 source = source._replace(has_ended=False)  # It may be an archive, so only a restore asks for the word.
