@@ -327,3 +327,11 @@ def test_a_successor_takes_the_files_that_a_frozen_gateway_has_locked(site, coun
     until(lambda: successor.poll() or "serving clients" in site.output("successor"), "the successor")
     assert successor.poll() is None
     assert until(lambda: asyncio.run(leave_note("after")), "a note") == ["after", "before"]
+
+
+def test_a_node_goes_to_the_spare_that_has_its_steering_roles_now(site):
+    tool(site, "init", "--nodes", NODE, "--spares", f"{WRONG},{NEW}")
+    tender = Tender(site.folder, None, 1.0, [].append)
+    for host in (NODE, WRONG):
+        asyncio.run(tender._replace(host, with_node=False))
+    assert load_cluster(site.folder).layout.hosts["gateway"] == [NEW] == [tender._spare_for(NODE)]

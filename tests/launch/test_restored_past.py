@@ -1,5 +1,6 @@
 """What a restore or a branch makes of a backup's records and tracks."""
 
+import asyncio
 import os
 import shutil
 import signal
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from livesteer.log import export_run
 from livesteer.log.restoring import seed_path
 from livesteer.model.cluster import load_cluster
 from livesteer.past.owed import Reach
@@ -225,3 +227,36 @@ def test_a_copys_backup_has_what_its_original_has_recorded_since(site, backup):
     tool(site, "backup", backup)
     with reading_store(backup) as store:
         assert store.note("peak").data == b"final"
+
+
+@pytest.mark.parametrize("target", ["files/run", "new"])
+def test_a_copys_marks_bring_no_record_of_the_originals_later_commands(site, backup, target):
+    first, site.folder = site.folder, shutil.copytree(site.folder, site.home / "copy")
+    tool(site, "backup", backup)
+    site.folder = first
+    ack(first, 1, applied=True)
+    record(site, Note("peak", (1, 2), b"final"))
+    site.folder = site.home / target
+    restore(site, backup)
+    assert peak_after_restoring(site) == b"map"
+
+
+def test_a_running_etcd_does_not_vouch_for_the_records_in_a_copy(site):
+    tool(site, "init", "--etcd", site.etcd()[1])
+    with Log(site.folder) as log:
+        log.ack(kinds=frozenset({"track"}))
+    record(site, Note("peak", (1, 1), b"map"))
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    site.folder.rename(site.home / "far away")
+    site.folder = copy
+    tool(site, "backup", site.home / "backup")
+    site.folder = site.home / "new"
+    assert "Any records and tracks" in lose(site, site.home / "backup")
+
+
+def test_an_export_from_a_copy_that_is_behind_does_not_pass_for_whole(site, backup):
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    ack(site.folder, 1)
+    asyncio.run(export_run(copy, site.home / "export"))
+    site.folder = site.home / "new"
+    assert "may have gone on" in lose(site, site.home / "export")

@@ -75,6 +75,9 @@ class Remains:
             return  # A rehearsal in which nothing ran has no records of its own.
         found, control = marks.read_marks(marks.marks_in(folder, old)).values(), carried.end.control
         roots = {it.data_root for it in found if it.data_root.resolve() != (folder / "runs").resolve()}
+        has_own_files = any((folder / "runs" / old.run_id).glob("gateway*"))
+        if marks.is_unused_copy(folder, old) and not carried.is_sure and (has_own_files or not carried.theirs):
+            roots = set()  # They are the original's, whose log was not read.
         homes = [it / old.run_id for it in (*roots, folder / "runs")]
         is_same_log = control.epochs[-1] == epoch_of(old)
         has_every_command = is_same_log and carried.is_sure and all(it.head <= carried.end.head for it in found)

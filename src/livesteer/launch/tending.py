@@ -273,7 +273,7 @@ class Tender:
             self._cluster = load_cluster(self._folder)
         except (SteeringError, OSError) as error:
             return self._say_once(f"{news}, and can't be replaced yet: {error}")
-        self._heirs[host] = spare
+        self._heirs |= {lost: spare for lost, heir in self._heirs.items() if heir == host} | {host: spare}
         self._losses.expect_roles(spare)
         self._say(f"{news}, and {spare} has taken its {'place' if with_node else 'steering roles'}.")
 

@@ -62,8 +62,8 @@ async def export_run(
     running gateway, the file is written without it, and UsageError says so. It does the same if the run may have acked
     commands that the log here lacks. If a gateway says that it has, nothing is written.
 
-    A copy of the folder is read as an archive. With `doubts_copy`, it is held against its original, unless `data`
-    is its own `runs`.
+    A copy of the folder is held against its original, unless `data` is its own `runs`. If it is behind, the file
+    doesn't count as whole, and with `doubts_copy` UsageError says so.
     """
     cluster = with_credentials_in(Path(folder), load_cluster(folder))
     await _ask_stations(cluster)
@@ -87,12 +87,13 @@ async def export_run(
         if store.shared:
             await chain.check_marks(store, marks.read_marks(heeded), etcd_name(cluster))
         is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
-        is_unvouched = doubts_copy and source.acked is None and not is_wanted
+        is_unvouched = source.acked is None and not is_wanted
         if is_unvouched and marks.read_marks(heeded) and marks.is_unused_copy(Path(folder), cluster):
-            if not (original := _original_of(Path(folder), cluster)):
-                source = source._replace(has_ended=False)  # It may be an archive, so only a restore asks for the word.
-            elif _progress_in(original) == _progress_in(Path(folder)):
+            original = _original_of(Path(folder), cluster)
+            if original and _progress_in(original) == _progress_in(Path(folder)):
                 homes.insert(0, original / "runs" / cluster.run_id)  # Records grow without the log.
+            elif not (original and doubts_copy):
+                source = source._replace(has_ended=False)  # It may be an archive, so only a restore asks for the word.
             else:
                 source = source._replace(
                     doubt=f"{folder} is a copy of {original}, where the run has gone on. Back up there, or if you want "
