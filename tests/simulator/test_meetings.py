@@ -100,6 +100,24 @@ def test_ranks_that_are_stopped_in_turn_make_no_command_dear_and_no_ballot_long(
     assert commands.served == 1
 
 
+class Digging(cores.Costly):
+    def declare(self):
+        super().declare()
+
+        @self.steering.parameters("site", depth=livesteer.Param(0.0)).command
+        def dig(_, on: int = 0):
+            self.process.compute(0.25 * (on == self.rank))
+
+
+def test_a_group_whose_handlers_are_slow_on_different_ranks_is_not_taken_for_a_stop():
+    with uneven(toy=Digging, sway=0.0) as world:
+        group = [("site", "dig", {"on": it.rank}) for it in world.job.ranks]
+        groups = Stream(Team(world, "team", 1), lambda run, _: run.command_all(group, timeout=30), 0.5)
+        stretch = measure(world, 120)
+    assert stretch.added < BUDGET and groups.served > 0
+    assert stretch.shown == pytest.approx(stretch.added, abs=STATUS_ERROR)
+
+
 def test_a_few_commands_in_a_row_wait_for_nothing():
     with uneven() as world:
         user = world.user("ann").ready()
