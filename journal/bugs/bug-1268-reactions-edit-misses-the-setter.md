@@ -13,7 +13,7 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 | The getter gives | `edit` gives | Then |
 |---|---|---|
 | A new copy | A [draft](bug-700-setter-drops-edits.md), as in a handler | Its changes go to the setter. The reaction may also store the draft itself |
-| The same memory | That memory, as before | Changes that the getter's next call undoes go to the setter at once, and the others at the end |
+| The same memory | That memory, as before | If it has changed, the setter gets it at the end |
 | A new copy, with no setter | That copy | The reaction raises if it has changed the copy, and the solver lacks that |
 | An array that can't be assigned to | That array, as before | Nothing |
 
@@ -26,14 +26,14 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 Reactions to commands of earlier formats keep the loss, so that their logs replay as they ran.
 
 **The fix caused a bug.** A model, testing it, had a series' reaction write one column of two million cells. Comparing the field at each step added 27% to it.
-Now, once an edit has outlasted a call of the getter, that binding's array is no longer compared: the setter just gets it after each reaction that calls `edit`.
+Now, once a reaction has changed it, that binding's array is no longer compared: the setter just gets it after each reaction that calls `edit`.
 
-**Test.** `tests/races/test_reactions_edits.py`, and the tests of reactions in `tests/rank/objects/test_drafts.py`, of which 17 cases failed before. The finder's script passes.
+**Test.** `tests/races/test_reactions_edits.py`, and the tests of reactions in `tests/rank/objects/test_drafts.py`, which failed before. The finder's script passes.
 
-**Cost.** One more call of the getter for each `edit` in a reaction. With a setter, that is called too. If the getter copies or fills a buffer, the whole field is fetched and compared a few times, and with any other that lasts until the first change.
+**Cost.** One more call of the getter for each `edit` in a reaction. With a setter, that is called too. If the getter copies, the whole field is fetched and compared a few times. With any other, that lasts until the first change.
 A reaction raises, as a handler does, if it changes a cell both in a copy and in the solver's array.
 
-**What is left.** If the getter gives the same buffer each time, and fills it again, an edit is lost if the reaction then sets the rows or the layout. To find the edit, the buffer must be read before the getter is called.
-But a regrid may have freed it, and only the getter can tell, so reading it first could crash a sound solver. That is an expected failure in `test_drafts.py`.
-Likewise an edit of a kept copy is lost if the solver overwrites that copy before the reaction ends, as its `on_edit` may: a sound solver that edits its own array twice makes the same calls.
-And a buffer that is filled again passes for one that keeps its edits, if a reaction has called the setter itself. A later reaction that doesn't then loses its edit, as in the release.
+**What is left.** If the getter fills the same buffer afresh at each call, an edit of that buffer is still lost. So is one of a kept copy that the solver overwrites before the reaction ends, as its `on_edit` may.
+
+**That was tried, and undone.** The buffer was read before the getter was called, and changes that the call undid went to the setter. A model, testing it, had a sound reaction change its own array, call its getter, and change the array back.
+The buffer then held just what an edit would have left, so the solver was silently given the midway values. Nothing tells the two apart. `test_drafts.py` has the sound case, and an expected failure for the other.

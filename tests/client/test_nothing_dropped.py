@@ -177,3 +177,8 @@ def test_a_variables_own_system_comes_before_its_files():
 def test_an_attribute_for_the_unit_may_have_capitals():
     with pytest.raises(BadRequest, match="'ft'"):
         sent("scatter", "bed", NORTH_UP.assign_attrs(Units="ft"))
+
+
+def test_a_dataset_with_no_coordinates_is_stretched_though_it_has_a_system():
+    dataset = xarray.Dataset({"bed": (("j", "i"), np.eye(2))}, attrs={"crs": "EPSG:27700"})
+    assert sent("scatter", "bed", dataset, spec=replace(WATER, crs="EPSG:27700"))["values"].tolist() == [[1, 0], [0, 1]]

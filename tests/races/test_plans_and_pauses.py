@@ -11,6 +11,7 @@ from tests.races.support import steer
 from tests.races.test_resumes import resume_to
 from tests.races.test_schedules import Timed, done, run_to
 from tests.simulator.toy import Toy
+from tests.support import unmet
 
 
 class Tidal(Timed):
@@ -220,7 +221,7 @@ class Hardy(Timed):
         def applying(step, *time, **last):
             try:
                 return apply(step, *time, **last)
-            except (self.error, livesteer.UsageError):
+            except (ValueError, KeyError, KeyboardInterrupt, livesteer.UsageError):
                 self.raised.append(step)
                 return frozenset()
 
@@ -249,13 +250,29 @@ def test_a_reactions_error_is_raised_once_the_pause_is_over(boot, cause):
     assert all(it.raised.count(step) == 1 for it in world.job.ranks)
 
 
-def test_no_pause_puts_off_an_interrupt_in_a_reaction(boot, monkeypatch):
-    monkeypatch.setattr(Hardy, "error", KeyboardInterrupt)
+@pytest.mark.parametrize("errors_before", [0, 1])
+def test_no_pause_puts_off_an_interrupt_in_a_reaction(boot, monkeypatch, errors_before):
     world = boot(toy=Hardy)
     user = world.user("ann").ready()
     step = done(user, lambda run: run.pause(3600)).step
+    for _ in range(errors_before):
+        assert steer(user, "sea", "set", tide=-1).status == "failed"
+    monkeypatch.setattr(Hardy, "error", KeyboardInterrupt)
     assert steer(user, "sea", "set", tide=-1).status == "failed"
     world.until(lambda: all(it.raised == [step] for it in world.job.ranks), "the error is still held")
+
+
+@unmet("bug 1267: only a step's first error is raised")
+def test_a_later_error_of_a_pause_reaches_the_solver(boot, monkeypatch):
+    world = boot(toy=Hardy)
+    user = world.user("ann").ready()
+    step = done(user, lambda run: run.pause(3600)).step
+    for error in (ValueError, KeyError):
+        monkeypatch.setattr(Hardy, "error", error)
+        steer(user, "sea", "set", tide=-1)
+    done(user, lambda run: run.proceed())
+    run_to(world, step + 3)
+    assert len(world.job.ranks[1].raised) == 2
 
 
 def test_series_that_share_no_call_of_their_reaction_fail_no_set(boot):

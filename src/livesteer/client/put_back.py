@@ -46,7 +46,7 @@ def _of_dataset(field: str, dataset: Any) -> Any:
     bounds = {name: meanings.bounds_name(it) for name, it in dataset.coords.items()}
     mappings = [it.attrs.get("grid_mapping") for it in dataset.data_vars.values()]
     systems = [name for name, it in dataset.data_vars.items() if not it.ndim and axes.names_system(it.attrs)]
-    if not any(mappings):  # No variable names its own.
+    if dataset.coords and not any(mappings):  # It is placed, and no variable names its own.
         mappings = systems
     dataset = dataset.set_coords([name for name in dataset.data_vars if name in [*bounds.values(), *mappings]])
     array = dataset[_chosen(array_labels([field])[field], list(dataset.data_vars))].copy(deep=False)
@@ -54,7 +54,7 @@ def _of_dataset(field: str, dataset: Any) -> Any:
         if bounds.get(name) in dataset.variables:
             it.attrs[meanings.BOUNDS] = it.values, dataset[bounds[name]].values
     stated = [array.attrs, *[it.attrs for it in array.coords.values()]]
-    if axes.names_system(dataset.attrs) and not any(map(axes.names_system, stated)):
+    if array.coords and axes.names_system(dataset.attrs) and not any(map(axes.names_system, stated)):
         array = array.assign_coords(file_attributes=((), 0, dict(dataset.attrs)))
     return array
 

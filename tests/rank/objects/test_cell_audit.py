@@ -143,6 +143,7 @@ def test_a_cell_with_no_owner_or_an_inexact_copy_spoils_no_area(mistake):
         assert halves_with(mistake)[0].ask("area")["value"] == pytest.approx(64)
 
 
+@unmet("bug 832: only the rim is searched")
 def test_an_inexact_copy_is_found_deep_within_another_ranks_share():
     mesh = make_mesh(16, np.random.default_rng(0), split=1)
     inner = np.array(mesh.cells)[np.abs(mesh.centres - mesh.centres.mean(0)).max(1) < 2]

@@ -194,7 +194,10 @@ def store(target, q):
     q["set"](q["edits"][-1])
 
 
-@pytest.mark.parametrize("getter", GETTERS)
+KEEPING = ["own", "new copy", "kept"]
+
+
+@pytest.mark.parametrize("getter", KEEPING)
 @pytest.mark.parametrize(
     ("moves", "ages"),
     [
@@ -216,10 +219,9 @@ def test_a_reaction_still_edits_the_solvers_own_array_in_place(has_setter):
     assert react("own", edit, grow, move, has_setter=has_setter) == [5, 6, 5, 0]
 
 
-@pytest.mark.parametrize("getter", ["new copy", "refilled"])
-def test_a_reaction_raises_if_it_changes_a_cell_both_ways(getter):
+def test_a_reaction_raises_if_it_changes_a_cell_both_ways():
     with pytest.raises(UsageError, match="call edit last"):
-        react(getter, edit, double)
+        react("new copy", edit, double)
 
 
 def test_a_reaction_raises_if_it_writes_to_a_copy_with_no_setter():
@@ -232,14 +234,12 @@ def test_a_reaction_of_format_4_is_repeated_as_it_ran():
     assert react("new copy", edit, rules=4) == [5, 5, 5]
 
 
-@pytest.mark.parametrize(
-    "getter", ["own", "new copy", "kept", pytest.param("refilled", marks=unmet("bug 1268: the getter is asked first"))]
-)
+@pytest.mark.parametrize("getter", KEEPING)
 def test_a_reactions_edit_outlasts_new_rows(getter):
     assert react(getter, edit, move) == [5, 6, 5]
 
 
-@pytest.mark.parametrize("getter", GETTERS)
+@pytest.mark.parametrize("getter", KEEPING)
 def test_later_reactions_copy_no_array_that_has_kept_an_edit(monkeypatch, getter):
     copies, copy = [], drafts._end_to_end
     monkeypatch.setattr(drafts, "_end_to_end", lambda it: copies.append(1) or copy(it))
@@ -247,3 +247,15 @@ def test_later_reactions_copy_no_array_that_has_kept_an_edit(monkeypatch, getter
     once = len(copies)
     assert react(getter, edit, look, edit, times=4) == [5, 13, 5]
     assert (len(copies) == 2 * once) == (getter in ("own", "kept"))
+
+
+@unmet("bug 1268: a buffer that is filled again looks the same after an edit as after the solver's own call")
+def test_a_reactions_edit_of_a_refilled_buffer_arrives():
+    assert react("refilled", edit) == [5, 6, 5]
+
+
+def test_a_reaction_that_fills_the_buffer_itself_is_not_overruled():
+    def fill_and_halve(target, q):
+        q["age"] = GETTERS["refilled"](q) / 2
+
+    assert react("refilled", announce, double, fill_and_halve) == [5, 5, 5]

@@ -31,7 +31,7 @@ class Binding:
     """The base suits memory that commands can write to directly."""
 
     writes_may_fail = False  # True while a write can still fail after `check_writable` has passed.
-    keeps_edits = False  # True once a reaction's edit of the getter's array has outlasted a call of the getter.
+    is_edited_in_place = False  # True once a reaction has changed the getter's array, which is then not compared again.
     setter: Callable[[Any], object] | None = None  # If there is one, a write gives it new values and changes no array.
 
     def read(self) -> Any:

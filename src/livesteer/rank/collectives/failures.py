@@ -23,7 +23,9 @@ class Failures:
         self._watchdog: Timer | None = None
 
     def hold(self, failure: BaseException, spoils: bool = False) -> None:
-        self.held = failure if self.held is None else self.held
+        """The first is kept, except that an exit goes before any error."""
+        if self.held is None or not (self.is_exit or isinstance(failure, Exception)):
+            self.held = failure
         if spoils:
             self.spoiled = f"a write broke off on rank {self._comm.rank}, so resume from a checkpoint ({failure!r})"
 

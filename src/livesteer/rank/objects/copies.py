@@ -2,8 +2,8 @@
 
 If two ranks own some cells, one of those lies on the rim of either's share. So each rank sends only its rim, and only
 to the ranks whose bounds hold it. A centre is the same to the bit in every exact copy of its cell, and a copy that is
-rounded otherwise is found by the cell that holds its centre. Likewise a rank sends only those of its vertices that its
-own cells don't surround.
+rounded otherwise is found where the two rims meet. Likewise a rank sends only those of its vertices that its own
+cells don't surround.
 """
 
 from __future__ import annotations
@@ -88,24 +88,25 @@ def _doubled_cell(comm: Communicator, topology: Topology | None, bounds: np.ndar
         return ""
     counts = received.count_in(topology.own_centres_near(received.places))
     is_own = received.senders == comm.rank
-    is_overlaid = _amid_own(topology, received.places)[received.numbers] & ~is_own if not is_own.all() else False
+    is_overlaid = _amid_rim(topology, received.places)[received.numbers] & ~is_own if not is_own.all() else False
     return received.name_copy((counts > is_own) | is_overlaid, "cell", comm.rank)
 
 
-def _amid_own(topology: Topology, places: np.ndarray) -> np.ndarray:
-    """Which places are in the inner half of one of its own cells. A flat cell's centre may lie on another's edge."""
-    own = Topology(*topology.columns)  # so that its index is not kept
+def _amid_rim(topology: Topology, places: np.ndarray) -> np.ndarray:
+    """Which places are in the inner half of a cell of the rim. The centre of a flat cell may lie on another's edge."""
+    rows = topology.rim()[0]
+    rim = Topology(topology.connectivity[rows], topology.coordset, np.ones(len(rows), bool), *topology.columns[3:])
 
     def cells_at(positions: np.ndarray) -> np.ndarray:
         cells = np.full(len(positions), -1)
         with suppress(BadRequest):  # Its own cells overlap, which the other checks name.
-            located = own.locate(positions[:, 0].copy(), positions[:, 1].copy(), False)
+            located = rim.locate(positions[:, 0].copy(), positions[:, 1].copy(), False)
             cells[located.samples()] = located.rows
         return cells
 
     is_amid = (cells := cells_at(places)) >= 0
     held = cells[is_amid]
-    is_amid[is_amid] = cells_at(2 * places[is_amid] - own.centres(held)) == held
+    is_amid[is_amid] = cells_at(2 * places[is_amid] - rim.centres(held)) == held
     return is_amid
 
 

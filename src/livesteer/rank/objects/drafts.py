@@ -112,55 +112,22 @@ class Draft:
 
 
 class Loan:
-    """The getter's array may be the solver's own, a copy that it keeps, or a buffer that each call fills again.
+    """The getter's array may be the solver's own, or a copy that it keeps, so the setter gets it if it has changed.
 
-    Edits that a call of the getter has undone go to the setter at once. Otherwise the setter gets the array once the
-    reaction `has_ended`, and no sooner, since it may move the solver to another. The array is compared only until the
-    binding is known to keep its edits.
+    That waits for the reaction's end, since the setter may move the solver to another array.
     """
 
-    def __init__(
-        self,
-        arrays: DeviceArrays,
-        binding: Binding,
-        read: Callable[[], Any],
-        table: Callable[[], object],
-        has_ended: Callable[[], bool],
-    ) -> None:
-        self.arrays, self._binding, self._read, self._table, self._has_ended = arrays, binding, read, table, has_ended
-        self._first_table = table()
-        self._before = None if binding.keeps_edits else _end_to_end(arrays)
+    def __init__(self, arrays: DeviceArrays, binding: Binding, read: Callable[[], Any]) -> None:
+        self.arrays, self._binding, self._read = arrays, binding, read
+        self._before = None if binding.is_edited_in_place else _end_to_end(arrays)
 
     def send(self) -> None:
-        if self._before is not None:
-            self._before = self._compare(self._before)
-        if self._before is None and self._has_ended() and (present := self._present()) is not None:
-            present.hand_over()
-
-    def _compare(self, before: np.ndarray) -> np.ndarray | None:
-        """Returns the cells as they are now, or None if the binding has kept an edit."""
-        if self._table() is not self._first_table and self._present() is None:  # A regrid may have freed the array.
-            return before
-        after = _end_to_end(self.arrays.afresh())
-        if (present := self._present()) is None:
-            return before
-        now, places = _end_to_end(present), _changes(before, after)
-        undone = np.intersect1d(places, _changes(after, now))
-        if np.isin(undone, _changes(before, now)).any():
-            raise Unusable(_SAME_CELLS)
-        if len(undone):
-            now[undone] = after[undone]
-            present.put(undone, now[undone])
-            self._read()
-        elif len(places):
-            self._binding.keeps_edits = True
-            return None
-        return now
-
-    def _present(self) -> DeviceArrays | None:
-        """None if the solver has moved on to another array."""
         present = self._read()
-        return present if isinstance(present, DeviceArrays) and present.is_in(self.arrays) else None
+        if not (isinstance(present, DeviceArrays) and present.is_in(self.arrays)):
+            return  # The solver has moved on to another array.
+        if self._before is None or len(_changes(self._before, _end_to_end(present))):
+            self._binding.is_edited_in_place = True
+            present.hand_over()
 
 
 def forbid_changes(copy: Any, read: Callable[[], Any]) -> Callable[[], None]:

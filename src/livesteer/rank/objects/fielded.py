@@ -425,7 +425,7 @@ class Fielded(Steerable):
     def _open_draft(self, field: str, arrays: Any) -> tuple[Any, Finish | None]:
         """A handler's edits of a field share one copy, so that none undoes another."""
         bindings = self._bindings
-        if not (isinstance(draft := bindings.drafts.get((self, field)), Draft) and draft.follow(arrays)):
+        if not ((draft := bindings.drafts.get((self, field))) and draft.follow(arrays)):
             draft = Draft(arrays, partial(self._read, field), self.row_keys, bindings.reacting)
         if bindings.rules < WHOLE_FORMAT:
             return draft.values, draft.send_as_format_4
@@ -440,11 +440,10 @@ class Fielded(Steerable):
             return arrays.as_given(), forbid_changes(arrays, read) if is_copy else None
         if is_copy:
             return self._open_draft(field, arrays)
-        if not (isinstance(loan := bindings.drafts.get((self, field)), Loan) and arrays.is_in(loan.arrays)):
-            loan = bindings.drafts[self, field] = Loan(
-                arrays, self.bound[field], read, lambda: self.table, lambda: not bindings.reacting
-            )
-            bindings.writes[loan] = partial(self._finish_write, field, None, loan.send)
+        key = self, field, Loan  # No read of the field finishes it.
+        if not ((loan := bindings.drafts.get(key)) and arrays.is_in(loan.arrays)):
+            loan = bindings.drafts[key] = Loan(arrays, self.bound[field], read)
+            bindings.writes[key] = partial(self._finish_write, field, None, loan.send)
         return arrays.as_given(), None
 
     def _finish_write(self, field: str, table: Layout | Rows | Topology | None, finish: Finish) -> None:
