@@ -8,9 +8,9 @@ A model found it on real processes. The fix of [bug 1082](bug-1082-revived-alarm
 
 **Cause.** A new firing could overtake any command that was left to repeat.
 
-**Fix.** It overtakes what was confirmed since the newest skip or branch only if that can't end otherwise: orders, and stock `set`s with no check and no effect. Otherwise it waits its turn.
+**Fix.** It overtakes what was confirmed since the newest skip or branch only if that can't end otherwise: orders, pauses, and stock `set`s with no check and no effect. Otherwise it waits its turn. The first version let it overtake a `cancel` too, which was then rejected, since the action had ended that series.
 Undoing bug 1082's fix would make the action late in every case. Letting the later outcomes change would take back confirmed commands.
 
-**Test.** `test_a_new_firing_in_a_plain_resume_changes_no_confirmed_outcome`, in `tests/past/test_skipped_firings.py`.
+**Test.** `test_a_new_firing_in_a_plain_resume_changes_no_confirmed_outcome` and the last, in `tests/past/test_skipped_firings.py`.
 
 **Cost.** Behind any other command, such an action is as late as in the release.

@@ -8,8 +8,8 @@ A model found it on real processes. Release cdf9a99a has it too.
 
 **Cause.** The ranks held eight forgotten tracks. A gateway holds a `forget` back until it has copied the one that would be pushed out, but only the first time, and it knows only its own. The earlier attempt's copy was hidden as not having happened, or replaced by a copy of the open track.
 
-**Fix.** The ranks hold 32, as many as can be in force, within the same number of samples. No copy of the open track replaces a forgotten track's last copy. It stands once the run has gone through those steps again, unless a skip, a restore or a new action may have changed them. The reply names the attempt that made it. [Bug 1405](bug-1405-large-tracks-forgotten-together.md) is the rest.
+**Fix.** The ranks hold 32, as many as can be in force, within the same number of samples. [Bug 1405](bug-1405-large-tracks-forgotten-together.md) is the rest.
 
-**Test.** The last four in `tests/tracks/test_overtaken_reads.py`.
+**Test.** The cases with `held=32` in `tests/tracks/test_overtaken_reads.py`.
 
-**Cost.** Checkpoints hold up to 24 more small tracks. Format 5 has one more kind of note.
+**Cost.** Checkpoints hold up to 24 more small tracks.

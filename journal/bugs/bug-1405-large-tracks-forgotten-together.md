@@ -1,13 +1,14 @@
-# Bug 1405: large tracks that are forgotten together can lose their final maps
+# Bug 1405: many or large forgotten tracks can lose their final maps
 
 State: open
 
 A model found it while fixing [bug 1404](bug-1404-final-maps-lost-in-a-resume.md), of which it is the rest. Release cdf9a99a has it too.
 
-**How.** Tracks of over 16 million samples in all are forgotten within a moment, through two gateways, or by a what-if that repeats those `forget`s. The ranks let the first go before any gateway has copied it, and reading it says that there is no such track. It was seen only in the simulator, with a lower limit.
+**How.** Over 32 tracks, or over 16 million samples in all, are forgotten within a moment, through two gateways or by a resume that repeats those `forget`s. The ranks let the first go before any gateway has copied it, and reading it says that there is no such track. A start from an older checkpoint that is given up also replaces the copies of tracks that the ranks no longer hold.
 
-**Cause.** The ranks don't know what the gateways have copied, and never wait for them.
+**Cause.** The ranks don't know what the gateways have copied, and never wait for them. The store has one copy of each track, whichever attempt made it.
 
-**Tried.** Falling back on the earlier attempt's copy mends a plain resume. In a what-if that copy is of another past, so it would be a wrong answer. Raising the count from 8 to 32 mends small tracks. Raising the samples likewise was weighed and not built: every later checkpoint would carry up to 2 GB of forgotten tracks.
+**Tried.** An abandoned attempt's final map was let stand once the run had repeated its steps with no skip. That passed these tests for plain resumes, and was undone. A tester, a model, got a whole map with a peak of 77 from a run whose peak was 1, after a false start with a wrong input. A skipped `forget` gave a stale map too. A wrong map is worse than a lost one.
+Raising the samples that the ranks keep was weighed and not built: every later checkpoint would carry up to 2 GB of forgotten tracks.
 
-**Test.** The two cases with `held=8` in `tests/tracks/test_overtaken_reads.py` are strict expected failures.
+**Test.** The cases with `held=8` in `tests/tracks/test_overtaken_reads.py` are strict expected failures. The last test there guards against the undone fix.

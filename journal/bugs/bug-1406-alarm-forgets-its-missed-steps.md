@@ -8,7 +8,7 @@ A model found it on real processes. Release cdf9a99a has it too.
 
 **Cause.** The count was only in memory, and was worked out anew from the rows that were left.
 
-**Fix.** When the count changes, the gateway stores its watch as a note. It goes on from that if the store has dropped any of the alarm's steps. Counting every dropped step as missed was weighed, and would mark every long run after a restart.
+**Fix.** When the count changes, the gateway stores its watch as a note. It goes on from that if the store has dropped any of the alarm's steps. The first version also counted steps that a resume had undone and tested after all. Counting every dropped step as missed was weighed, and would mark every long run after a restart.
 
 **Test.** `test_an_alarm_still_counts_missed_steps_that_the_store_has_dropped`, in `tests/past/test_resumed_readings.py`.
 

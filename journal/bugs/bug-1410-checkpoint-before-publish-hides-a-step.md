@@ -8,8 +8,8 @@ A model found it on real processes. Release cdf9a99a has it too.
 
 **Cause.** No resume can publish that step, and the checkpoint didn't count it as due. Tracks did.
 
-**Fix.** The checkpoint notes that it came early, by the same rule as for tracks, and the resume counts the step.
+**Fix.** If the solver has published every step, the checkpoint counts this one as due, for alarms and records of every step. [Bug 1414](bug-1414-early-checkpoint-shifts-records.md) is the rest.
 
 **Test.** `test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named`, in `tests/past/test_resumed_readings.py`.
 
-**Cost.** Three more numbers in format 5's checkpoint. A solver that publishes at uneven steps, and saves at one that it doesn't publish, may be told of a gap of one step.
+**Cost.** None.

@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
+import livesteer
 from livesteer.gateway.past.bearings import Bearings
 from tests.past.ponds import DEPTH, POND, leave_only_gateways
 from tests.past.test_records import do, read, start
@@ -48,3 +49,19 @@ def test_orders_that_were_confirmed_just_before_everything_died_are_listed():
             world.job.kill()
             leave_only_gateways(world)
         assert [it.name for it in user.call(lambda run: run.orders())] == ["high", "peak"]
+
+
+@pytest.mark.parametrize("is_reused", [False, True])
+def test_a_track_that_was_confirmed_just_before_everything_died_is_listed_and_has_no_other_map(is_reused):
+    with World(POND) as world:
+        user = tracks.begin(world, ["peak"] * is_reused)
+        if is_reused:
+            do(user, "forget", "peak")
+        world.run(2)
+        with patch.object(Bearings, "note", lambda *_: asyncio.sleep(0)):
+            [step] = user.call(lambda run: tracks.define(run, ["peak"]))
+            world.job.kill()
+            leave_only_gateways(world)
+        assert [(it.name, it.step) for it in user.call(lambda run: run.orders())] == [("peak", step)]
+        with pytest.raises(livesteer.Unavailable):
+            tracks.read(user, "peak")

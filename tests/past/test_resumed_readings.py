@@ -106,11 +106,15 @@ class Hasty(Pond):
             self.process.sleep(1000 * self.hangs)
 
 
+SHIFTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1414: a resume doesn't count that step")
+
+
 @pytest.mark.parametrize("hangs", [False, True])
-def test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named(hangs):
+@pytest.mark.parametrize("often", [(1,), pytest.param((2, 7), marks=SHIFTED)])
+def test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named(hangs, often):
     with World(replace(POND, toy=Hasty)) as world, patch.object(Hasty, "hangs", hangs):
         user = start(world)
-        firsts = {every: do(user, "record", f"every{every}", *DEPTH, every=every).step for every in (1, 2, 7)}
+        firsts = {every: do(user, "record", f"every{every}", *DEPTH, every=every).step for every in often}
         do(user, "alarm", "high", *DEPTH, above=30)
         world.until(lambda: world.job.around_closing, "no checkpoint")
         world.run(1)
@@ -135,3 +139,42 @@ def test_rows_that_were_shown_fill_the_gaps_of_a_resume_that_repeats_them():
             reach(world, last - 50)
         reach(world, last + 20)
         assert not read(user).gaps
+
+
+class Uneven(Pond):
+    """It publishes at gaps of 3 and 4 steps, and saves at every tenth step."""
+
+    def declare(self):
+        super().declare()
+        publish = self.steering.publish
+        self.steering.publish = lambda step, time: step % 7 in (0, 3) and publish(step, time)
+
+
+def test_a_checkpoint_at_a_step_that_the_solver_never_publishes_leaves_no_gap():
+    with World(replace(POND, toy=Uneven)) as world:
+        user = start(world)
+        do(user, "record", "quay", *DEPTH)
+        reach(world, 125)
+        world.job.kill()
+        user = resume(world, next(it for it in world.job.checkpoints if it.step == 90))
+        reach(world, 200)
+        assert not read(user, until_step=150).gaps
+
+
+def test_steps_that_a_resume_has_tested_after_all_are_not_recalled_as_missed():
+    with World(POND) as world:
+        world.cluster.store_bytes = 10_000
+        user = start(world)
+        first = do(user, "alarm", "high", *DEPTH, above=30).step
+        reach(world, first + 20)
+        saved = world.job.checkpoints[-1]
+        with patch.object(Depth, "merge", lambda *_: None):
+            world.run(1)
+        world.run(3)
+        world.job.kill()
+        user = resume(world, saved)
+        reach(world, first + 400)
+        world.kill("gateway0")
+        world.start("gateway0")
+        world.run(5)
+        assert read(user, "high").dropped_before > first + 100 and not alarms(user)[0].steps_missed

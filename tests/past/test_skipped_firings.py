@@ -219,3 +219,26 @@ def test_an_alarm_acts_once_the_forget_that_overtook_its_firing_is_skipped(branc
         world.launch(skip=(forgotten.index,) * (not branches))
         reach(world, last)
         assert water(world.job) < 30
+
+
+class Timed(Sluice):
+    def declare(self):
+        super().declare()
+        apply = self.steering.apply
+        self.steering.apply = lambda step, **named: apply(step, step / 10, **named)
+
+
+def test_a_new_firing_in_a_plain_resume_does_not_end_a_series_before_its_logged_cancel():
+    with World(replace(POND, toy=Timed)) as world:
+        user = start(world)
+        do(user, "alarm", "high", *DEPTH, above=30, then=SHUT)
+        with patch.object(Depth, "merge", lambda *_: None):  # Its steps are missed.
+            plan = user.call(lambda run: run["pond"].follow("inflow", times=[0, 999], values=[1, 2]))
+            reach(world, world.job.step + 100)
+            last = do(user, "cancel", plan).step
+            world.job.kill()
+            world.run(2)
+            job = world.launch()
+            world.until(world.is_whole, "no resume", 60)
+        world.until(lambda: job.refusal or job.step > last + 20, "the run has stopped", 60)
+        assert not job.refusal and job.ranks[0].pond["inflow"] == 0

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 from livesteer import BadRequest
+from livesteer.gateway.track_store import TrackStore
 from livesteer.gateway.tracks import Tracks
 from livesteer.tracks import windows
 from livesteer.tracks.windows import FORGOTTEN_MAX
@@ -89,14 +90,13 @@ def forget_many_at_one_step(world):
     return before, last, {name: tracks.read(user, name).value.tolist() for name in names}
 
 
-@pytest.fixture
-def _few_are_held(monkeypatch):
-    """As if the tracks were large."""
-    monkeypatch.setattr(windows, "FORGOTTEN_MAX", 8)
+UNPACED = pytest.mark.xfail(strict=True, raises=BadRequest, reason="bug 1405: no gateway paces those forgets")
+HELD = pytest.mark.parametrize("held", [FORGOTTEN_MAX, pytest.param(8, marks=UNPACED)])
 
 
-@pytest.mark.usefixtures("_few_are_held")
-def test_a_resume_keeps_the_final_maps_of_more_tracks_than_the_ranks_hold():
+@HELD
+def test_a_resume_keeps_the_final_maps_of_tracks_that_are_forgotten_together(held, monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", held)
     with World(POND) as world:
         _, last, maps = forget_many_at_one_step(world)
         world.job.kill()
@@ -111,8 +111,9 @@ def test_a_resume_keeps_the_final_maps_of_more_tracks_than_the_ranks_hold():
             leave_only_gateways(world)
 
 
-@pytest.mark.usefixtures("_few_are_held")
-def test_a_start_from_an_old_checkpoint_that_is_given_up_loses_no_final_map():
+@HELD
+def test_a_start_from_an_old_checkpoint_that_is_given_up_loses_no_final_map(held, monkeypatch):
+    monkeypatch.setattr(windows, "FORGOTTEN_MAX", held)
     with World(POND) as world:
         *_, maps = forget_many_at_one_step(world)
         newest = world.job.checkpoints[-1]
@@ -121,10 +122,6 @@ def test_a_start_from_an_old_checkpoint_that_is_given_up_loses_no_final_map():
             user = resume(world, checkpoint)
             reach(world, step)
         np.testing.assert_equal({name: tracks.read(user, name).value.tolist() for name in maps}, maps)
-
-
-UNPACED = pytest.mark.xfail(strict=True, raises=BadRequest, reason="bug 1405: no gateway paces those forgets")
-HELD = pytest.mark.parametrize("held", [FORGOTTEN_MAX, pytest.param(8, marks=UNPACED)])
 
 
 @HELD
@@ -155,3 +152,19 @@ def test_a_what_if_has_the_final_maps_of_tracks_that_are_forgotten_together(held
         user = resume(world, None, skip=(before.index,))
         reach(world, last.step + 60)
         assert {tracks.read(user, name).attempt for name in maps} == {2}
+
+
+def test_an_abandoned_attempts_final_map_does_not_stand_in_for_a_track_that_went_on():
+    with World(POND) as world:
+        forgotten = do(user := tracks.begin(world, ["peak"]), "forget", "peak")
+        world.run(2)
+        world.job.kill()
+        user = resume(world, None, skip=(forgotten.index,))
+        reach(world, 200)
+        with patch.object(TrackStore, "write", lambda *_: asyncio.sleep(0)):  # It dies before a copy is made.
+            last = do(user, "forget", "peak").step
+            world.job.kill()
+            world.run(1)
+            leave_only_gateways(world)
+        reply = tracks.read(user, "peak", last_kept=True, timeout=10)
+        assert reply.attempt == 2 and reply.step + reply.steps_missed == last - 1

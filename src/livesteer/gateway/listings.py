@@ -46,6 +46,7 @@ async def orders(
     copied = await tracks.orders() if past.copies.exists else []
     forgotten += [*[it for it in copied if it.ended_step is not None], *windows.kept_by_ranks(run_state.orders)]
     if not past.bearings.orders.revision:  # Format 4 stored no list.
-        live = sorted([*live, *[it for it in copied if it.ended_step is None]], key=lambda it: it.index)
+        known = {it.index: it for it in copied if it.ended_step is None} | {it.index: it for it in live}
+        live = [known[it] for it in sorted(known)]
     by_index = {it.index: it for it in forgotten if request.forgotten}
     return api.OrderList(request.id, live, [by_index[it] for it in sorted(by_index.keys() - {it.index for it in live})])

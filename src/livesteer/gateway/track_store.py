@@ -4,8 +4,7 @@
     part/INDEX/SLOT/N    some of the tiles, under the same version
 
 After a resume that lost the track's earlier steps, INDEX is followed by a dot and that attempt. So the last copy from
-before then stays, to mend the track with. A forgotten track's last copy also stays while a resume repeats that
-track, whose copies have `.open` after INDEX. No gateway paces a repeated `forget`, so none may be able to replace it.
+before then stays, to mend the track with.
 
 The parts go first, into a slot that the standing copy doesn't use. So a copy that is cut short spoils nothing. A note
 with no data has been dropped. Format 4 had one note for each name, `track/NAME`, which is still read.
@@ -46,7 +45,6 @@ class _Head(Struct):
     ended: bool
     slot: int
     parts: int
-    is_beside_last: bool = False
 
 
 def version_of(attempt: int, step: int, is_final: bool) -> Version:
@@ -79,20 +77,22 @@ class TrackStore:
     async def orders(self) -> list[Order]:
         """Those that have a copy, each as its newest copy has it."""
         heads = await self._copies.read(lambda store: [*_heads_of_format_4(store), *_heads(store)])
-        return list({it.order.index: it.order for it in sorted(heads, key=self._merit) if self._stands(it)}.values())
+        heads.sort(key=lambda it: (it.attempt, it.account.step))
+        return list({it.order.index: it.order for it in heads if self._has_happened(it)}.values())
 
     async def read(self, name: str, index: int | None) -> Sheet | None:
         """With no index it is the newest track of that name, and an earlier one's copy never stands in for that."""
-        await self._past.bearings.load()
         if index is None:
-            listed = self._past.bearings.orders
+            await self._past.bearings.load()
+            listed = await self._past.listed()
             newest = listed.live.get(name) or listed.ended.get(name)
             index = newest.index if newest and newest.kind == TRACK else None
         for _ in range(_TRIES):  # Another gateway may be replacing it.
-            heads = [it for it in await self._copies.read(_heads) if it.order.name == name and self._stands(it)]
+            heads = [it for it in await self._copies.read(_heads) if it.order.name == name and self._has_happened(it)]
             if not (heads := [it for it in heads if index in (None, it.order.index)]):
                 return await self._read_format_4(name, index)
-            if sheet := await self._load(max(heads, key=self._merit)):
+            head = max(heads, key=lambda it: (it.order.index, it.attempt, it.account.step))
+            if sheet := await self._load(head):
                 return sheet
         raise Unavailable(f"the gateways' copy of the track {name!r} lacks a part; ask again")
 
@@ -107,17 +107,13 @@ class TrackStore:
             and it.attempt < loss.attempt
             and self._past.bearings.shares_past(it.attempt, sheet.attempt, min(it.account.step, loss.step))
         ]
-        heads.sort(key=lambda it: (not _also_lacks(it, loss), it.attempt, it.account.step))
-        if heads and (copy := await self._load(heads[-1])):
+        if heads and (copy := await self._load(max(heads, key=lambda it: (not _also_lacks(it, loss), it.attempt)))):
             await self._copies.here(lambda _: mend(sheet, loss, copy))
         return sheet
 
     async def write(self, sheet: Sheet, version: Version) -> None:
         order, name, numbers = sheet.order, _name_of(sheet), np.flatnonzero(sheet.tiles.states)
         before, slot = await self._past.get(name), 2 * self._gateway
-        is_last = bool(before and before.data and _decode_head(before.data).order.ended_step is not None)
-        if is_beside_last := is_last and order.ended_step is None:
-            before = await self._past.get(name := _name_of(sheet, True))
         if before and before.version >= version:
             return
         slot += bool(before and before.data and _decode_head(before.data).slot == slot)
@@ -125,21 +121,12 @@ class TrackStore:
         for number, start in enumerate(starts):
             data = await self._copies.here(partial(_pack, sheet.tiles, numbers[start : start + _PART_TILES]))
             await self._past.put(f"{_PART}{_key_in(name)}/{slot}/{number}", version, data)
-        head = _Head(order, sheet.attempt, sheet.account, sheet.ended, slot, len(starts), is_beside_last)
+        head = _Head(order, sheet.attempt, sheet.account, sheet.ended, slot, len(starts))
         await self._past.put(name, version, codec.encode(head))
         await self._copies.here(_drop_unwanted)
 
     def _has_happened(self, copy: _Head | Sheet) -> bool:
         return self._past.has_happened(copy.attempt, copy.account.step)
-
-    def _stands(self, copy: _Head) -> bool:
-        return self._has_happened(copy) or self._is_repeated(copy)
-
-    def _is_repeated(self, copy: _Head) -> bool:
-        return self._past.has_repeated(copy.attempt, copy.order, copy.account.index)
-
-    def _merit(self, copy: _Head) -> tuple[int, bool, int, int]:
-        return copy.order.index, self._is_repeated(copy), copy.attempt, copy.account.step
 
     async def _load(self, head: _Head) -> Sheet | None:
         if (parts := await self._copies.here(partial(_parts, head))) is None:
@@ -163,9 +150,9 @@ def _also_lacks(copy: _Head, loss: Loss) -> bool:
     return bool(copy.account.missed and copy.account.lost and copy.account.lost.step >= loss.step)
 
 
-def _name_of(copy: _Head | Sheet, is_beside_last: bool = False) -> str:
+def _name_of(copy: _Head | Sheet) -> str:
     since = f".{copy.account.lost.attempt}" if copy.account.lost else ""
-    return f"{_SHEET}{copy.order.index}{since}{'.open' * is_beside_last}/{copy.order.name}"
+    return f"{_SHEET}{copy.order.index}{since}/{copy.order.name}"
 
 
 def _key_in(name: str) -> str:
@@ -188,7 +175,7 @@ def _heads_of_format_4(store: Store) -> list[_Head]:
 
 
 def _parts(head: _Head, store: Store) -> list[bytes] | None:
-    if not (own := store.note(_name_of(head, head.is_beside_last))) or not own.data or _decode_head(own.data) != head:
+    if not (own := store.note(_name_of(head))) or not own.data or _decode_head(own.data) != head:
         return None
     notes = [store.note(f"{_PART}{_key_in(own.name)}/{head.slot}/{it}") for it in range(head.parts)]
     parts = [it.data for it in notes if it and it.version == own.version and it.data]

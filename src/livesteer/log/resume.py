@@ -247,7 +247,7 @@ def fork(
     if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
         parent = (max(progress.attempt, 1), _last_shared(draft, past, progress)) if progress else (0, -1)
         control = replace(control, origins=(*control.origins, (attempt, *parent))[-MOVES_MAX:])
-    if skipped != control.skipped and (draft.state.with_orders or TRACK in draft.state.kinds):
+    if skipped != control.skipped and draft.state.with_orders:
         control = _reopened(draft, control, past)
     control = replace(control, retested=control.retested & control.skipped | retested)
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))

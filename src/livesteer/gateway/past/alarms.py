@@ -32,7 +32,7 @@ from livesteer.gateway.past.book import Book, Placed
 from livesteer.gateway.past.finishing import NO_CELL
 from livesteer.gateway.recorder import Recorder
 from livesteer.log import Refused, Submission
-from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, SCHEDULE, Command
+from livesteer.model.entries import ALARM, BACKLOG_MAX, FORMAT, GROUP, ORDER_KINDS, PAUSING, Command
 from livesteer.model.errors import SteeringError, Unavailable
 from livesteer.model.expressions import all_beside_float32
 from livesteer.past import series, spans
@@ -317,7 +317,9 @@ def _always_ends_alike(command: Command) -> bool:
     """Whether its outcome depends on no value of the run, and on none of the solver's code."""
     if command.key:
         return command.stock and not ("field" in command.args or command.checked or command.effects)
-    return command.name == ALARM or (command.name != SCHEDULE and all(map(_always_ends_alike, command.parts)))
+    if command.name == GROUP:
+        return all(map(_always_ends_alike, command.parts))
+    return command.name in ORDER_KINDS or command.name in PAUSING
 
 
 def _note_of(alarm: Placed) -> str:
@@ -330,11 +332,11 @@ def _recalled(store: Store, alarm: Placed, subject: series.Subject) -> _Watch:
     if kept == alarm.step or not (note := store.note(_note_of(alarm))):
         return _Watch()
     noted, (attempt, step) = _decode_watch(note.data), note.version
-    if step <= dict(subject.lineage).get(attempt, -1):
+    if step <= (last := dict(subject.lineage).get(attempt, -1)):
         if step + 1 >= kept:
             return noted
         return _Watch(missed=noted.missed, missed_from=noted.missed_from, problem=noted.problem)
-    missed = min(noted.missed, kept - noted.missed_from)  # A resume has undone its later steps.
+    missed = min(noted.missed, min(kept, last + 1) - noted.missed_from)  # A resume has undone its later steps.
     problem = f"it missed steps before {kept}, which the store has dropped"
     return _Watch(missed=missed, missed_from=noted.missed_from, problem=problem) if missed > 0 else _Watch()
 

@@ -76,11 +76,8 @@ class Bearings:
         if not self._run_state.is_current:
             await self.load()
         ends = [it.ended_step for it in self.orders.ended.values() if it.index == index and it.ended_step is not None]
-        return min(ends, default=min(self.reached, self._last_shared) + 1)
-
-    @property
-    def reached(self) -> int:
-        return max([it.step for it in (self._reach, self._now(False)) if it.attempt == self.attempt], default=-1)
+        reached = max([it.step for it in (self._reach, self._now(False)) if it.attempt == self.attempt], default=-1)
+        return min(ends, default=min(reached, self._last_shared) + 1)
 
     def stopped(self, index: int) -> Order | None:
         """That order, if the ranks have found it too dear."""

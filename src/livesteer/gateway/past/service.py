@@ -22,7 +22,7 @@ from livesteer.model.cluster import Cluster
 from livesteer.model.coordinates import brief
 from livesteer.model.entries import ALARM, BACKLOG_MAX, RECORD
 from livesteer.model.errors import BadRequest, Unavailable
-from livesteer.model.orders import NOUNS, Order
+from livesteer.model.orders import NOUNS, Order, Orders
 from livesteer.model.params import offer
 from livesteer.model.spec import ObjectSpec
 from livesteer.past import series
@@ -122,20 +122,6 @@ class Past:
         """Whether that step leads to the newest attempt. A resume or a branch may have gone back behind it."""
         return step <= dict(self.bearings.lineage).get(attempt, -math.inf)
 
-    def has_repeated(self, attempt: int, order: Order, index: int) -> bool:
-        """Whether the run has since gone again through all the steps of an order which that attempt had forgotten.
-
-        Since the entry `index` was logged, no skip, restore or new action may have changed those steps.
-        """
-        log, listed = self._log, self.bearings.orders
-        if (end := order.ended_step) is None or attempt <= log.last_old_attempt or log.has_changed(index, end - 1):
-            return False
-        ahead = filter(None, map(log.action_of, log.with_orders))
-        if any([it.step is not None and it.step < end for it in ahead]) or order.index in (*log.skipped, *log.skipping):
-            return False
-        is_in_force = any([it.index == order.index for it in listed.live.values()])
-        return bool(listed.revision) and not is_in_force and self.bearings.reached >= end
-
     def problems(self) -> list[str]:
         run_state = self._run_state
         is_cut_off = run_state.settled and run_state.published and not (run_state.is_whole or self._log.sealed)
@@ -180,15 +166,23 @@ class Past:
         found.earlier = earlier
         return found
 
+    async def listed(self) -> Orders:
+        """The ranks' list or, with no ranks, the store's and what the log has confirmed since."""
+        if self._run_state.published:
+            return self.bearings.orders
+        await self._book.follow_log()
+        return await self._book.brought_up_to_date(self.bearings.orders)
+
     async def orders(self) -> tuple[list[Order], list[Order]]:
         """Those in force, and the records and alarms that have been forgotten. It needs no rank."""
         await self._catch_up()
         await self._book.follow_log()
-        book, listed = self._book, self.bearings.orders
-        if listed.revision and not self._run_state.published:
-            listed = await book.brought_up_to_date(listed)
+        book, listed = self._book, await self.listed()
         logged = sorted([it for named in book.by_name.values() for it in named], key=lambda it: it.index)
-        live = list(listed.live.values()) if listed.revision else [it.as_order() for it in logged if not it.ended_by]
+        live = list(listed.live.values())
+        if not self.bearings.orders.revision:  # The store has no list, so only the log's last orders are in that.
+            others = [it for it in live if it.kind not in (RECORD, ALARM)]
+            live = sorted([*others, *[it.as_order() for it in logged if not it.ended_by]], key=lambda it: it.index)
         stops = {it.index: it.stopped_step for it in (*listed.live.values(), *listed.ended.values())}
         return live, [replace(it.as_order(), stopped_step=stops.get(it.index)) for it in logged if book.has_ended(it)]
 

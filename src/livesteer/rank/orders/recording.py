@@ -14,6 +14,7 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from livesteer.budget.laps import RECORDS, Laps
 from livesteer.budget.orders import OrdersPace
@@ -59,27 +60,6 @@ class _Beat(Struct, array_like=True):
         return count, previous, self.spacing
 
 
-class _Saved(Struct, array_like=True):
-    beats: dict[str, _Beat]
-    step: int = 1 << 62  # the last that was published, or beyond all if that isn't known
-    gap: int = 1  # between that and the one before
-    unpublished: int | None = None  # The checkpoint is of this step, and came before its `publish`.
-
-
-def _resumed(data: bytes, orders: Orders) -> _Saved:
-    """No resume can publish its checkpoint's step. So that counts as due, and is a gap unless the last attempt did."""
-    saved = codec.decoder(_Saved | dict[str, _Beat]).decode(data) if data else {}
-    if isinstance(saved, dict):  # Format 4 had only the beats.
-        return _Saved(saved)
-    if saved.unpublished is not None:
-        saved.step = saved.unpublished
-        for beat in saved.beats.values():
-            if orders.published % beat.every == beat.phase and not beat.every_time:
-                beat.note(saved.step)
-        orders.published += 1
-    return saved
-
-
 class _Members(Struct):
     orders: list[Order] = []
     objects: dict[str, bool] = {}  # whether each has nested levels
@@ -101,8 +81,7 @@ class Recording(Duty):
     ) -> None:
         super().__init__(orders, objects, comm, laps)
         self._pace = pace
-        kept = _resumed(saved, orders)
-        self._beats, self._step, self._gap = kept.beats, kept.step, kept.gap
+        self._beats: dict[str, _Beat] = codec.decoder(dict[str, _Beat]).decode(saved) if saved else {}
         self._groups: list[tuple[_Beat, _Members, _Members]] = []  # each beat, with its alarms and its records
         self._alarms = _Members()
         self._timed: list[int] = []  # the records by time
@@ -110,6 +89,8 @@ class Recording(Duty):
         self._finer = FinerLevels(comm)
         self._is_afforded = True  # True if the next step's records are to be taken. The solver may be told beforehand.
         self._is_short = False  # True if a due step has been left out since the last turn.
+        self._step: int | None = None  # the last that was published
+        self._is_steady: bool | None = None  # whether every step has been, once there have been two
         self._turn = 0
         self._told = self._quiet_steps = 0  # the turn at which the agent was last woken, and the steps since
 
@@ -125,8 +106,6 @@ class Recording(Duty):
             _, alarms, records = groups[key]
             (alarms if order.kind == ALARM else records).add(order)
         self._is_afforded |= not self._groups
-        if served and not self._beats:
-            self._step, self._gap = min([it.step for it in served]) - 1, 1
         self._beats, self._groups = {key: it[0] for key, it in groups.items()}, list(groups.values())
         self._alarms = next((it for _, it, _ in self._groups if it.orders), _Members())
         self._timed = [it.index for it in served if it.args.get("every_time")]
@@ -153,7 +132,7 @@ class Recording(Duty):
         return not self._is_wake_due(self._quiet_steps + 1)
 
     def pass_over(self, step: int) -> None:
-        self._step, self._gap = step, step - self._step
+        self._come_to(step)
         published, was_due = self.orders.published, False
         for beat in self._beats.values():
             if published % beat.every == beat.phase and step > beat.previous:
@@ -163,7 +142,7 @@ class Recording(Duty):
 
     def serve(self, mark: Mark, pieces_of: PiecesOf | None, node: Node | None) -> bool:
         (step, time, _, _), published = mark, self.orders.published
-        self._step, self._gap = step, step - self._step
+        self._come_to(step)
         if self._timed:  # Ranks' clocks may differ in their last bits.
             self.comm.minimum(times := np.array([time if math.isfinite(time) else -math.inf], np.float64))
             time = float(times[0])
@@ -203,8 +182,17 @@ class Recording(Duty):
         return {it: self.laps.firm_s[it] for it in (*[it.index for it in self._alarms.orders], *self._timed)}
 
     def save(self, step: int, together: bool) -> bytes:
-        unpublished = step if step >= self._step + max(self._gap, 1) else None
-        return codec.encode(_Saved(self._beats, self._step, self._gap, unpublished)) if self._beats else b""
+        """No resume can publish its checkpoint's step. If that is still to come, it is a gap unless it is held."""
+        beats = {key: replace(it) for key, it in self._beats.items()}
+        for beat in beats.values() if self._is_steady and self._step == step - 1 else ():
+            if beat.every == 1 and not beat.every_time:
+                beat.note(step)
+        return codec.encode(beats) if beats else b""
+
+    def _come_to(self, step: int) -> None:
+        if self._step is not None:
+            self._is_steady = self._is_steady is not False and step == self._step + 1
+        self._step = step
 
     def _end_step(self, was_due: bool, is_taken: bool) -> None:
         if was_due:

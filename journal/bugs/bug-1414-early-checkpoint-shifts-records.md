@@ -1,0 +1,13 @@
+# Bug 1414: a checkpoint between `apply` and `publish` shifts some records, or hides their step
+
+State: open
+
+It is the rest of [bug 1410](bug-1410-checkpoint-before-publish-hides-a-step.md), which a model found on real processes. Release cdf9a99a has it too.
+
+**How.** After a resume from such a checkpoint, a record with `every` comes one step later from then on. If the solver doesn't publish every step, and died before that `publish`, the step is lacking with no gap.
+
+**Cause.** The checkpoint can't know whether the solver was going to publish its step.
+
+**Tried.** It guessed that from the last two published steps, as tracks do, and the resume counted the step. That was undone. A solver that published at gaps of 3 and 4 steps got a false gap, an alarm that had missed a step, and shifted records, with no step lost.
+
+**Test.** Two cases of `test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named`, in `tests/past/test_resumed_readings.py`, are strict expected failures.
