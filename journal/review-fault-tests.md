@@ -48,7 +48,8 @@ The verdicts are model-labelled, by a model that wrote none of the changes that 
 | 1200dd36: `launch/test_restored_past.py`, `launch/test_moving_under_load.py` | Stricter. Two cases that took a refusal now demand that the data is kept, and the refusal is still demanded where the original is out of reach. Bug 1311's test now looks at the records, not at the order of folders |
 | 1ea09970: `launch/test_replacing.py` | **Weaker in one case.** A station's word is now asked for only after it has served a first gateway. Run on the new code, the old set-up is refused. That is right, since such a station looks like one that has restarted, and it is part of bug 811. The frozen station's case can no longer be set up, and its two successors are as strict. The old set-up is back, as an expected failure |
 | 0a751038: the same file | As strict for data. One test had demanded the hang of bug 1492. Its successor demands that no budget or resume is confirmed meanwhile, and that `replace` still refuses afterwards. The cases in which a successor ran now wait until it has confirmed something, so one that merely served is no longer tested. No case sends a command then; by reading, that needs a station |
-| The other changes up to 0f2af6f9 | They add cases or assertions, or remove marks. Bug 1234's test now has four kinds of write, and compares every rank |
+| `past/test_resumed_readings.py`, `rank/objects/test_drafts.py`, `tracks/test_overtaken_reads.py` | **Weaker,** since fixes that had caused new bugs were undone. All of these cases are newer than ee840ec0. They are strict expected failures of bugs 1414, 1268 and 1405, though one case stands for several of a refilled buffer |
+| The other changes up to 6fd64d40 | They add cases or assertions, or remove marks. Bug 1234's test now has four kinds of write, and compares every rank |
 
 ## What had been eased
 
