@@ -6,9 +6,11 @@ Use it in a process that has network and process namespaces of its own, as `APAR
 from __future__ import annotations
 
 import os
+import secrets
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -40,10 +42,18 @@ LIVESTEER_NODE=$host setsid --fork nsenter --net="{top}/networks/$host" sh -c "e
 """
 
 
+def _skip_some_pids() -> None:
+    """MPICH names a job's shared memory by the second and its launcher's pid. Sites share /dev/shm, but not pids."""
+    for _ in range(secrets.randbelow(2000)):
+        (thread := threading.Thread()).start()
+        thread.join()
+
+
 class Site:
     """This process is on the login node."""
 
     def __init__(self, top: Path) -> None:
+        _skip_some_pids()
         self.top = top
         self.folder = top / "run"
         self.addresses: dict[str, str] = {}
