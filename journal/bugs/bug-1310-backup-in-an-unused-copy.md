@@ -17,6 +17,6 @@ On a machine that can't read the original, the copy has the same bytes in both. 
 A model, testing the fix, lost 5 of 9 commands in two cases that it had left out: a folder of `livesteer run`, and any `--data`, which had counted as the word. Both now follow the rule. So does an export, which had counted as whole.
 The same tester lost 48 of 81 rows where a running etcd vouched for a copy's records. Those no longer count as read.
 
-**Test.** The last six in `tests/launch/test_moving_under_load.py`, of which the very last is expected to fail, and the last four in `tests/launch/test_restored_past.py`.
+**Test.** The last six in `tests/launch/test_moving_under_load.py`, of which the very last is expected to fail, and those with `copy` in their names in `tests/launch/test_restored_past.py`.
 
 **Cost.** A folder that was moved to another file system, and not used since, gives a backup that needs the word.

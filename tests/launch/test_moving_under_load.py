@@ -203,6 +203,7 @@ def test_a_backup_fails_in_a_copy_of_the_folder_that_no_gateway_has_used(site):
     ack(site.folder, 1)
     site.folder = copy
     tool(site, "backup", site.home / "backup", code=2)
+    (site.home / "run").rename(site.home / "far away")
     site.folder = site.home / "elsewhere"
     assert "may have gone on" in lose(site, site.home / "backup")
 
@@ -216,6 +217,7 @@ def test_a_copy_that_is_behind_is_still_an_archive(site):
     tool(site, "branch", site.home / "branch")
     assert f"add --data {copy / 'runs'}" in tool(site, "backup", site.home / "backup", code=2)
     tool(site, "backup", site.home / "backup", "--data", copy / "runs")
+    (site.home / "run").rename(site.home / "far away")
     site.folder = site.home / "elsewhere"
     assert not restore(site, site.home / "backup")[1] and ack(site.folder, 1) == [2]
 

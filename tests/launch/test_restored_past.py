@@ -254,9 +254,33 @@ def test_a_running_etcd_does_not_vouch_for_the_records_in_a_copy(site):
     assert "Any records and tracks" in lose(site, site.home / "backup")
 
 
-def test_an_export_from_a_copy_that_is_behind_does_not_pass_for_whole(site, backup):
+@pytest.mark.parametrize("behind", [0, 1])
+def test_an_export_from_a_copy_does_not_pass_for_whole(site, backup, behind):
     copy = shutil.copytree(site.folder, site.home / "copy")
-    ack(site.folder, 1)
+    ack(site.folder, behind)
     asyncio.run(export_run(copy, site.home / "export"))
+    site.folder.rename(site.home / "far away")
     site.folder = site.home / "new"
     assert "may have gone on" in lose(site, site.home / "export")
+
+
+@pytest.mark.parametrize("target", ["copy", "new"])
+@pytest.mark.parametrize("kind", ["backup", "export"])
+def test_a_restore_by_way_of_a_copy_keeps_what_its_original_has_gained(site, backup, kind, target):
+    first, site.folder, file = site.folder, shutil.copytree(site.folder, site.home / "copy"), site.home / "file"
+    tool(site, "backup", file) if kind == "backup" else asyncio.run(export_run(site.folder, file))
+    site.folder = first
+    ack(first, kind == "backup")
+    record(site, Note("peak", (1, 2), b"final"))
+    site.folder = site.home / target
+    assert not restore(site, file)[1] and peak_after_restoring(site) == b"final"
+    assert ack(site.folder, 1) == [5 + (kind == "backup")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1495")
+def test_adopting_a_copys_tokens_does_not_vouch_for_its_log(site, backup):
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    ack(site.folder, 1)
+    site.folder = copy
+    site.must("livesteer", "token", "adopt", "--dir", copy)
+    tool(site, "backup", site.home / "stale", code=2)

@@ -12,10 +12,11 @@ from pathlib import Path
 from livesteer.log import marks
 from livesteer.log.carrying import Carried, carry_log, end_of_file
 from livesteer.log.dropped import commands_dropped, epoch_of
+from livesteer.log.exporting import original_of
 from livesteer.log.restoring import kept_path, seed_path
 from livesteer.log.settings import source_of, was_open
 from livesteer.log.sqlite_files import reading, record_in
-from livesteer.model.cluster import FILE_NAME, Cluster
+from livesteer.model.cluster import FILE_NAME, Cluster, load_cluster
 from livesteer.past.backups import carry_past, has_damaged_past, has_end_of
 from livesteer.rank.log.takeover import attempt_in, started_file
 
@@ -23,10 +24,13 @@ Place = tuple[Path, Cluster]
 
 
 def places_of_run(backup: Path, folder: Path, old: Cluster | None) -> list[Place]:
-    """The backup's folder and then this one, as far as they hold the run. It may have gone on in either, or both."""
+    """The run's, of any copy's original, the backup's folder and this one. It may have gone on in each."""
     places = [(folder, old)] if old else []
     if (source := source_of(backup)) and not (old and (old.run_id != source[1].run_id or folder.samefile(source[0]))):
         places.insert(0, source)
+    for original in [original_of(*it) for it in places if marks.is_unused_copy(*it)]:
+        if original and not any(original.samefile(it) for it, _ in places):
+            places.insert(0, (original, load_cluster(original)))
     return places
 
 

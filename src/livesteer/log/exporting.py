@@ -89,8 +89,8 @@ async def export_run(
         is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
         is_unvouched = source.acked is None and not is_wanted
         if is_unvouched and marks.read_marks(heeded) and marks.is_unused_copy(Path(folder), cluster):
-            original = _original_of(Path(folder), cluster)
-            if original and _progress_in(original) == _progress_in(Path(folder)):
+            original = original_of(Path(folder), cluster)
+            if original and add_past and _progress_in(original) == _progress_in(Path(folder)):
                 homes.insert(0, original / "runs" / cluster.run_id)  # Records grow without the log.
             elif not (original and doubts_copy):
                 source = source._replace(has_ended=False)  # It may be an archive, so only a restore asks for the word.
@@ -104,7 +104,7 @@ async def export_run(
     return source.is_served
 
 
-def _original_of(copy: Path, cluster: Cluster) -> Path | None:
+def original_of(copy: Path, cluster: Cluster) -> Path | None:
     """The folder in which this copy's marks were written, if that can be read from here and still holds the run."""
     for folder in sorted({it.data_root.parent for it in marks.read_marks(marks_in(copy, cluster)).values()}):
         with suppress(UsageError):

@@ -1,0 +1,13 @@
+# Bug 1495: `token adopt` makes a stale copy pass for the original
+
+State: open
+
+Found by a model, testing the fix of [bug 1310](bug-1310-backup-in-an-unused-copy.md), of which it is a case that remains.
+
+**How.** The folder was copied in mid-run, and the run went on. After `token adopt` in the copy, `backup` and `init --resume --from` exited with 0, and two acked commands were gone. By the code, `init --resume` in the copy does the same.
+
+**Cause.** Those commands write the copy's inode to cluster.json, and `is_unused_copy` then no longer looks at the marks.
+
+**Left to try.** Go by the marks alone, where there are any. `replace` uses the same test, and a moved folder would count as a copy until its next record. It was found too late to try.
+
+**Test.** `test_adopting_a_copys_tokens_does_not_vouch_for_its_log`, in `tests/launch/test_restored_past.py`, is expected to fail.
