@@ -8,7 +8,7 @@ A model found it on real processes. Release cdf9a99a has it too.
 
 **Cause.** The new attempt took over its parent's records up to the checkpoint, though their pasts had parted at the skip.
 
-**Fix.** It takes them up to the first step that such a skip changed. The steps from there to the checkpoint are a gap.
+**Fix.** It takes them up to the first step that such a skip changed. The steps from there to the checkpoint are a gap. [Bug 1415](bug-1415-second-resume-from-a-replays-checkpoint.md) is the rest.
 
 **Test.** `test_a_resume_from_a_replays_checkpoint_has_a_gap_where_a_skip_has_changed_the_past`, in `tests/past/test_resumed_readings.py`.
 

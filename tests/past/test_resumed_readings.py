@@ -178,3 +178,19 @@ def test_steps_that_a_resume_has_tested_after_all_are_not_recalled_as_missed():
         world.start("gateway0")
         world.run(5)
         assert read(user, "high").dropped_before > first + 100 and not alarms(user)[0].steps_missed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1415: only the resume that saves a skip notices")
+def test_a_second_resume_from_a_replays_checkpoint_shows_no_skipped_effect_either():
+    with World(POND) as world:
+        user = start(world)
+        do(user, "record", "quay", *DEPTH)
+        reach(world, last := (cause := pour(user, inflow=1)).step + 50)
+        world.job.kill()
+        saved = world.replay(last - 10, skip=(cause.index,)).checkpoints[-1]
+        for _ in range(2):
+            user = resume(world, saved, skip=(cause.index,))
+            reach(world, last + 20)
+            series = read(user)
+            world.job.kill()
+        assert not series.values.any()
