@@ -13,7 +13,7 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 | The getter gives | `edit` gives | Then |
 |---|---|---|
 | A new copy | A [draft](bug-700-setter-drops-edits.md), as in a handler | Its changes go to the setter. The reaction may also store the draft itself |
-| The same memory | That memory, as before | If it has changed, the setter gets it at the end |
+| The same memory | That memory, as before | Nothing |
 | A new copy, with no setter | That copy | The reaction raises if it has changed the copy, and the solver lacks that |
 | An array that can't be assigned to | That array, as before | Nothing |
 
@@ -21,19 +21,21 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 |---|---|
 | Always a draft | A reaction that edits the solver's own array and then computes from it would silently get the old values |
 | Always raise | `edit` also announces a change that is made in the solver's own array, and that is sound with any getter |
-| Call the setter at each read | It may move the solver to a new array, while the reaction goes on writing to the old one |
 
 Reactions to commands of earlier formats keep the loss, so that their logs replay as they ran.
 
-**The fix caused a bug.** A model, testing it, had a series' reaction write one column of two million cells. Comparing the field at each step added 27% to it.
-Now, once a reaction has changed it, that binding's array is no longer compared: the setter just gets it after each reaction that calls `edit`.
-
 **Test.** `tests/races/test_reactions_edits.py`, and the tests of reactions in `tests/rank/objects/test_drafts.py`, which failed before. The finder's script passes.
 
-**Cost.** One more call of the getter for each `edit` in a reaction. With a setter, that is called too. If the getter copies, the whole field is fetched and compared a few times. With any other, that lasts until the first change.
+**Cost.** One more call of the getter for each `edit` in a reaction. If the getter copies, the whole field is also fetched and compared a few times.
 A reaction raises, as a handler does, if it changes a cell both in a copy and in the solver's array.
 
-**What is left.** If the getter fills the same buffer afresh at each call, an edit of that buffer is still lost. So is one of a kept copy that the solver overwrites before the reaction ends, as its `on_edit` may.
+**What is left.** If the getter gives the same memory each time, and that is only a buffer or a kept copy, the edit is still lost. A sound solver whose own array it is makes the same calls.
+Three ways were built, and undone when models that tested them showed each to harm such a solver:
 
-**That was tried, and undone.** The buffer was read before the getter was called, and changes that the call undid went to the setter. A model, testing it, had a sound reaction change its own array, call its getter, and change the array back.
-The buffer then held just what an edit would have left, so the solver was silently given the midway values. Nothing tells the two apart. `test_drafts.py` has the sound case, and an expected failure for the other.
+| Tried | What it did |
+|---|---|
+| Compare the array, and send its changes to the setter | With a series' reaction on two million cells, that added 27% to each step |
+| Send the changes that the getter's next call undoes | A reaction changed its own array, called its getter, and changed the array again. It was silently given the midway values |
+| Just give the setter that array afterwards | A setter that clears its padded array and then copies the new values in left the whole field 0. With a copy in its place, one that keeps the previous state would still lose that |
+
+`test_drafts.py` has an expected failure for each kind of buffer, and two of the sound solvers.

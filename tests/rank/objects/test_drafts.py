@@ -8,7 +8,6 @@ import pytest
 
 from livesteer import Field, UsageError
 from livesteer.model.entries import FORMAT
-from livesteer.rank.objects import drafts
 from tests.commands.ranks import Ranks
 from tests.support import unmet
 
@@ -163,7 +162,7 @@ GETTERS = {
 }
 
 
-def react(getter, *moves, has_setter=True, rules=FORMAT, times=1):
+def react(getter, *moves, has_setter=True, rules=FORMAT):
     q = {"age": np.full(3, 5.0), "host": np.full(3, 5.0), "ids": [0, 1, 2], "edits": []}
     q["set"] = lambda new: q.update(age=new.copy()) or np.copyto(q["host"], new)
 
@@ -177,8 +176,7 @@ def react(getter, *moves, has_setter=True, rules=FORMAT, times=1):
         return floats
 
     ranks = Ranks(declare)
-    for _ in range(times):
-        assert ranks.apply(ranks.command("go"), rules=rules).fate == "applied"
+    assert ranks.apply(ranks.command("go"), rules=rules).fate == "applied"
     return q["age"].tolist()
 
 
@@ -194,7 +192,7 @@ def store(target, q):
     q["set"](q["edits"][-1])
 
 
-KEEPING = ["own", "new copy", "kept"]
+KEEPING = ["own", "new copy"]
 
 
 @pytest.mark.parametrize("getter", KEEPING)
@@ -239,19 +237,17 @@ def test_a_reactions_edit_outlasts_new_rows(getter):
     assert react(getter, edit, move) == [5, 6, 5]
 
 
-@pytest.mark.parametrize("getter", KEEPING)
-def test_later_reactions_copy_no_array_that_has_kept_an_edit(monkeypatch, getter):
-    copies, copy = [], drafts._end_to_end
-    monkeypatch.setattr(drafts, "_end_to_end", lambda it: copies.append(1) or copy(it))
-    react(getter, edit, look, edit)
-    once = len(copies)
-    assert react(getter, edit, look, edit, times=4) == [5, 13, 5]
-    assert (len(copies) == 2 * once) == (getter in ("own", "kept"))
+def test_a_reaction_that_edits_the_solvers_own_array_calls_no_setter():
+    def spoil_the_setter(target, q):
+        q["host"] = None
+
+    assert react("own", spoil_the_setter, edit) == [5, 6, 5]
 
 
-@unmet("bug 1268: a buffer that is filled again looks the same after an edit as after the solver's own call")
-def test_a_reactions_edit_of_a_refilled_buffer_arrives():
-    assert react("refilled", edit) == [5, 6, 5]
+@unmet("bug 1268: a buffer looks like the solver's own array")
+@pytest.mark.parametrize("getter", ["refilled", "kept"])
+def test_a_reactions_edit_of_a_buffer_arrives(getter):
+    assert react(getter, edit) == [5, 6, 5]
 
 
 def test_a_reaction_that_fills_the_buffer_itself_is_not_overruled():

@@ -31,7 +31,6 @@ class Binding:
     """The base suits memory that commands can write to directly."""
 
     writes_may_fail = False  # True while a write can still fail after `check_writable` has passed.
-    is_edited_in_place = False  # True once a reaction has changed the getter's array, which is then not compared again.
     setter: Callable[[Any], object] | None = None  # If there is one, a write gives it new values and changes no array.
 
     def read(self) -> Any:

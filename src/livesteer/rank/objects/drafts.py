@@ -6,7 +6,6 @@ the edits, they go in only where there is no doubt about what it meant. Otherwis
 A cell that is assigned the value it had shows no change, so the copy also notes its assignments.
 
 A reaction may have been written for the getter's own array, so it gets a draft only if that is a new copy each time.
-Otherwise it gets that array, as a *loan*.
 """
 
 from __future__ import annotations
@@ -16,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.rank.bindings.binding import COPY, Binding, Unusable
+from livesteer.rank.bindings.binding import COPY, Unusable
 from livesteer.rank.bindings.device.arrays import DeviceArrays
 from livesteer.rank.bindings.storage import Plain
 
@@ -109,25 +108,6 @@ class Draft:
         if len(places := _changes(self._before, self._cells)):
             self._origin.put(places, self._cells[places])
             self._before[places] = self._cells[places]
-
-
-class Loan:
-    """The getter's array may be the solver's own, or a copy that it keeps, so the setter gets it if it has changed.
-
-    That waits for the reaction's end, since the setter may move the solver to another array.
-    """
-
-    def __init__(self, arrays: DeviceArrays, binding: Binding, read: Callable[[], Any]) -> None:
-        self.arrays, self._binding, self._read = arrays, binding, read
-        self._before = None if binding.is_edited_in_place else _end_to_end(arrays)
-
-    def send(self) -> None:
-        present = self._read()
-        if not (isinstance(present, DeviceArrays) and present.is_in(self.arrays)):
-            return  # The solver has moved on to another array.
-        if self._before is None or len(_changes(self._before, _end_to_end(present))):
-            self._binding.is_edited_in_place = True
-            present.hand_over()
 
 
 def forbid_changes(copy: Any, read: Callable[[], Any]) -> Callable[[], None]:

@@ -20,7 +20,7 @@ from livesteer.model.topology import Topology
 from livesteer.rank.bindings.binding import Binding, Finish, Fixed, Function, Replaced, Unusable, is_same
 from livesteer.rank.bindings.device.arrays import DeviceArrays, holds_foreign
 from livesteer.rank.bindings.storage import checked_patches, checked_stack, read_only
-from livesteer.rank.objects.drafts import Draft, Loan, forbid_changes
+from livesteer.rank.objects.drafts import Draft, forbid_changes
 from livesteer.rank.objects.steerable import Frames, Steerable
 
 _BARE = (
@@ -434,17 +434,12 @@ class Fielded(Steerable):
         return draft.values, None
 
     def _open_for_reaction(self, field: str, arrays: DeviceArrays) -> tuple[Any, Finish | None]:
-        bindings, read = self._bindings, partial(self._read, field)
-        is_copy = not arrays.is_in(read())
-        if not self.bound[field].setter:
-            return arrays.as_given(), forbid_changes(arrays, read) if is_copy else None
-        if is_copy:
+        read = partial(self._read, field)
+        if arrays.is_in(read()):
+            return arrays.as_given(), None
+        if self.bound[field].setter:
             return self._open_draft(field, arrays)
-        key = self, field, Loan  # No read of the field finishes it.
-        if not ((loan := bindings.drafts.get(key)) and arrays.is_in(loan.arrays)):
-            loan = bindings.drafts[key] = Loan(arrays, self.bound[field], read)
-            bindings.writes[key] = partial(self._finish_write, field, None, loan.send)
-        return arrays.as_given(), None
+        return arrays.as_given(), forbid_changes(arrays, read)
 
     def _finish_write(self, field: str, table: Layout | Rows | Topology | None, finish: Finish) -> None:
         """A write in place gives its `table`. It isn't looked at again after a regrid, which may free its array."""

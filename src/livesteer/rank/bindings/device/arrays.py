@@ -90,12 +90,6 @@ class DeviceArrays(Remote):
     def takes_assignments(self) -> bool:
         return self.library.is_mutable or isinstance(self._first, np.ndarray)
 
-    def hand_over(self) -> None:
-        """Give the setter these very arrays, if there is one."""
-        self._wait()
-        if self._binding.setter:
-            self._binding.setter(list(self._arrays) if self.is_listed else self._arrays[0])
-
     def afresh(self) -> DeviceArrays:
         """Itself, once the solver may have written to it."""
         self._wait()
@@ -179,7 +173,9 @@ class DeviceArrays(Remote):
         proves = binding.writes_may_fail and not binding.setter and not has_them(self)
         with self.library.using(self._first):
             yield
-        self.hand_over()
+        self._wait()
+        if binding.setter:
+            binding.setter(list(self._arrays) if self.is_listed else self._arrays[0])
         if binding.writes_may_fail:
             with suppress(Unusable):
                 if has_them(self._like(binding.ask())):
