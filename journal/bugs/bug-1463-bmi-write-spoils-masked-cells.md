@@ -18,6 +18,9 @@ So on such grids a `set` writes masked cells too, as in the release, and an `add
 | Refuse a write that covers one | No `set` of a whole domain could apply |
 | Show commands the data under the mask | An `add` would turn a mark of -9999 into a reading |
 
+**The fix caused a bug.** A model, testing it, wrote a variable, masked some of it through another, and added to it, all at one step. The mark of -9999 became -9998.
+A masked cell is now shown only while it has the value that was sent, or has yet to come back with it. `test_a_mark_that_appears_after_a_write_stays_masked` failed before.
+
 **Test.** `test_a_write_may_move_the_mask_and_is_put_back_whole`, in `tests/bmi/test_grids.py`, failed before. The finder's script passes.
 
 **Cost.** A copy of each written variable, or two if it has a mask, until it is next read at a later step.

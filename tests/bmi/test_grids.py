@@ -154,3 +154,11 @@ def test_a_set_to_the_present_value_reaches_the_model(rules, calls):
     heard = []
     _, ranks = commanded(np.copy, lambda *_: heard.append(1), var_location=lambda _: "none")
     assert ranks.apply(ranks.command("set", depth=DEPTHS), rules=rules).fate == "applied" and len(heard) == calls
+
+
+def test_a_mark_that_appears_after_a_write_stays_masked():
+    dry = np.zeros(12, bool)
+    held, ranks = commanded(lambda it: np.ma.array(np.where(dry, -9999, it), mask=dry), **CURVED)
+    assert ranks.run("add", field="depth", value=1).fate == "applied"
+    dry[:2] = True
+    assert ranks.run("add", field="depth", value=1).fate != "failed" and -9998 not in held

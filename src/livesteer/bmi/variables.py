@@ -29,6 +29,7 @@ _SUFFIXES = {"node": "", "edge": "_edges", "face": "_faces"}
 class _Sent(NamedTuple):
     step: int
     values: np.ndarray
+    unproved: np.ndarray  # The cells that have not yet come back as sent. They are shown, so that they can be put back.
     under: Any  # What the cells that were masked at this step held then, and NaN for the others.
 
 
@@ -98,7 +99,11 @@ class Variable:
         sent, own = self._sent.values, np.ma.getdata(values)
         if _has_new_rules(self._steering):
             own = np.where(np.isclose(own, sent, rtol=_ROUNDING, atol=0), sent, own)
-        return np.ma.array(own, mask=np.ma.getmaskarray(values) & np.isnan(sent)) if self.has_mask else own
+        differs = own != sent
+        self._sent.unproved[~differs] = False
+        return (
+            np.ma.array(own, mask=np.ma.getmaskarray(values) & differs & ~self._sent.unproved) if self.has_mask else own
+        )
 
     def get(self, shape: Any = -1, falling: tuple[int, ...] = ()) -> np.ndarray:
         """With NaN for what the model has masked."""
@@ -123,7 +128,7 @@ class Variable:
                 own = self._as_sent(self._ask())
                 under = np.where(np.ma.getmaskarray(own), np.ma.getdata(own), self._sent.under if self._sent else under)
                 values = np.where(np.isnan(values), under, values)
-            self._sent = _Sent(self._steering.step, sent, under)
+            self._sent = _Sent(self._steering.step, sent, ~np.isnan(sent), under)
         self._model.set_value(self.name, values)
 
     def as_value(self) -> Any:
