@@ -305,6 +305,8 @@ def test_no_row_with_another_delimiter_is_taken_for_a_title(tmp_path, above, bel
         ("time,stage,inflow\n# ,m,cfs\n0,5,1", ["", "cfs"]),
         *[(f"{it}\ntime,inflow\n0,5", ["", ""]) for it in ("12/03/2024,", ",2023/24", "1%,", ",N/A", ",Jan/24")],
         *[(f"# {it}\ntime inflow\n0 5", ["", ""]) for it in ("01/10/2023 30/09/2024", "51.5°N 0.12°W", 'a "b')],
+        (",U/S,D/S\ntime,inflow,stage\n0,5,1", ["", ""]),
+        ("time\tinflow\tstage\n#\tm3/s\tm\n0\t5\t1", ["", ""]),
         ("# n/a\n# - -\ntime,inflow\n0,5", ["", ""]),
     ],
 )

@@ -10,7 +10,7 @@ _CHARS_MAX = 1000  # that are read of a note
 _UNITS_MAX = 5  # that a refusal names
 _SCALED = re.compile(r"(?i)\d|(cu|cubic|sq|square|thousands?|millions?)\b")  # so that no word in it is the unit
 _BARE = re.compile(r"(?i)\s*units (?:in )?(\S+)\s*")
-_NO_UNIT = re.compile(r"(?i)^\W*\d|\d\d|^n/a$")
+_NO_UNIT = re.compile(r"(?i)^\W*\d|\d\d|^n/a$|(?-i:^[A-Z]+/[A-Z]+$)")
 _KEY = re.compile(r"(?i)(?:(?<![a-z])|(?-i:(?=U[a-z])))unit(?:s|\(s\))?(?:[ _]of[ _](\w+))?\"?\s*[:=,;|\t]")
 
 
@@ -51,6 +51,8 @@ def of_row(cells: list[str], places: list[int]) -> list[str]:
     if len(cells) < 2 or not all(_is_time_unit(it) or _is_value_unit(it) for it in cells if it):
         return []
     time, value = ["".join(cells[at : at + 1]) for at in places]
+    if time and not _is_time_unit(time):  # Its cells are not in their columns.
+        return []
     return [f"Time units: {time}"] * _is_time_unit(time) + [f"Units: {value}"] * _is_value_unit(value)
 
 
@@ -59,7 +61,7 @@ def _is_time_unit(cell: str) -> bool:
 
 
 def _is_value_unit(cell: str) -> bool:
-    """A date or a latitude has the marks of a unit too."""
+    """A date, a latitude or `U/S` has the marks of a unit too."""
     return bool(cell) and headings.of_value(cell) == ("", cell) and not _NO_UNIT.search(cell)
 
 
