@@ -9,7 +9,7 @@ A model found it, trying to extend the fix of [bug 1006](bug-1006-stops-make-com
 | Added, and the status, % | cdf9a99a | Before | Without 1006's rule | After |
 |---|---|---|---|---|
 | The simulator | 4.5, 4.8 | 16.6, 4.1 | 10.7, 4.8 | 4.5, 4.8 |
-| Real processes, one run on a busy machine | | 10.8 ± 7.4, 4.8 | | 3.8 ± 4.2, 4.3 |
+| Real processes, single runs on a busy machine | | 10.8 ± 7.4, 4.8 | | 3.8 ± 4.2, 4.3; 5.5 ± 5.6, 4.0 |
 
 **Cause.** The ranks meet after each handler, so the group takes a second, of which no rank works for more than a quarter. The rest is waiting, and so long a wait was put down to a stopped rank.
 

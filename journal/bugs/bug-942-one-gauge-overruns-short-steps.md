@@ -16,7 +16,7 @@ That left the tester's script at 5.0 to 5.9%, and it failed about half of its ru
 | A record may run ahead by 4 s of the budget. One that was too dear by 0.7 points drew on that for half a minute | It gets no more once steering has passed the budget for 4 s on end, even without its requests |
 | Fresh frames are given up only if they take over half a point. Cheaper ones, of 0.4, came on top of what records were assured of | They come off it |
 
-With the first alone, the script read 4.7, 5.2, 5.0 and 5.1%, against 4.8, 5.5, 5.7 and 5.3 in alternate runs on a busy machine. Each is within ± 0.4 to 0.8.
+With the first alone, the script read 4.7, 5.2, 5.0 and 5.1%, against 4.8, 5.5, 5.7 and 5.3 in alternate runs on a busy machine. Each is within ± 0.4 to 0.8. With both it read 4.6 ± 0.4, 4.0 ± 0.3 and 4.7 ± 2.1, and passed all three runs.
 
 **What failed.** A credit of 1 s in place of 4 read 4.7 to 4.8% on an idle machine. But records would then lose steps to a swell a quarter as long, at any step time.
 The first form of the new rule took steps from a cheap record while a dear track was waiting to be stopped. A test of [firm orders](../firm-orders.md) showed that, and their excess now doesn't count.
