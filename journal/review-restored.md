@@ -17,6 +17,9 @@ At 5%, the ordinary run had no exact track after a resume to compare. The other 
 
 With seed 902, at 1f249f71 on five busy cores, it was sound again: 48 faults, 1,137 acked commands and 24,074 replies. No run had an exact track after a resume.
 
+With seed 903 it failed at ee840ec0 ([bug 1520](bugs/bug-1520-mended-flags-are-still-blamed.md)), and one solver never started at afc1d7c9 ([bug 1526](bugs/bug-1526-trials-share-mpichs-memory.md)).
+With both fixes, at 49cae443 on twelve busy cores, it was sound: 71 faults, 1,411 acked commands and 21,258 replies. No track was stopped, and each solver had at least 29 exact ones after a resume.
+
 ## Still eased
 
 [A later review](review-fault-tests.md#what-had-been-eased) takes up two raised budgets, `timers`, and the excuses after a last step.
