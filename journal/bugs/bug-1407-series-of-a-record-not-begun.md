@@ -8,8 +8,8 @@ A model found it on real processes. The release was not tried.
 
 **Cause.** The name stood for the newest order in the log.
 
-**Fix.** It stands for the newest that the attempt has come to, by the rule that already said whether an order had ended.
+**Fix.** Until the attempt has come to the newest, the name is refused with `Unavailable`, which lists the orders. The first version read the record in force. That gave whoever had ordered the newer one the other's values, and was undone.
 
-**Test.** `test_a_resume_reads_the_record_in_force_and_not_a_later_one_of_its_name`, in `tests/past/test_resumed_readings.py`.
+**Test.** `test_a_reused_name_is_refused_until_a_resume_has_come_to_its_newest_record`, in `tests/past/test_resumed_readings.py`.
 
-**Cost.** None.
+**Cost.** Meanwhile a reused name needs `order=`, or an earlier step. Otherwise the Python client waits. The finder's script then gets the newer record's first rows, and still reports a bug, since it expects the older record.

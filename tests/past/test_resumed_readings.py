@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
+from livesteer import Unavailable
 from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, gateways, pour, reach, resume
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
@@ -42,7 +43,7 @@ def test_an_alarm_still_counts_missed_steps_that_the_store_has_dropped(fault):
         assert alarm.problem and missed <= alarm.steps_missed <= (missed if fault == "restart" else most)
 
 
-def test_a_resume_reads_the_record_in_force_and_not_a_later_one_of_its_name():
+def test_a_reused_name_is_refused_until_a_resume_has_come_to_its_newest_record():
     with World(POND) as world:
         user = start(world)
         first = do(user, "record", "quay", *DEPTH)
@@ -51,9 +52,12 @@ def test_a_resume_reads_the_record_in_force_and_not_a_later_one_of_its_name():
         second = do(user, "record", "quay", *DEPTH)
         world.job.kill()
         user = resume(world, None)
-        for order, step in ((first, first.step + 20), (second, second.step + 20)):
-            reach(world, step)
-            assert (series := read(user)).order == order.index and series.steps[0] == order.step
+        reach(world, first.step + 20)
+        with pytest.raises(Unavailable, match=f"yet to reach step {second.step}"):
+            read(user)
+        assert read(user, order=first.index).steps[0] == read(user, until_step=first.step + 5).steps[0] == first.step
+        reach(world, second.step + 20)
+        assert (series := read(user)).order == second.index and series.steps[0] == second.step
 
 
 def test_a_resume_from_a_replays_checkpoint_has_a_gap_where_a_skip_has_changed_the_past():

@@ -222,7 +222,11 @@ class Past:
             (request.until_step, None) if isinstance(request, api.ReadSeries) else (request.at_step, request.at_time)
         )
         begun = [it for it in named if (step is None or it.step <= step) and (time is None or not it.time > time)]
-        begun = [it for it in begun if self._book.has_come_to(it.index, it.step)]
+        if not request.order and len(begun) > 1 and not self._book.has_come_to(begun[-1].index, begun[-1].step):
+            raise Unavailable(
+                f"the resumed run has yet to reach step {begun[-1].step}, where the newest record named "
+                f"{request.name!r} begins; wait for that, or give one of the orders {indices[-8:]} as order"
+            )
         at = indices.index(request.order or (begun or named[:1])[-1].index)
         return named[at], indices[:at]
 
