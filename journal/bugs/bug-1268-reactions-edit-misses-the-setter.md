@@ -12,9 +12,9 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 
 | The getter gives | `edit` gives | Then |
 |---|---|---|
-| A new copy | A [draft](bug-700-setter-drops-edits.md), as in a handler | Its changes go to the setter. The reaction may also store the draft itself |
+| A new copy | A [draft](bug-700-setter-drops-edits.md), as in a handler | Its changes go to the setter. A cell that the reaction has also changed itself keeps that value |
 | The same memory | That memory, as before | Nothing |
-| A new copy, with no setter | That copy | The reaction raises if it has changed the copy, and the solver lacks that |
+| A new copy, with no setter | That copy | The reaction raises if it has changed the copy, and not the solver's array |
 | An array that can't be assigned to | That array, as before | Nothing |
 
 | Not chosen | Why |
@@ -27,7 +27,6 @@ Reactions to commands of earlier formats keep the loss, so that their logs repla
 **Test.** `tests/races/test_reactions_edits.py`, and the tests of reactions in `tests/rank/objects/test_drafts.py`, which failed before. The finder's script passes.
 
 **Cost.** One more call of the getter for each `edit` in a reaction. If the getter copies, the whole field is also fetched and compared a few times.
-A reaction raises, as a handler does, if it changes a cell both in a copy and in the solver's array.
 
 **What is left.** If the getter gives the same memory each time, and that is only a buffer or a kept copy, the edit is still lost. A sound solver whose own array it is makes the same calls.
 Three ways were built, and undone when models that tested them showed each to harm such a solver:
@@ -39,3 +38,5 @@ Three ways were built, and undone when models that tested them showed each to ha
 | Just give the setter that array afterwards | A setter that clears its padded array and then copies the new values in left the whole field 0. With a copy in its place, one that keeps the previous state would still lose that |
 
 `test_drafts.py` has an expected failure for each kind of buffer, and two of the sound solvers.
+
+An edit of a new copy is also lost if the reaction then changes those cells, or the array's rows, itself. Raising there was built, and undone: it ended the job of a sound reaction that gave its edit to its own setter, which rounded it. That is an expected failure too.

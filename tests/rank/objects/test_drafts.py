@@ -217,9 +217,16 @@ def test_a_reaction_still_edits_the_solvers_own_array_in_place(has_setter):
     assert react("own", edit, grow, move, has_setter=has_setter) == [5, 6, 5, 0]
 
 
-def test_a_reaction_raises_if_it_changes_a_cell_both_ways():
-    with pytest.raises(UsageError, match="call edit last"):
-        react("new copy", edit, double)
+@pytest.mark.parametrize("has_setter", [True, False])
+def test_a_reaction_may_make_its_own_array_from_its_edit(has_setter):
+    assert react("new copy", edit, store, double, has_setter=has_setter) == [10, 12, 10]
+    assert react("new copy", edit, store, grow, move, has_setter=has_setter) == [5, 6, 5, 0]
+    assert react("new copy", edit, store, rotate, move, has_setter=has_setter) == [5, 5, 6]
+
+
+@unmet("bug 1268: it looks like an array that was made from the edit")
+def test_a_reactions_edit_outlasts_its_own_change_of_that_cell():
+    assert react("new copy", edit, double) == [10, 12, 10]
 
 
 def test_a_reaction_raises_if_it_writes_to_a_copy_with_no_setter():

@@ -54,7 +54,7 @@ class _Noting(Plain):
 class Draft:
     """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for.
 
-    If it `may_be_stored`, a cell to which the solver has itself given the draft's value is in no doubt.
+    If it `may_be_stored`, the solver may have made its new array from the draft, so its own changes stand.
     """
 
     def __init__(
@@ -82,15 +82,19 @@ class Draft:
         self._assigned[assigned] = 0
         present = self._read()
         if present.shape != self._origin.shape:
+            if self._may_be_stored:
+                return
             raise Unusable(_OTHER_ROWS)
-        own = _changes(self._before, now := _end_to_end(present))
+        own = _changes(self._before, _end_to_end(present))
         is_untouched = not len(own) and present.wraps_same_arrays(self._origin)
-        if not (is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))):
-            raise Unusable(_OTHER_ROWS)
+        has_same_rows = is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))
         if self._may_be_stored:
-            assigned = np.intersect1d(assigned, _changes(self._cells, now))
-        if np.isin(assigned, own).any():
+            places = np.setdiff1d(places, own) if has_same_rows else places[:0]
+            has_same_rows |= bool(len(own))
+        elif has_same_rows and np.isin(assigned, own).any():
             raise Unusable(_SAME_CELLS)
+        if not has_same_rows:
+            raise Unusable(_OTHER_ROWS)
         if len(places):
             present.put(places, self._cells[places])
         self.follow(self._read())
@@ -111,12 +115,12 @@ class Draft:
 
 
 def forbid_changes(copy: Any, read: Callable[[], Any]) -> Callable[[], None]:
-    """For an edit of a new copy, with no setter. What it returns raises if that has a change which the solver lacks."""
+    """For an edit of a new copy, with no setter. What it returns raises if only that copy has changed."""
     before = _end_to_end(copy)
 
     def check() -> None:
         after = _end_to_end(copy.afresh() if isinstance(copy, DeviceArrays) else copy)
-        if len(_changes(before, after)) and after.tobytes() != _end_to_end(read()).tobytes():
+        if len(_changes(before, after)) and before.tobytes() == _end_to_end(read()).tobytes():
             raise Unusable(COPY)
 
     return check
