@@ -37,7 +37,7 @@ After a lone gateway's move, a folder [can't know](bugs/bug-811-correcting-a-mov
 | None does, so a correction needs `--gone` | On paper only. It is the smallest, but refuses the correction in the script of [bug 789](bugs/bug-789-interrupted-replace.md), which cdf9a99a allowed |
 | All must vouch | Not enough. With no station, a gateway acks no command, as a trial showed. But by its code it still logs a budget, or a resume's skips |
 | All must name the gateway that wrote this log, and a successor in a copy tells one before it starts | Used briefly. It [never started](bugs/bug-1492-successor-waits-for-lost-stations.md) if they were all lost |
-| The same, but it starts, and only confirms nothing until then | Chosen. One and all always overlap. A station that has restarted names none, so one that refuses the call counts as told |
+| The same, but it starts, and only confirms nothing until then | Chosen. One and all overlap, [unless all were replaced in the copy](bugs/bug-1497-replaced-station-vouches.md). A station that has restarted names none, so one that refuses the call counts as told |
 
 ## `tend`
 

@@ -10,6 +10,8 @@ Found by a model, testing the waiver in the fix of [bug 1306](bug-1306-replace-g
 
 **Fix.** A successor in a copy confirms nothing until it has told one station. `replace` goes on only if [every station](../moves-and-tending.md#who-must-speak) says that the last gateway it knew is the one that wrote this folder's log.
 
+**What is left** is [bug 1497](bug-1497-replaced-station-vouches.md).
+
 **Test.** Those with `vouch` in their names, in `tests/launch/test_replacing.py`.
 
 **Cost.** Correcting a mistyped host needs `--gone` unless all stations are up, and have served the gateway before. While all stations have been silent since its start, a successor in a copy refuses budgets, resumes and closings. At first it [didn't start](bug-1492-successor-waits-for-lost-stations.md).

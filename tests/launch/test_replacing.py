@@ -271,6 +271,17 @@ def test_a_station_that_has_served_no_gateway_can_vouch_too(site):
     tool(site, "replace", WRONG, NEW)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1497")
+def test_a_station_that_was_replaced_in_the_copy_does_not_vouch(site):
+    (station,), copy = name_a_successor(site, "--station-hosts", "127.0.0.5")
+    station.send_signal(signal.SIGSTOP)
+    topology.update_folder(copy, topology.plan_replacement(load_cluster(copy), "127.0.0.5", "127.0.0.6", False))
+    site.kill(run_successor(site, copy))
+    station.send_signal(signal.SIGCONT)
+    until(lambda: asyncio.run(swap(it := load_cluster(site.folder), it.stations[0])), "the station")
+    tool(site, "replace", WRONG, NEW, code=2)
+
+
 def test_a_station_that_was_frozen_does_not_vouch_alone(site):
     (frozen, lost), copy = name_a_successor(site, "--station-hosts", "127.0.0.5,127.0.0.6", stations=2)
     frozen.send_signal(signal.SIGSTOP)

@@ -220,13 +220,18 @@ def test_a_backup_that_failed_for_want_of_records_does_not_pass_for_whole(site, 
     lose(site, backup)
 
 
-def test_a_copys_backup_has_what_its_original_has_recorded_since(site, backup):
+@pytest.mark.parametrize("trouble", ["damaged", "purged"])
+def test_a_copys_backup_leaves_its_originals_records_to_the_restore(site, backup, trouble):
     copy = shutil.copytree(site.folder, site.home / "copy")
-    record(site, Note("peak", (1, 2), b"final"))
+    path = record(site, Note("peak", (1, 2), b"final"))
+    if trouble == "damaged":
+        path.write_bytes(path.read_bytes().replace(b"final", b"fatal"))
+    else:
+        shutil.rmtree(site.folder / "runs")
     site.folder = copy
     tool(site, "backup", backup)
-    with reading_store(backup) as store:
-        assert store.note("peak").data == b"final"
+    site.folder = site.home / "new"
+    assert "Any records and tracks" in lose(site, backup)
 
 
 @pytest.mark.parametrize("target", ["files/run", "new"])

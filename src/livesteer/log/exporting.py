@@ -62,8 +62,8 @@ async def export_run(
     running gateway, the file is written without it, and UsageError says so. It does the same if the run may have acked
     commands that the log here lacks. If a gateway says that it has, nothing is written.
 
-    A copy of the folder is held against its original, unless `data` is its own `runs`. If it is behind, the file
-    doesn't count as whole, and with `doubts_copy` UsageError says so.
+    A file from an unused copy of the folder doesn't count as whole, unless `data` is the copy's own `runs`. With
+    `doubts_copy`, UsageError says if the original has gone on.
     """
     cluster = with_credentials_in(Path(folder), load_cluster(folder))
     await _ask_stations(cluster)
@@ -89,12 +89,9 @@ async def export_run(
         is_wanted = data and Path(data).resolve() == (Path(folder) / "runs").resolve()
         is_unvouched = source.acked is None and not is_wanted
         if is_unvouched and marks.read_marks(heeded) and marks.is_unused_copy(Path(folder), cluster):
-            original = original_of(Path(folder), cluster)
-            if original and add_past and _progress_in(original) == _progress_in(Path(folder)):
-                homes.insert(0, original / "runs" / cluster.run_id)  # Records grow without the log.
-            elif not (original and doubts_copy):
-                source = source._replace(has_ended=False)  # It may be an archive, so only a restore asks for the word.
-            else:
+            source = source._replace(has_ended=False)  # It may be an archive, so the restore must account for the rest.
+            original = original_of(Path(folder), cluster) if doubts_copy else None
+            if original and _progress_in(original) != _progress_in(Path(folder)):
                 source = source._replace(
                     doubt=f"{folder} is a copy of {original}, where the run has gone on. Back up there, or if you want "
                     f"this older state, add --data {Path(folder) / 'runs'}"
