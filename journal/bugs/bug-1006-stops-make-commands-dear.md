@@ -8,6 +8,6 @@ A model found it, testing the fix of [bug 940](bug-940-stock-writes-overrun-unev
 
 **Fix.** A rank forgets the waits of a period that has taken twice its usual time, and half a second or eight steps more. So they don't lengthen ballots either. That also cured an older fault, by which one stop of 10 s made queries fail for a minute.
 
-**Cost.** If ranks take turns at rare steps that are as long as that, what their meetings lose then is not charged. A group of slow handlers [escaped too](bug-1432-handlers-in-turn-taken-for-a-stop.md), which is fixed.
+**Cost.** If ranks take turns at rare steps that are as long as that, what their meetings lose then is not charged. A group of slow handlers [escapes too](bug-1432-handlers-in-turn-taken-for-a-stop.md).
 
 **Test.** `test_ranks_that_are_stopped_in_turn_make_no_command_dear_and_no_ballot_long` in `tests/simulator/test_meetings.py`.

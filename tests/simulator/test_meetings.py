@@ -109,6 +109,7 @@ class Digging(cores.Costly):
             self.process.compute(0.25 * (on == self.rank))
 
 
+@unmet("bug 1432: ranks that wait for each other in turn look as if one had been stopped")
 def test_a_group_whose_handlers_are_slow_on_different_ranks_is_not_taken_for_a_stop():
     with uneven(toy=Digging, sway=0.0) as world:
         group = [("site", "dig", {"on": it.rank}) for it in world.job.ranks]

@@ -53,8 +53,6 @@ _LEAD_S_MAX, _LEAD_STEPS_MAX = 1.0, 16
 _LEAD_KEPT_S, _LEAD_KEPT_STEPS = 60.0, 1000
 _STOP_S_MIN, _STOP_STEPS_MIN = 0.5, 8  # A period that takes so much more than twice its usual time has had a stop.
 _USUAL_PERIODS = 5
-# A group has up to so many handlers, each of which may be slow on another rank. Waits that they explain are no stop's.
-_HANDLERS_IN_TURN = 256
 _FREE_STEPS = 3  # A rank that has got so far ahead is not being held by its neighbours.
 # A period uses up at most so much of a lead, or this part of its steps. A rank that falls further behind was stopped.
 _USED_S_MAX, _USED_STEPS_MAX, _USED_PART_MAX = 0.2, 2, 0.1
@@ -68,7 +66,7 @@ class Sensor(Sums):
     Those, and its part in each ballot, are in native/sums.c.
     """
 
-    WIDTH = 14 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
+    WIDTH = 13 + len(Spent._fields) + len(Signals._fields)  # of a period's votes
 
     __slots__ = (
         *("_held_s", "_ordered_s", "_period_seen", "_queued_s", "_recent", "_stopped", "_timed_s"),
@@ -229,12 +227,11 @@ class Sensor(Sums):
         self._spent_s[UPKEEP] += self._upkeep_s
         ballot_s = self._spent_s[UPKEEP] / (self._ballots + 1)
         spent_s = self._take_kinds(sharers)
-        commanded_s = self._commanded_s
         self._excuse_a_stop()
         self.calls.shares_python = clock.shares_python()
         kept = RECENT_S / (RECENT_S + self._period_s)
         self._recent = kept * self._recent[0] + self._period_s, kept * self._recent[1] + self._drift_s
-        least = [*self._cast_held(), commanded_s, self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
+        least = [*self._cast_held(), self._recent[1] / (self._recent[0] or math.inf), sharers * ballot_s]
         most = [sharers * self.frame_s, sharers * self.copy_s, self.fetch_s, self._drift_s, self._commanded_s]
         most += [self._slack_s, *spent_s, *signals]
         if self.steps:
@@ -248,18 +245,17 @@ class Sensor(Sums):
 
         They then show its ranks' slack, unless they were `skipping` steps.
         """
-        by_drift_s, with_timing_s, with_orders_s, lost_s, usable_s, commanded_s, drift, ballot_s = votes[:8]
+        by_drift_s, with_timing_s, with_orders_s, lost_s, usable_s, drift, ballot_s = votes[:7]
         self._paces_s = [*self._paces_s[1:], math.inf if in_step else self.elapsed_s / (self.steps or 1)]
         self._held_s = 0.0 if in_step else self._lead_kept_s(self._held_s - lost_s)
-        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[8:]]
+        frame_s, copy_s, fetch_s, drift_s_max, commanded_s_max, slack_s, *most = [-it for it in votes[7:]]
         kinds_s, signals = most[: len(Spent._fields)], Signals._make(map(bool, most[len(Spent._fields) :]))
         added_s = self._delay_s if in_step and not skipping else self.most_s
         spent_s = [added_s * it / (sum(kinds_s) or math.inf) for it in kinds_s]
         # Where ranks must meet, the run loses the time of the one that is held for least.
         met_s = max(lost_s - with_orders_s - spent_s[COMMANDS], 0.0)
         if not in_step:
-            in_turn_s = min(commanded_s - spent_s[COMMANDS], _HANDLERS_IN_TURN * spent_s[COMMANDS])
-            met_s = max(min(met_s, usable_s), in_turn_s)
+            met_s = min(met_s, usable_s)
         met_s_max = max(min(commanded_s_max - spent_s[COMMANDS], 2 * usable_s), met_s)
         spent_s[COMMANDS] += met_s
         # Ranks that meet at every step anyway lose only what the last at a meeting goes on to wait in the reduction.
