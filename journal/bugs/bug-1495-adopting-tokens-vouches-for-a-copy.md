@@ -4,7 +4,7 @@ State: open
 
 Found by a model, testing the fix of [bug 1310](bug-1310-backup-in-an-unused-copy.md), of which it is a case that remains.
 
-**How.** The folder was copied in mid-run, and the run went on. After `token adopt` in the copy, `backup` and `init --resume --from` exited with 0, and two acked commands were gone. By the code, `init --resume` in the copy does the same.
+**How.** The folder was copied in mid-run, and the run went on. After `token adopt` in the copy, `backup` and `init --resume --from` exited with 0, and two acked commands were gone. A series can then show the effects of commands that the run lacks. Release cdf9a99a has it too. By the code, `init --resume` in the copy does the same.
 
 **Cause.** Those commands write the copy's inode to cluster.json, and `is_unused_copy` then no longer looks at the marks.
 
