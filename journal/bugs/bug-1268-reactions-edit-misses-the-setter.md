@@ -8,35 +8,24 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 
 **Cause.** `Fielded.edit` opens a draft only while a handler runs, so the setter is never called.
 
-**Fix.** A reaction's edits are followed up too, at its next `edit` or read of the field, and when it returns. The getter is asked twice, to see whether it gives new memory.
+**Fix.** In a reaction, `edit` asks the getter twice. If it gives new memory, and the reaction changes that copy but not the solver's array, the reaction raises with the cure. So the command is `failed`, and not `applied`.
+That holds with no setter too. Reactions to commands of earlier formats keep the loss, so that their logs replay as they ran.
 
-| The getter gives | `edit` gives | Then |
-|---|---|---|
-| A new copy | A [draft](bug-700-setter-drops-edits.md), as in a handler | Its changes go to the setter. A cell that the reaction has also changed itself keeps that value |
-| The same memory | That memory, as before | Nothing |
-| A new copy, with no setter | That copy | The reaction raises if it has changed the copy, and not the solver's array |
-| An array that can't be assigned to | That array, as before | Nothing |
+**Test.** `test_a_reaction_raises_if_it_writes_only_to_a_copy`, in `tests/rank/objects/test_drafts.py`, failed before. The finder's script passes.
 
-| Not chosen | Why |
-|---|---|
-| Always a draft | A reaction that edits the solver's own array and then computes from it would silently get the old values |
-| Always raise | `edit` also announces a change that is made in the solver's own array, and that is sound with any getter |
+**Cost.** One more call of the getter for each `edit` in a reaction, and if it copies, the field is compared. A reaction that stores the copy itself, and then puts every cell back as it was, now raises too.
 
-Reactions to commands of earlier formats keep the loss, so that their logs replay as they ran.
-
-**Test.** `tests/races/test_reactions_edits.py`, and the tests of reactions in `tests/rank/objects/test_drafts.py`, which failed before. The finder's script passes.
-
-**Cost.** One more call of the getter for each `edit` in a reaction. If the getter copies, the whole field is also fetched and compared a few times.
-
-**What is left.** If the getter gives the same memory each time, and that is only a buffer or a kept copy, the edit is still lost. A sound solver whose own array it is makes the same calls.
-Three ways were built, and undone when models that tested them showed each to harm such a solver:
+**Delivering the edit was built in five ways, and each was undone.** Models that tested them showed each to harm a sound solver:
 
 | Tried | What it did |
 |---|---|
-| Compare the array, and send its changes to the setter | With a series' reaction on two million cells, that added 27% to each step |
+| Compare the getter's array, and send its changes to the setter | With a series' reaction on two million cells, that added 27% to each step |
 | Send the changes that the getter's next call undoes | A reaction changed its own array, called its getter, and changed the array again. It was silently given the midway values |
-| Just give the setter that array afterwards | A setter that clears its padded array and then copies the new values in left the whole field 0. With a copy in its place, one that keeps the previous state would still lose that |
+| Give the setter that array afterwards | A setter that clears its padded array first left the whole field 0. Another restarted its scheme, and a third rounded the field to 32 bits |
+| A [draft](bug-700-setter-drops-edits.md), as in a handler | A reaction gave its edit to its own setter, which rounded it. That was taken for a conflict, and ended the job |
+| A draft that yields to the solver's own changes | A reaction stored its edit and then clamped it. Dry cells were back at 0, and so were silently given the negative depths |
 
-`test_drafts.py` has an expected failure for each kind of buffer, and two of the sound solvers.
+The release lets a reaction use `edit` and then see to the write itself, so what one leaves behind doesn't show whether it wants the setter called.
 
-An edit of a new copy is also lost if the reaction then changes those cells, or the array's rows, itself. Raising there was built, and undone: it ended the job of a sound reaction that gave its edit to its own setter, which rounded it. That is an expected failure too.
+**What is left.** The edit is still lost in silence if the getter gives one buffer or a kept copy each time, which looks like the solver's own array. So it is if the reaction also changes that array or its rows.
+`test_drafts.py` and `tests/races/test_reactions_edits.py` have the expected failures.

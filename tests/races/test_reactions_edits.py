@@ -5,9 +5,12 @@ import pytest
 
 from tests.races.support import steer
 from tests.simulator.toy import Toy
+from tests.support import unmet
 
 
 class Copying(Toy):
+    may_stop = True
+
     def declare(self):
         super().declare()
         dust = self.steering.points("dust", domain=(0, 0, 8, 1), fields={"mass": "kg"})
@@ -23,7 +26,7 @@ class Copying(Toy):
         self.steering.react("fill", fill)
 
 
-@pytest.mark.parametrize("command", ["handle", "react"])
+@pytest.mark.parametrize("command", ["handle", pytest.param("react", marks=unmet("bug 1268: it fails instead"))])
 def test_an_edit_reaches_the_setter(boot, command):
     world = boot(toy=Copying)
     assert steer(world.user("ann").ready(), "dust", command).status == "applied"

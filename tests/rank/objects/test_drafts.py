@@ -192,10 +192,6 @@ def store(target, q):
     q["set"](q["edits"][-1])
 
 
-KEEPING = ["own", "new copy"]
-
-
-@pytest.mark.parametrize("getter", KEEPING)
 @pytest.mark.parametrize(
     ("moves", "ages"),
     [
@@ -207,8 +203,8 @@ KEEPING = ["own", "new copy"]
         ((announce, double, look, double), [20, 20, 20]),
     ],
 )
-def test_every_write_of_a_reaction_arrives(getter, moves, ages):
-    assert react(getter, *moves) == ages
+def test_every_write_of_a_reaction_arrives(moves, ages):
+    assert react("own", *moves) == ages
 
 
 @pytest.mark.parametrize("has_setter", [True, False])
@@ -229,19 +225,28 @@ def test_a_reactions_edit_outlasts_its_own_change_of_that_cell():
     assert react("new copy", edit, double) == [10, 12, 10]
 
 
-def test_a_reaction_raises_if_it_writes_to_a_copy_with_no_setter():
-    assert react("new copy", announce, double, has_setter=False) == [10, 10, 10]
+@pytest.mark.parametrize("has_setter", [True, False])
+def test_a_reaction_raises_if_it_writes_only_to_a_copy(has_setter):
+    assert react("new copy", announce, double, has_setter=has_setter) == [10, 10, 10]
     with pytest.raises(UsageError, match="returns a copy"):
-        react("new copy", edit, has_setter=False)
+        react("new copy", edit, has_setter=has_setter)
+
+
+def test_a_reaction_that_clamps_what_it_has_stored_is_not_overruled():
+    def lower_and_clamp(target, q):
+        (ages := target.edit("age"))[:2] += [-1, 1]
+        q["age"] = np.maximum(ages, 5)
+
+    assert react("new copy", lower_and_clamp) == [5, 6, 5]
 
 
 def test_a_reaction_of_format_4_is_repeated_as_it_ran():
     assert react("new copy", edit, rules=4) == [5, 5, 5]
 
 
-@pytest.mark.parametrize("getter", KEEPING)
-def test_a_reactions_edit_outlasts_new_rows(getter):
-    assert react(getter, edit, move) == [5, 6, 5]
+@unmet("bug 1268: a regrid may have freed the copy")
+def test_a_reactions_edit_of_a_copy_outlasts_new_rows():
+    assert react("new copy", edit, move) == [5, 6, 5]
 
 
 def test_a_reaction_that_edits_the_solvers_own_array_calls_no_setter():

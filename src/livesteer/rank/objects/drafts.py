@@ -4,8 +4,6 @@
 the handler ends, or asks for the field again. If the handler has meanwhile made that array itself, from one that lacked
 the edits, they go in only where there is no doubt about what it meant. Otherwise the command fails.
 A cell that is assigned the value it had shows no change, so the copy also notes its assignments.
-
-A reaction may have been written for the getter's own array, so it gets a draft only if that is a new copy each time.
 """
 
 from __future__ import annotations
@@ -15,13 +13,17 @@ from typing import Any
 
 import numpy as np
 
-from livesteer.rank.bindings.binding import COPY, Unusable
+from livesteer.rank.bindings.binding import Unusable
 from livesteer.rank.bindings.device.arrays import DeviceArrays
 from livesteer.rank.bindings.storage import Plain
 
 _CURE = "Make your own changes first, and call edit last"
-_SAME_CELLS = f"has a setter, so edit gave a copy, and the solver then changed the same cells itself. {_CURE}"
-_OTHER_ROWS = f"has a setter, so edit gave a copy, and the solver then changed both the array and its rows. {_CURE}"
+_SAME_CELLS = f"has a setter, so edit gave a copy, and the handler then changed the same cells itself. {_CURE}"
+_OTHER_ROWS = f"has a setter, so edit gave a copy, and the handler then changed both the array and its rows. {_CURE}"
+_ONLY_A_COPY = (
+    "is bound to a function that returns a copy, so what a reaction has written through edit did not reach the solver. "
+    "Have the reaction write to the solver's own array, and not to what edit returns"
+)
 
 
 class _Noting(Plain):
@@ -52,19 +54,10 @@ class _Noting(Plain):
 
 
 class Draft:
-    """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for.
+    """`read` gives the field's present arrays, and `row_keys` the columns that say what its rows now stand for."""
 
-    If it `may_be_stored`, the solver may have made its new array from the draft, so its own changes stand.
-    """
-
-    def __init__(
-        self,
-        arrays: DeviceArrays,
-        read: Callable[[], Any],
-        row_keys: Callable[[], list[np.ndarray]],
-        may_be_stored: bool = False,
-    ) -> None:
-        self._read, self._row_keys, self._may_be_stored = read, row_keys, may_be_stored
+    def __init__(self, arrays: DeviceArrays, read: Callable[[], Any], row_keys: Callable[[], list[np.ndarray]]) -> None:
+        self._read, self._row_keys = read, row_keys
         self._origin, self._keys = arrays, row_keys()
         self._before = _end_to_end(arrays)
         self._cells = self._before.copy()
@@ -82,19 +75,13 @@ class Draft:
         self._assigned[assigned] = 0
         present = self._read()
         if present.shape != self._origin.shape:
-            if self._may_be_stored:
-                return
             raise Unusable(_OTHER_ROWS)
         own = _changes(self._before, _end_to_end(present))
         is_untouched = not len(own) and present.wraps_same_arrays(self._origin)
-        has_same_rows = is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))
-        if self._may_be_stored:
-            places = np.setdiff1d(places, own) if has_same_rows else places[:0]
-            has_same_rows |= bool(len(own))
-        elif has_same_rows and np.isin(assigned, own).any():
-            raise Unusable(_SAME_CELLS)
-        if not has_same_rows:
+        if not (is_untouched or all(map(np.array_equal, self._keys, self._row_keys()))):
             raise Unusable(_OTHER_ROWS)
+        if np.isin(assigned, own).any():
+            raise Unusable(_SAME_CELLS)
         if len(places):
             present.put(places, self._cells[places])
         self.follow(self._read())
@@ -115,13 +102,13 @@ class Draft:
 
 
 def forbid_changes(copy: Any, read: Callable[[], Any]) -> Callable[[], None]:
-    """For an edit of a new copy, with no setter. What it returns raises if only that copy has changed."""
+    """For a reaction's edit of a new copy. What it returns raises if only that copy has changed."""
     before = _end_to_end(copy)
 
     def check() -> None:
         after = _end_to_end(copy.afresh() if isinstance(copy, DeviceArrays) else copy)
         if len(_changes(before, after)) and before.tobytes() == _end_to_end(read()).tobytes():
-            raise Unusable(COPY)
+            raise Unusable(_ONLY_A_COPY)
 
     return check
 

@@ -252,7 +252,8 @@ class Fielded(Steerable):
             if not announced and bindings.handling and self.bound[field].setter:
                 values, finish = self._open_draft(field, values)
             elif bindings.reacting and isinstance(values, DeviceArrays) and values.takes_assignments:
-                values, finish = self._open_for_reaction(field, values)
+                read = partial(self._read, field)
+                values, finish = values.as_given(), None if values.is_in(read()) else forbid_changes(values, read)
             elif not announced:
                 values, finish = values.open_edit() if bindings.handling else (values.as_given(), None)
         bindings.edited.add(f"{self.spec.name}.{field}")
@@ -426,20 +427,12 @@ class Fielded(Steerable):
         """A handler's edits of a field share one copy, so that none undoes another."""
         bindings = self._bindings
         if not ((draft := bindings.drafts.get((self, field))) and draft.follow(arrays)):
-            draft = Draft(arrays, partial(self._read, field), self.row_keys, bindings.reacting)
+            draft = Draft(arrays, partial(self._read, field), self.row_keys)
         if bindings.rules < WHOLE_FORMAT:
             return draft.values, draft.send_as_format_4
         bindings.drafts[self, field] = draft
         bindings.writes[draft] = partial(self._finish_write, field, None, draft.send)
         return draft.values, None
-
-    def _open_for_reaction(self, field: str, arrays: DeviceArrays) -> tuple[Any, Finish | None]:
-        read = partial(self._read, field)
-        if arrays.is_in(read()):
-            return arrays.as_given(), None
-        if self.bound[field].setter:
-            return self._open_draft(field, arrays)
-        return arrays.as_given(), forbid_changes(arrays, read)
 
     def _finish_write(self, field: str, table: Layout | Rows | Topology | None, finish: Finish) -> None:
         """A write in place gives its `table`. It isn't looked at again after a regrid, which may free its array."""
