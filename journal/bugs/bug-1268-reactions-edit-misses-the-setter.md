@@ -11,7 +11,7 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 **Fix.** In a reaction, `edit` asks the getter twice. If it gives new memory, and the reaction changes that copy but not the solver's array, the reaction raises with the cure. So the command is `failed`, and not `applied`.
 That holds with no setter too. Reactions to commands of earlier formats keep the loss, so that their logs replay as they ran.
 
-**Test.** `test_a_reaction_raises_if_it_writes_only_to_a_copy`, in `tests/rank/objects/test_drafts.py`, failed before. The finder's script passes.
+**Test.** `test_a_reaction_raises_if_it_writes_only_to_a_copy`, in `tests/rank/objects/test_drafts.py`, failed before. The finder's solver doesn't catch the error, so its job now ends there.
 
 **Cost.** One more call of the getter for each `edit` in a reaction, and if it copies, the field is compared. A reaction that stores the copy itself, and then puts every cell back as it was, now raises too.
 
