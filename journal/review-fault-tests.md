@@ -71,6 +71,8 @@ The verdicts are model-labelled, by a model that wrote none of the changes that 
 **The quota test.** etcd notices its quota only when it flushes, which our members do after 500 entries. In one timed run the 482nd write of 400 kB met a flush of 184 MB, and took 3.1 s where the median was 0.03. A call gives up after about 4.8 s.
 So the old form timed the host's disk. The new case flushes after each write, and its first refusal must be `NoSpace`. The other keeps the large load and the retry.
 
+**Sites' pids** ([bug 1526](bugs/bug-1526-trials-share-mpichs-memory.md)). A model that didn't write the change read it. It only shifts a site's pids before anything starts, and every check, limit, load and seed is as it was.
+
 ## Still weaker
 
 - Among random faults, `simulator/test_tracks.py` only bounds a stopped track's `steps_missed`. That count grows with each step that the gateway hears of, so no one value is right. The track's values are compared exactly.

@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 809: 720 fixed, 54 partly fixed, 15 open, 18 shown to be impossible, 2 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 862: 762 fixed, 58 partly fixed, 14 open, 21 shown to be impossible, 7 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -46,6 +46,7 @@ some of them. Of 809: 720 fixed, 54 partly fixed, 15 open, 18 shown to be imposs
 | [717](bug-717-resume-a-deletion-behind.md) | partly fixed | A resume between two cycles wrote to the wrong object |
 | [719](bug-719-slow-rank-taken-for-stuck.md) | shown to be impossible | A handler's error ends the job if another rank is only slow |
 | [720](bug-720-longjmp-skips-destructors.md) | open | A call that fails in a C++ callback skips its destructors |
+| [745](bug-745-last-steps-lacking-unnamed.md) | partly fixed | Series and alarms didn't name the last steps that they lacked |
 | [756](bug-756-resume-loses-a-tracks-steps.md) | partly fixed | A resume lost a track's earlier steps |
 | [762](bug-762-resume-from-text-checkpoint-refused.md) | partly fixed | A resume from a text checkpoint is stopped at a write by id |
 | [799](bug-799-voter-lost-while-another-rejoins.md) | partly fixed | Acks stop for many seconds if a log member is lost while another rejoins |
@@ -81,21 +82,31 @@ some of them. Of 809: 720 fixed, 54 partly fixed, 15 open, 18 shown to be imposs
 | [1092](bug-1092-equal-command-under-a-reused-name.md) | shown to be impossible | A second, equal command under a name that recurs is taken for a repeat |
 | [1094](bug-1094-resume-compares-no-values.md) | shown to be impossible | A handler that succeeds again with other results gives another past |
 | [1095](bug-1095-closing-with-no-checkpoint.md) | shown to be impossible | No resume can pass a closing whose checkpoint was never written |
-| [1206](bug-1206-what-if-action-lost-in-an-outage.md) | open | A what-if's alarm loses its action if its steps are lost until its forget |
-| [1207](bug-1207-restore-forgets-an-ahead-firing.md) | open | A restored log doesn't know that it lacks a firing which ran ahead |
-| [1208](bug-1208-orders-time-out-with-no-station.md) | open | `orders()` times out if only a gateway is up |
 | [1230](bug-1230-writes-take-the-queries-budget.md) | partly fixed | Each write's reduction took the standard load's margin |
-| [1234](bug-1234-on-edit-of-a-rejected-write.md) | open | A rejected write calls `on_edit` in the run, and not in a resume or replay |
+| [1231](bug-1231-two-freezes-reject-actions.md) | partly fixed | Two freezes inside a scheduled handler got its later actions rejected |
 | [1262](bug-1262-unannounced-write-of-a-failed-handler.md) | partly fixed | A failed C handler's write stayed, and `changed` was empty |
 | [1264](bug-1264-interrupted-command-has-no-ticket.md) | partly fixed | An interrupted command had no ticket, and applied all the same |
-| [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | open | A pause is `applied`, but the run goes on while a series' reaction raises |
-| [1268](bug-1268-reactions-edit-misses-the-setter.md) | open | With a setter, what a reaction writes through `edit` is lost |
-| [1269](bug-1269-refused-series-holds-back-other-inputs.md) | open | A series that a BMI model refuses holds back its other inputs |
+| [1267](bug-1267-pause-lost-when-a-reaction-raises.md) | partly fixed | A pause is `applied`, but the run goes on while a series' reaction raises |
+| [1268](bug-1268-reactions-edit-misses-the-setter.md) | tried and failed | With a setter, what a reaction writes through `edit` is lost |
 | [1309](bug-1309-sound-move-needs-the-word.md) | shown to be impossible | A move that loses nothing can need `--accept-loss` |
-| [1310](bug-1310-backup-in-an-unused-copy.md) | open | A stopped run's backup is stale in a copy that no gateway used |
-| [1311](bug-1311-move-after-a-started-rehearsal.md) | open | A move into a rehearsal's folder loses later records |
-| [1312](bug-1312-frozen-station-vouches.md) | open | A frozen station vouches that a gateway never ran |
-| [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | open | A client that keeps asking, on an overloaded token, sees few steps |
+| [1310](bug-1310-backup-in-an-unused-copy.md) | partly fixed | A stopped run's backup is stale in a copy that no gateway used |
+| [1330](bug-1330-one-of-a-crowd-sees-few-steps.md) | shown to be impossible | A client that keeps asking, on an overloaded token, sees few steps |
+| [1405](bug-1405-large-tracks-forgotten-together.md) | open | Many or large forgotten tracks can lose their final maps |
+| [1413](bug-1413-resume-hides-rows-that-were-shown.md) | open | A resume's gaps hide rows that an earlier attempt had shown |
+| [1414](bug-1414-early-checkpoint-shifts-records.md) | open | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
+| [1415](bug-1415-second-resume-from-a-replays-checkpoint.md) | open | A second resume from a replay's checkpoint brings a skipped command's rows back |
+| [1416](bug-1416-left-out-node-is-not-recalled.md) | open | A resume on fewer nodes, during an outage, loses the nodes' records |
+| [1417](bug-1417-final-map-lacks-a-closing.md) | open | A final map lacks a command that applied after the last `publish` |
+| [1418](bug-1418-orders-race-with-a-resume.md) | open | `orders()` can lack a confirmed order just as a resume is first heard |
+| [1419](bug-1419-alarms-lists-a-forgotten-alarm.md) | open | While a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed |
+| [1430](bug-1430-records-repay-slowly.md) | tried and failed | A record that has run ahead takes half of its share for up to 100 s |
+| [1432](bug-1432-handlers-in-turn-taken-for-a-stop.md) | tried and failed | A group whose handlers are slow on different ranks is taken for a stop |
+| [1495](bug-1495-adopting-tokens-vouches-for-a-copy.md) | open | `token adopt` makes a stale copy pass for the original |
+| [1497](bug-1497-replaced-station-vouches.md) | open | A station that was replaced in a copy vouches in the first folder |
+| [1522](bug-1522-five-older-limits-are-missed.md) | tried and failed | Five limits of release 8e48277's tests are missed |
+| [1523](bug-1523-no-last-step-without-last.md) | shown to be impossible | If a solver passes no `last`, its last step can't be queried |
+| [1524](bug-1524-tokens-of-an-old-folder-are-in-doubt.md) | shown to be impossible | The tokens of a folder from before 8e48277 are refused until they are adopted |
+| [1525](bug-1525-dear-record-is-thinned-late.md) | tried and failed | A record that makes uneven ranks meet is thinned only after 15 to 30 s |
 
 ## Fixed
 
@@ -627,7 +638,6 @@ some of them. Of 809: 720 fixed, 54 partly fixed, 15 open, 18 shown to be imposs
 | [742](bug-742-resume-wipes-records-on-nodes.md) | fixed | With three gateways, a waiting resume wiped steps that the nodes still held |
 | [743](bug-743-failed-start-hides-records.md) | fixed | A start that failed before its first step hid all that was recorded |
 | [744](bug-744-reused-name-hides-its-past.md) | fixed | A reused name hid the earlier order's data, or showed it as the new one's |
-| [745](bug-745-last-steps-lacking-unnamed.md) | fixed | Series and alarms didn't name the last steps that they lacked |
 | [746](bug-746-track-lacks-steps-and-looks-whole.md) | fixed | A track that lacked steps looked whole, and its durations shrank |
 | [747](bug-747-paused-track-is-behind.md) | fixed | In a pause, a track was a step behind, and lacked a confirmed command |
 | [748](bug-748-alarm-with-no-cell.md) | fixed | An alarm with no cell to test was armed, and missed nothing |
@@ -756,6 +766,12 @@ some of them. Of 809: 720 fixed, 54 partly fixed, 15 open, 18 shown to be imposs
 | [973](bug-973-replaced-track-refused-for-good.md) | fixed | A reading of a track that has just been replaced gets a final error |
 | [974](bug-974-readout-test-reads-twice.md) | fixed | A test of the console's readout failed now and then |
 | [975](bug-975-hidden-map-raises.md) | fixed | Signing out of a map with gaps raised an error in the page |
+| [977](bug-977-series-end-written-twice.md) | fixed | A series' end was written twice, and no generated program reached one copy |
+| [978](bug-978-sign-out-misses-a-pending-sign-in.md) | fixed | **Sign out** missed a tab that was still signing in |
+| [979](bug-979-withdrawn-command-said-to-be-sent.md) | fixed | A signed-out tab said that a withdrawn command would be sent |
+| [980](bug-980-contours-lose-their-warning.md) | fixed | Saved contours lacked the warning that their field had been defined anew |
+| [981](bug-981-pip-keeps-the-old-release.md) | fixed | `pip install` kept the old release, and exited with 0 |
+| [982](bug-982-kept-maps-lose-labels.md) | fixed | A recorded map's tolerance, and a track's first step, were missing from saved contours |
 | [1000](bug-1000-ballots-grow-without-end.md) | fixed | Ballots grew to hundreds of steps while a series ran |
 | [1002](bug-1002-long-looks-pass-the-budget.md) | fixed | A solver that takes long to give its arrays lost up to half of its time |
 | [1003](bug-1003-anothers-slow-call-rejects-actions.md) | fixed | One user's slow call got another's scheduled actions rejected |
@@ -803,14 +819,18 @@ some of them. Of 809: 720 fixed, 54 partly fixed, 15 open, 18 shown to be imposs
 | [1203](bug-1203-refusal-promises-to-leave-an-action-out.md) | fixed | A refusal said that a skipped firing's action would be left out |
 | [1204](bug-1204-skip-of-an-ahead-firing-is-dropped.md) | fixed | The skip of a firing that had run ahead was saved too late |
 | [1205](bug-1205-kept-firing-looks-like-this-runs.md) | fixed | A kept firing was listed as if this run had had its value |
-| [1231](bug-1231-two-freezes-reject-actions.md) | fixed | Two freezes inside a scheduled handler got its later actions rejected |
+| [1206](bug-1206-what-if-action-lost-in-an-outage.md) | fixed | A resume in an outage lost the nodes' records, and a what-if's action |
+| [1207](bug-1207-restore-forgets-an-ahead-firing.md) | fixed | A restored log didn't know that it lacked a firing which ran ahead |
+| [1208](bug-1208-orders-time-out-with-no-station.md) | fixed | `orders()` timed out if only a gateway was up |
 | [1232](bug-1232-a-series-rejects-cheap-actions.md) | fixed | One user's series got another's cheap actions rejected |
 | [1233](bug-1233-replay-drops-a-series-reaction.md) | fixed | A resume or replay left out a series' reaction, and silently had another state |
+| [1234](bug-1234-on-edit-of-a-rejected-write.md) | fixed | A rejected write calls `on_edit` in the run, and not in a resume or replay |
 | [1260](bug-1260-series-end-value-not-held.md) | fixed | A solver that uses its input up got 0 after a series' last point |
 | [1261](bug-1261-c-bool-argument-unreadable.md) | fixed | A C handler couldn't read a bool argument that only its default declared |
 | [1263](bug-1263-bmi-resume-forgets-updates.md) | fixed | `bmi --resume` forgot `--updates`, and moved commands in time |
 | [1265](bug-1265-bmi-series-refused-in-silence.md) | fixed | Nobody was told that a BMI model refused a series' values |
 | [1266](bug-1266-series-rounds-a-whole-parameter.md) | fixed | A series of parameters rounded a 64-bit seed |
+| [1269](bug-1269-refused-series-holds-back-other-inputs.md) | fixed | A series that a BMI model refuses holds back its other inputs |
 | [1300](bug-1300-damaged-records-read-as-sound.md) | fixed | Damaged records were read as sound |
 | [1301](bug-1301-restore-drops-later-skips.md) | fixed | A restore dropped later skips in silence |
 | [1302](bug-1302-tend-kills-a-run-that-it-cannot-hear.md) | fixed | With a spare, `tend` killed a stepping run that it could not hear |
@@ -820,4 +840,37 @@ some of them. Of 809: 720 fixed, 54 partly fixed, 15 open, 18 shown to be imposs
 | [1306](bug-1306-replace-goes-on-from-a-log-left-behind.md) | fixed | A second `replace` went on from a log that the first had left behind |
 | [1307](bug-1307-spare-in-a-copy-never-starts.md) | fixed | A spare that waited in a copy of the folder never started its roles |
 | [1308](bug-1308-two-lost-of-five-cannot-be-replaced.md) | fixed | Two lost members of five could not be replaced once the log had closed |
+| [1311](bug-1311-move-after-a-started-rehearsal.md) | fixed | A move into a rehearsal's folder lost later records |
+| [1312](bug-1312-frozen-station-vouches.md) | fixed | A frozen station vouched that a gateway never ran |
 | [1331](bug-1331-ended-job-runs-on.md) | fixed | A rank said that it was ending the job, and the others waited for ever |
+| [1400](bug-1400-track-lacks-a-confirmed-command.md) | fixed | A track could lack its reader's confirmed command |
+| [1401](bug-1401-kept-firing-with-no-action.md) | fixed | A kept firing with no action showed its old value with no problem |
+| [1402](bug-1402-outage-over-a-deletion.md) | fixed | An outage across a deletion lost the records that the nodes had kept |
+| [1403](bug-1403-late-firing-breaks-every-resume.md) | fixed | A plain resume fired an alarm ahead of a confirmed command, and then every resume failed |
+| [1404](bug-1404-final-maps-lost-in-a-resume.md) | fixed | Forgotten tracks lost their final maps in a resume, or through two gateways |
+| [1406](bug-1406-alarm-forgets-its-missed-steps.md) | fixed | An alarm forgot that it had missed steps |
+| [1407](bug-1407-series-of-a-record-not-begun.md) | fixed | While a resume caught up, `series` read a record that had not begun |
+| [1408](bug-1408-what-if-changes-the-past-before-its-skip.md) | fixed | A skip changed the past before the skipped command |
+| [1409](bug-1409-records-keep-a-skipped-past.md) | fixed | After a resume from a replay's checkpoint, records kept a skipped command's effect |
+| [1410](bug-1410-checkpoint-before-publish-hides-a-step.md) | fixed | A checkpoint between `apply` and `publish` hid a step of records and alarms |
+| [1411](bug-1411-skipped-forget-leaves-a-dead-alarm.md) | fixed | Skipping the `forget` that had overtaken a firing left an alarm that never acted |
+| [1412](bug-1412-orders-lack-a-confirmed-order.md) | fixed | After everything was killed, `orders()` lacked the last confirmed orders |
+| [1431](bug-1431-first-write-waits-for-an-import.md) | fixed | Each client's first write waited 18 ms for an import |
+| [1460](bug-1460-reading-taken-for-headings.md) | fixed | `follow --columns 1 2` took a row of readings for the headings |
+| [1461](bug-1461-rows-taken-for-titles.md) | fixed | A table's first rows were dropped if they had another delimiter |
+| [1462](bug-1462-lines-of-units-passed-over.md) | fixed | Some lines that state a table's units were passed over |
+| [1463](bug-1463-bmi-write-spoils-masked-cells.md) | fixed | A failed write changed what a BMI model had masked |
+| [1464](bug-1464-bmi-set-to-the-present-value.md) | fixed | A `set` to a BMI input's present value never reached the model |
+| [1465](bug-1465-bmi-model-that-rounds.md) | fixed | A BMI model that converts units could not be steered |
+| [1466](bug-1466-table-of-places-taken-for-a-picture.md) | fixed | A table of x, y and a value was scattered as a picture |
+| [1467](bug-1467-datasets-own-crs-ignored.md) | fixed | A scatter ignored a coordinate system that only the Dataset stated |
+| [1468](bug-1468-bmi-scalars-stale-in-a-pause.md) | fixed | In a pause, a BMI model's scalars didn't show a command's effect |
+| [1490](bug-1490-frozen-gateway-keeps-its-records-locked.md) | fixed | A frozen gateway kept its successor out of the records |
+| [1491](bug-1491-frozen-member-blocks-a-restored-log.md) | fixed | A frozen log member kept a restored log from opening |
+| [1492](bug-1492-successor-waits-for-lost-stations.md) | fixed | A lone successor waited for ever for stations that were lost |
+| [1493](bug-1493-a-copys-marks-bring-later-records.md) | fixed | A restore took records of dropped commands, through a copy's marks |
+| [1494](bug-1494-tend-forgets-a-second-heir.md) | fixed | `tend` gave up if a node's spare was lost too |
+| [1496](bug-1496-restore-overlooks-a-copys-original.md) | fixed | A restore by way of a copy overlooked its original |
+| [1520](bug-1520-mended-flags-are-still-blamed.md) | fixed | Sums were refused for ghost flags that had been mended |
+| [1521](bug-1521-tracks-pay-for-a-records-audit.md) | fixed | Tracks were stopped for the waits of a record on another mesh |
+| [1526](bug-1526-trials-share-mpichs-memory.md) | fixed | Two trials that started together shared MPICH's memory |

@@ -1,6 +1,6 @@
 # Bug 1268: with a setter, what a reaction writes through `edit` is lost
 
-State: partly fixed
+State: tried and failed
 
 A model found it, testing other fixes. Release cdf9a99a has it too.
 
@@ -8,24 +8,22 @@ A model found it, testing other fixes. Release cdf9a99a has it too.
 
 **Cause.** `Fielded.edit` opens a draft only while a handler runs, so the setter is never called.
 
-**Fix.** In a reaction, `edit` asks the getter twice. If it gives new memory, and the reaction changes that copy but not the solver's array, the reaction raises with the cure. So the command is `failed`, and not `applied`.
-That holds with no setter too. Reactions to commands of earlier formats keep the loss, so that their logs replay as they ran.
+**Tried.** Each way was built, and undone when a model that tested it showed it to harm a sound solver, which the release served.
 
-**Test.** `test_a_reaction_raises_if_it_writes_only_to_a_copy`, in `tests/rank/objects/test_drafts.py`, failed before. The finder's solver doesn't catch the error, so its job now ends there.
-
-**Cost.** One more call of the getter for each `edit` in a reaction, and if it copies, the field is compared. A reaction that stores the copy itself, and then puts every cell back as it was, now raises too.
-
-**Delivering the edit was built in five ways, and each was undone.** Models that tested them showed each to harm a sound solver:
-
-| Tried | What it did |
+| Way | What it did |
 |---|---|
 | Compare the getter's array, and send its changes to the setter | With a series' reaction on two million cells, that added 27% to each step |
 | Send the changes that the getter's next call undoes | A reaction changed its own array, called its getter, and changed the array again. It was silently given the midway values |
-| Give the setter that array afterwards | A setter that clears its padded array first left the whole field 0. Another restarted its scheme, and a third rounded the field to 32 bits |
-| A [draft](bug-700-setter-drops-edits.md), as in a handler | A reaction gave its edit to its own setter, which rounded it. That was taken for a conflict, and ended the job |
-| A draft that yields to the solver's own changes | A reaction stored its edit and then clamped it. Dry cells were back at 0, and so were silently given the negative depths |
+| Just give the setter that array afterwards | A setter that clears its padded array and then copies the new values in left the whole field 0 |
+| A [draft](bug-700-setter-drops-edits.md), if the getter gives a new copy each time. Raise if the reaction changes the same cells itself | It ended the job of a reaction that gave its edit to its own setter, which rounded it |
+| The same, but the reaction's own changes stand | A reaction stored its edit and clamped depths at 0. Dry cells were back at their old value, so they got the edit again: a depth of -0.5, and `applied` |
+| Raise if only the copy has changed | It ends that same solver's job whenever all the cells are dry |
 
-The release lets a reaction use `edit` and then see to the write itself, so what one leaves behind doesn't show whether it wants the setter called.
+Always giving a draft was weighed: a reaction that edits the solver's own array and then computes from it would silently get the old values.
 
-**What is left.** The edit is still lost in silence if the getter gives one buffer or a kept copy each time, which looks like the solver's own array. So it is if the reaction also changes that array or its rows.
-`test_drafts.py` and `tests/races/test_reactions_edits.py` have the expected failures.
+**Why no rule can do it.** One reaction edits the copy and stores nothing. Another edits it, stores it by its own code, and clamps it back. Both make the same calls and leave the same bytes, and they need opposite answers.
+A handler has no such doubt, since its drafts have always gone to the setter. And the old fault is the lesser: that reaction never works, so its first trial shows it, where the fixes spoiled working solvers now and then.
+
+**Test.** `tests/races/test_reactions_edits.py` and `tests/rank/objects/test_drafts.py` have expected failures. The latter also has the sound solvers, and its clamp failed with the last two ways.
+
+**Cost.** None, since nothing was kept.

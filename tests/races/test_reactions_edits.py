@@ -9,8 +9,6 @@ from tests.support import unmet
 
 
 class Copying(Toy):
-    may_stop = True
-
     def declare(self):
         super().declare()
         dust = self.steering.points("dust", domain=(0, 0, 8, 1), fields={"mass": "kg"})
@@ -26,7 +24,7 @@ class Copying(Toy):
         self.steering.react("fill", fill)
 
 
-@pytest.mark.parametrize("command", ["handle", pytest.param("react", marks=unmet("bug 1268: it fails instead"))])
+@pytest.mark.parametrize("command", ["handle", pytest.param("react", marks=unmet("bug 1268: no setter is called"))])
 def test_an_edit_reaches_the_setter(boot, command):
     world = boot(toy=Copying)
     assert steer(world.user("ann").ready(), "dust", command).status == "applied"

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from livesteer.frames.folder import sweep
 from livesteer.frames.writer import FrameWriter
 from livesteer.model import params
-from livesteer.model.entries import WHOLE_FORMAT
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of_values
@@ -251,17 +250,10 @@ class Steering:
         Once it has run `per_step` times at a step, that step's commands end.
         """
 
-        bindings = self._publisher.bindings
-
         def reacting() -> None:
-            bindings.end_bounds()  # Bounds end even on a rank that the command has passed by.
-            with bindings.solver_runs():
-                bindings.reacting = bindings.rules >= WHOLE_FORMAT
-                try:
-                    reaction()
-                finally:
-                    bindings.reacting = False
-                    bindings.finish_writes()
+            self._publisher.bindings.end_bounds()  # Bounds end even on a rank that the command has passed by.
+            with self._publisher.bindings.solver_runs():
+                reaction()
 
         self._commands.react(effect, reacting, per_step)
 

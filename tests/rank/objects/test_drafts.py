@@ -6,8 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from livesteer import Field, UsageError
-from livesteer.model.entries import FORMAT
+from livesteer import Field
 from tests.commands.ranks import Ranks
 from tests.support import unmet
 
@@ -162,7 +161,7 @@ GETTERS = {
 }
 
 
-def react(getter, *moves, has_setter=True, rules=FORMAT):
+def react(getter, *moves, has_setter=True):
     q = {"age": np.full(3, 5.0), "host": np.full(3, 5.0), "ids": [0, 1, 2], "edits": []}
     q["set"] = lambda new: q.update(age=new.copy()) or np.copyto(q["host"], new)
 
@@ -176,7 +175,7 @@ def react(getter, *moves, has_setter=True, rules=FORMAT):
         return floats
 
     ranks = Ranks(declare)
-    assert ranks.apply(ranks.command("go"), rules=rules).fate == "applied"
+    assert ranks.run("go").fate == "applied"
     return q["age"].tolist()
 
 
@@ -192,19 +191,27 @@ def store(target, q):
     q["set"](q["edits"][-1])
 
 
-@pytest.mark.parametrize(
-    ("moves", "ages"),
-    [
-        ((edit,), [5, 6, 5]),
-        ((edit, edit, write_through_first_edit), [5, 17, 5]),
-        ((edit, look, write_through_first_edit), [5, 16, 5]),
-        ((edit, store), [5, 6, 5]),
-        ((edit, look, edit, look), [5, 7, 5]),
-        ((announce, double, look, double), [20, 20, 20]),
-    ],
-)
-def test_every_write_of_a_reaction_arrives(moves, ages):
-    assert react("own", *moves) == ages
+LOST = unmet("bug 1268: a sound solver makes the same calls")
+ARRIVING = [
+    ((edit,), [5, 6, 5]),
+    ((edit, edit, write_through_first_edit), [5, 17, 5]),
+    ((edit, look, write_through_first_edit), [5, 16, 5]),
+    ((edit, look, edit, look), [5, 7, 5]),
+    ((edit, move), [5, 6, 5]),
+    ((edit, double), [10, 12, 10]),
+]
+
+
+@pytest.mark.parametrize("getter", ["own", pytest.param("new copy", marks=LOST)])
+@pytest.mark.parametrize(("moves", "ages"), ARRIVING)
+def test_every_write_of_a_reaction_arrives(getter, moves, ages):
+    assert react(getter, *moves) == ages
+
+
+@LOST
+@pytest.mark.parametrize("getter", ["refilled", "kept"])
+def test_a_reactions_edit_of_a_buffer_arrives(getter):
+    assert react(getter, edit) == [5, 6, 5]
 
 
 @pytest.mark.parametrize("has_setter", [True, False])
@@ -215,38 +222,24 @@ def test_a_reaction_still_edits_the_solvers_own_array_in_place(has_setter):
 
 @pytest.mark.parametrize("has_setter", [True, False])
 def test_a_reaction_may_make_its_own_array_from_its_edit(has_setter):
+    assert react("new copy", edit, store, has_setter=has_setter) == [5, 6, 5]
     assert react("new copy", edit, store, double, has_setter=has_setter) == [10, 12, 10]
     assert react("new copy", edit, store, grow, move, has_setter=has_setter) == [5, 6, 5, 0]
     assert react("new copy", edit, store, rotate, move, has_setter=has_setter) == [5, 5, 6]
 
 
-@unmet("bug 1268: it looks like an array that was made from the edit")
-def test_a_reactions_edit_outlasts_its_own_change_of_that_cell():
-    assert react("new copy", edit, double) == [10, 12, 10]
-
-
 @pytest.mark.parametrize("has_setter", [True, False])
-def test_a_reaction_raises_if_it_writes_only_to_a_copy(has_setter):
-    assert react("new copy", announce, double, has_setter=has_setter) == [10, 10, 10]
-    with pytest.raises(UsageError, match="returns a copy"):
-        react("new copy", edit, has_setter=has_setter)
+def test_a_reaction_that_clamps_its_edit_back_is_not_overruled(has_setter):
+    def clamp(target, q):
+        q["age"] = np.minimum(q["age"], 5)
+
+    assert react("new copy", edit, store, clamp, has_setter=has_setter) == [5, 5, 5]
 
 
-def test_a_reaction_that_clamps_what_it_has_stored_is_not_overruled():
-    def lower_and_clamp(target, q):
-        (ages := target.edit("age"))[:2] += [-1, 1]
-        q["age"] = np.maximum(ages, 5)
-
-    assert react("new copy", lower_and_clamp) == [5, 6, 5]
-
-
-def test_a_reaction_of_format_4_is_repeated_as_it_ran():
-    assert react("new copy", edit, rules=4) == [5, 5, 5]
-
-
-@unmet("bug 1268: a regrid may have freed the copy")
-def test_a_reactions_edit_of_a_copy_outlasts_new_rows():
-    assert react("new copy", edit, move) == [5, 6, 5]
+@pytest.mark.parametrize("getter", ["own", "new copy"])
+@pytest.mark.parametrize("has_setter", [True, False])
+def test_a_reaction_may_announce_a_change_of_its_own_array(getter, has_setter):
+    assert react(getter, announce, double, look, double, has_setter=has_setter) == [20, 20, 20]
 
 
 def test_a_reaction_that_edits_the_solvers_own_array_calls_no_setter():
@@ -254,12 +247,6 @@ def test_a_reaction_that_edits_the_solvers_own_array_calls_no_setter():
         q["host"] = None
 
     assert react("own", spoil_the_setter, edit) == [5, 6, 5]
-
-
-@unmet("bug 1268: a buffer looks like the solver's own array")
-@pytest.mark.parametrize("getter", ["refilled", "kept"])
-def test_a_reactions_edit_of_a_buffer_arrives(getter):
-    assert react(getter, edit) == [5, 6, 5]
 
 
 def test_a_reaction_that_fills_the_buffer_itself_is_not_overruled():

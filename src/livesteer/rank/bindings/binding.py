@@ -147,7 +147,6 @@ class Bindings:
         self.writable: set[Binding] = set()  # Those whose answers have passed `check_writable`.
         self.holding = 0  # How many `with` blocks are open, or 0 while the solver's own code runs.
         self.handling = False  # True while a command's handler or check runs.
-        self.reacting = False  # True while a reaction runs whose edits are followed up.
         self.unfinished = False  # True for a frame that is kept before `publish`, so new lent arrays may yet change.
         self.rules = FORMAT  # The format of the command that is running.
         self.keeper: Keeper | None = None  # There is one while a command runs that may have to be taken back.

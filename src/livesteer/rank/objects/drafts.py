@@ -20,10 +20,6 @@ from livesteer.rank.bindings.storage import Plain
 _CURE = "Make your own changes first, and call edit last"
 _SAME_CELLS = f"has a setter, so edit gave a copy, and the handler then changed the same cells itself. {_CURE}"
 _OTHER_ROWS = f"has a setter, so edit gave a copy, and the handler then changed both the array and its rows. {_CURE}"
-_ONLY_A_COPY = (
-    "is bound to a function that returns a copy, so what a reaction has written through edit did not reach the solver. "
-    "Have the reaction write to the solver's own array, and not to what edit returns"
-)
 
 
 class _Noting(Plain):
@@ -101,25 +97,9 @@ class Draft:
             self._before[places] = self._cells[places]
 
 
-def forbid_changes(copy: Any, read: Callable[[], Any]) -> Callable[[], None]:
-    """For a reaction's edit of a new copy. What it returns raises if only that copy has changed."""
-    before = _end_to_end(copy)
-
-    def check() -> None:
-        after = _end_to_end(copy.afresh() if isinstance(copy, DeviceArrays) else copy)
-        if len(_changes(before, after)) and before.tobytes() == _end_to_end(read()).tobytes():
-            raise Unusable(_ONLY_A_COPY)
-
-    return check
-
-
-def _end_to_end(arrays: Any) -> np.ndarray:
-    values = arrays.fetch() if isinstance(arrays, DeviceArrays) else arrays
-    return (
-        np.concatenate([it for it in values if it is not None], axis=None)
-        if isinstance(values, list)
-        else values.flatten()
-    )
+def _end_to_end(arrays: DeviceArrays) -> np.ndarray:
+    values = arrays.fetch()
+    return np.concatenate(values, axis=None) if isinstance(values, list) else values.flatten()
 
 
 def _changes(before: np.ndarray, after: np.ndarray) -> np.ndarray:

@@ -20,7 +20,7 @@ from livesteer.model.topology import Topology
 from livesteer.rank.bindings.binding import Binding, Finish, Fixed, Function, Replaced, Unusable, is_same
 from livesteer.rank.bindings.device.arrays import DeviceArrays, holds_foreign
 from livesteer.rank.bindings.storage import checked_patches, checked_stack, read_only
-from livesteer.rank.objects.drafts import Draft, forbid_changes
+from livesteer.rank.objects.drafts import Draft
 from livesteer.rank.objects.steerable import Frames, Steerable
 
 _BARE = (
@@ -101,7 +101,7 @@ class Fielded(Steerable):
     def __getitem__(self, field: str) -> Any:
         """The field's present array. A command's handler gets it read-only, and writes through `edit`."""
         handling = self._bindings.handling
-        if (handling or self._bindings.reacting) and (finish := self._bindings.writes.get(self._write_key(field))):
+        if handling and (finish := self._bindings.writes.get(self._write_key(field))):
             finish()
         if isinstance(values := self._read(field), Remote):
             values = values.as_given()
@@ -228,10 +228,9 @@ class Fielded(Steerable):
         Stock writes, which have `announced` themselves, get a `Remote` as it is.
         """
         bindings = self._bindings
-        writes = bindings.writes if bindings.handling or bindings.reacting else None
-        if writes and (finish := writes.pop(self._binding(field), None) or writes.get(self._write_key(field))):
-            finish()
         if bindings.handling:
+            if finish := bindings.writes.pop(self._binding(field), None) or bindings.writes.get(self._write_key(field)):
+                finish()
             self.check_writable(field)
         if not announced:
             self.announce(field, rows)
@@ -242,18 +241,11 @@ class Fielded(Steerable):
         finish = None
         if not isinstance(values, Remote):
             self._publisher.withdraw(self, field, values, rows, began_at)
-            if bindings.handling:
-                finish = self.bound[field].begin_write(values, rows)
-            elif bindings.reacting and isinstance(self.bound[field], Function) and not self.is_empty:
-                read = partial(self._read, field)
-                finish = None if is_same(values, read()) else forbid_changes(values, read)
+            finish = self.bound[field].begin_write(values, rows) if bindings.handling else None
         else:
             bindings.forget()  # What has been fetched of other fields may be of the same cells.
             if not announced and bindings.handling and self.bound[field].setter:
                 values, finish = self._open_draft(field, values)
-            elif bindings.reacting and isinstance(values, DeviceArrays) and values.takes_assignments:
-                read = partial(self._read, field)
-                values, finish = values.as_given(), None if values.is_in(read()) else forbid_changes(values, read)
             elif not announced:
                 values, finish = values.open_edit() if bindings.handling else (values.as_given(), None)
         bindings.edited.add(f"{self.spec.name}.{field}")

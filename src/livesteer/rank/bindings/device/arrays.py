@@ -12,7 +12,7 @@ import numpy as np
 
 from livesteer.model.errors import UsageError
 from livesteer.model.remote import SUMMARY, Reduction, Remote
-from livesteer.rank.bindings.binding import COPY, Binding, Unusable, is_same
+from livesteer.rank.bindings.binding import COPY, Binding, Unusable
 from livesteer.rank.bindings.device.libraries import adopt, is_foreign
 from livesteer.rank.bindings.device.reducing import summarise
 from livesteer.rank.bindings.storage import shares_cells
@@ -79,22 +79,6 @@ class DeviceArrays(Remote):
     def is_at(self, given: Any) -> bool:
         """Whether that is the same memory, which can be written to."""
         return self.library.is_mutable and holds_foreign(given) and self._addresses() == self._like(given)._addresses()
-
-    def is_in(self, other: DeviceArrays) -> bool:
-        """Whether both are the same memory."""
-        if self.library.is_mutable:
-            return self.library is other.library and self._addresses() == other._addresses()
-        return is_same(self._arrays, other._arrays)
-
-    @property
-    def takes_assignments(self) -> bool:
-        return self.library.is_mutable or isinstance(self._first, np.ndarray)
-
-    def afresh(self) -> DeviceArrays:
-        """Itself, once the solver may have written to it."""
-        self._wait()
-        self._forget()
-        return self
 
     def check_writable(self) -> None:
         if not self._binding.setter and not self.is_at(self._binding.ask()):
