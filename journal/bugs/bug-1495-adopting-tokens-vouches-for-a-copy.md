@@ -1,6 +1,6 @@
 # Bug 1495: `token adopt` makes a stale copy pass for the original
 
-State: open
+State: fixed
 
 Found by a model, testing the fix of [bug 1310](bug-1310-backup-in-an-unused-copy.md), of which it is a case that remains.
 
@@ -8,6 +8,8 @@ Found by a model, testing the fix of [bug 1310](bug-1310-backup-in-an-unused-cop
 
 **Cause.** Those commands write the copy's inode to cluster.json, and `is_unused_copy` then no longer looks at the marks.
 
-**Left to try.** Go by the marks alone, where there are any. `replace` uses the same test, and a moved folder would count as a copy until its next record. It was found too late to try.
+**Fix.** It goes by the marks alone, where there are any. Only a gateway's own write makes a mark the folder's own.
 
-**Test.** `test_adopting_a_copys_tokens_does_not_vouch_for_its_log`, in `tests/launch/test_restored_past.py`, is expected to fail.
+**Test.** `test_adopting_a_copys_tokens_does_not_vouch_for_its_log`, in `tests/launch/test_restored_past.py`, failed before.
+
+**Cost.** A folder that was moved to another file system counts as a copy until a gateway has logged something in it, so its backup's restore may need `--accept-loss`.

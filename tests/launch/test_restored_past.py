@@ -282,7 +282,6 @@ def test_a_restore_by_way_of_a_copy_keeps_what_its_original_has_gained(site, bac
     assert ack(site.folder, 1) == [5 + (kind == "backup")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1495")
 def test_adopting_a_copys_tokens_does_not_vouch_for_its_log(site, backup):
     copy = shutil.copytree(site.folder, site.home / "copy")
     ack(site.folder, 1)

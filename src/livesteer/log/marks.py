@@ -84,7 +84,8 @@ def are_copies(paths: Iterable[Path]) -> dict[Path, bool]:
 
 def is_unused_copy(folder: Path, cluster: Cluster) -> bool:
     """Such a folder shows nothing of what the run has done since it was made."""
-    return cluster.home not in (0, folder.stat().st_ino) and all(are_copies(marks_in(folder, cluster)).values())
+    is_copy = are_copies(marks_in(folder, cluster))
+    return all(is_copy.values()) if is_copy else cluster.home not in (0, folder.stat().st_ino)
 
 
 def only_copied(folder: Path, cluster: Cluster) -> set[int]:
