@@ -1,6 +1,6 @@
 # Bug 1416: a resume on fewer nodes, during an outage, loses the nodes' records
 
-State: open
+State: fixed
 
 A model found it on real processes, testing the fix of [bug 1206](bug-1206-what-if-action-lost-in-an-outage.md), of which it is the rest. It is no regression.
 
@@ -8,6 +8,8 @@ A model found it on real processes, testing the fix of [bug 1206](bug-1206-what-
 
 **Cause.** `Relay.stand` and `Collector._catch_up` send a recall only to the living attempt's nodes.
 
-**Fix.** It was found too late for a change to be tested, so no fix was tried. A recall of an earlier attempt should go to every child.
+**Fix.** A recall of an earlier attempt goes to every child. An agent that had none of its ranks answers nothing.
 
-**Test.** The first in `tests/past/test_last_faults.py` is a strict expected failure.
+**Test.** `test_a_resume_on_fewer_nodes_in_an_outage_loses_no_step`, in `tests/past/test_last_faults.py`, failed before.
+
+**Cost.** A few messages to idle nodes after such a resume. If the node's agent has ended too, the steps are still a named gap.

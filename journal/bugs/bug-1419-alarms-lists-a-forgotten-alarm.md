@@ -1,6 +1,6 @@
 # Bug 1419: while a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed
 
-State: open
+State: fixed
 
 A model saw it on real processes, under load. The release was not tried.
 
@@ -8,6 +8,10 @@ A model saw it on real processes, under load. The release was not tried.
 
 **Cause.** The list is of the alarms in force at the resumed run's step. Its request doesn't carry what the client has seen.
 
-**Fix.** It was found too late for a change to be tested, so no fix was tried. The request would need `seen`.
+**Fix.** A Python client's request carries what it has seen, and the list leaves out an alarm whose `forget` is among that. Other readers get the alarms of the resumed run's step.
 
-**Test.** The last in `tests/past/test_last_faults.py` is a strict expected failure.
+**Tried, and undone.** Waiting for the resume to reach those commands, as `orders()` does. A test that reads a fired alarm during a resume then got `Unavailable`, and a forecaster would too.
+
+**Test.** The last in `tests/past/test_last_faults.py` failed before. It no longer accepts a refusal.
+
+**Cost.** None.

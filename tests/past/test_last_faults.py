@@ -1,4 +1,4 @@
-"""Open faults of records, tracks and lists of orders, at a resume or at the run's end."""
+"""Records, tracks and lists of orders, at a resume or at the run's end."""
 
 from __future__ import annotations
 
@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 import pytest
 
-from livesteer import SteeringError, Unavailable
+from livesteer import SteeringError
 from livesteer.gateway.past.service import Past
 from tests.past.ponds import DEPTH, POND, Pond, end, leave_only_gateways, pour, reach, resume
 from tests.past.test_records import alarms, do, read, start
@@ -21,7 +21,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("bug 1416: only the living attempt's nodes are asked")
 def test_a_resume_on_fewer_nodes_in_an_outage_loses_no_step():
     with World(POND) as world:
         do(user := start(world), "record", "quay", *DEPTH)
@@ -56,7 +55,6 @@ def test_a_final_map_that_lacks_a_command_which_close_applied_is_not_given_as_wh
             assert tracks.read(user, "peak").index >= done.index
 
 
-@known("bug 1418: the wait for confirmed commands comes before the ranks are heard")
 def test_orders_has_a_confirmed_track_though_a_resume_is_heard_during_the_call():
     with World(POND) as world:
         user, orders = start(world), Past.orders
@@ -79,7 +77,6 @@ def test_orders_has_a_confirmed_track_though_a_resume_is_heard_during_the_call()
         assert [it.name for it in listing.result()] == ["peak"]
 
 
-@known("bug 1419: the request doesn't carry what its client has seen")
 def test_alarms_does_not_list_one_whose_forget_was_confirmed_while_a_resume_catches_up():
     with World(POND) as world:
         do(user := start(world), "alarm", "high", *DEPTH, above=30)
@@ -88,5 +85,4 @@ def test_alarms_does_not_list_one_whose_forget_was_confirmed_while_a_resume_catc
         world.job.kill()
         resume(world, None)
         reach(world, 60)
-        with suppress(Unavailable):
-            assert not alarms(user)
+        assert not alarms(user)

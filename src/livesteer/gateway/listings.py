@@ -43,6 +43,8 @@ async def orders(
         if not request.forgotten:
             return api.OrderList(request.id, list(run_state.orders.live.values()))
     live, forgotten = await past.orders()
+    if run_state.published and run_state.applied < request.seen.index:  # A resume's ranks have been heard meanwhile.
+        return await orders(log, recorder, past, tracks, request)
     copied = await tracks.orders() if past.copies.exists else []
     forgotten += [*[it for it in copied if it.ended_step is not None], *windows.kept_by_ranks(run_state.orders)]
     if not past.bearings.orders.revision:  # Format 4 stored no list.

@@ -74,7 +74,8 @@ class Relay:
 
     def stand(self, gateway: Link, stand: tree.Stand | tree.Recall) -> None:
         self._gateways[stand.gateway] = gateway
-        for child in self._children.current:
+        children = self._children
+        for child in children.holders_of(stand.attempt) if isinstance(stand, tree.Recall) else children.current:
             self._convoy.take_along(child.link, stand)
 
     def take(self, child: Child, answers: tree.Answers) -> None:

@@ -145,6 +145,10 @@ class Children:
         for link in [*self._strangers, *(child.link for child in self.by_name.values())]:
             link.close()
 
+    def holders_of(self, attempt: int) -> list[Child]:
+        """Those that may hold its answers. A resume may have left out some that had an earlier attempt's ranks."""
+        return self.current if attempt == self.attempt else list(self.by_name.values())
+
     @property
     def listing(self) -> list[Child]:
         """The current children, and stations that have lost all of their nodes, which only they can name."""

@@ -456,6 +456,7 @@ class ListAlarms(Message):
     """Answered by AlarmList, which has all that have not been forgotten."""
 
     timeout_s: float = 10.0
+    seen: Seen = Seen()
 
 
 class Alarm(Struct, frozen=True):

@@ -186,7 +186,7 @@ class Collector:
             held = [it for it, _ in (*self._taken, *self._stored) if it > first]
             end, doubts = min([first + window, *held]), self._doubts
             self._recalls, self._recalled_bytes = self._recalls + 1, 0
-            for child in self._children.current:
+            for child in self._children.holders_of(attempt):
                 child.link.send(tree.Recall(self._gateway, attempt, self._recalls, first, end - first))
             came_bytes = -1
             while came_bytes < (came_bytes := self._recalled_bytes):
