@@ -1,7 +1,7 @@
 # The bugs
 
 Models found these, testing the real programs. Those up to 167 were known at release 8e7a9b2, and those from 700 came from testing release cdf9a99a. Fixes were tested too, and caused
-some of them. Of 862: 766 fixed, 58 partly fixed, 10 open, 21 shown to be impossible, 7 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
+some of them. Of 862: 763 fixed, 60 partly fixed, 10 open, 21 shown to be impossible, 8 tried and failed. [Leads](../leads.md) that nobody has shown have no number.
 
 ## Open
 
@@ -95,9 +95,12 @@ some of them. Of 862: 766 fixed, 58 partly fixed, 10 open, 21 shown to be imposs
 | [1413](bug-1413-resume-hides-rows-that-were-shown.md) | open | A resume's gaps hide rows that an earlier attempt had shown |
 | [1414](bug-1414-early-checkpoint-shifts-records.md) | open | A checkpoint between `apply` and `publish` shifts some records, or hides their step |
 | [1415](bug-1415-second-resume-from-a-replays-checkpoint.md) | open | A second resume from a replay's checkpoint brings a skipped command's rows back |
+| [1416](bug-1416-left-out-node-is-not-recalled.md) | partly fixed | A resume on fewer nodes, during an outage, loses the nodes' records |
 | [1417](bug-1417-final-map-lacks-a-closing.md) | open | A final map lacks a command that applied after the last `publish` |
+| [1419](bug-1419-alarms-lists-a-forgotten-alarm.md) | tried and failed | While a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed |
 | [1430](bug-1430-records-repay-slowly.md) | tried and failed | A record that has run ahead takes half of its share for up to 100 s |
 | [1432](bug-1432-handlers-in-turn-taken-for-a-stop.md) | tried and failed | A group whose handlers are slow on different ranks is taken for a stop |
+| [1495](bug-1495-adopting-tokens-vouches-for-a-copy.md) | partly fixed | `token adopt` makes a stale copy pass for the original |
 | [1497](bug-1497-replaced-station-vouches.md) | open | A station that was replaced in a copy vouches in the first folder |
 | [1522](bug-1522-five-older-limits-are-missed.md) | tried and failed | Five limits of release 8e48277's tests are missed |
 | [1523](bug-1523-no-last-step-without-last.md) | shown to be impossible | If a solver passes no `last`, its last step can't be queried |
@@ -851,9 +854,7 @@ some of them. Of 862: 766 fixed, 58 partly fixed, 10 open, 21 shown to be imposs
 | [1410](bug-1410-checkpoint-before-publish-hides-a-step.md) | fixed | A checkpoint between `apply` and `publish` hid a step of records and alarms |
 | [1411](bug-1411-skipped-forget-leaves-a-dead-alarm.md) | fixed | Skipping the `forget` that had overtaken a firing left an alarm that never acted |
 | [1412](bug-1412-orders-lack-a-confirmed-order.md) | fixed | After everything was killed, `orders()` lacked the last confirmed orders |
-| [1416](bug-1416-left-out-node-is-not-recalled.md) | fixed | A resume on fewer nodes, during an outage, loses the nodes' records |
 | [1418](bug-1418-orders-race-with-a-resume.md) | fixed | `orders()` can lack a confirmed order just as a resume is first heard |
-| [1419](bug-1419-alarms-lists-a-forgotten-alarm.md) | fixed | While a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed |
 | [1431](bug-1431-first-write-waits-for-an-import.md) | fixed | Each client's first write waited 18 ms for an import |
 | [1460](bug-1460-reading-taken-for-headings.md) | fixed | `follow --columns 1 2` took a row of readings for the headings |
 | [1461](bug-1461-rows-taken-for-titles.md) | fixed | A table's first rows were dropped if they had another delimiter |
@@ -869,7 +870,6 @@ some of them. Of 862: 766 fixed, 58 partly fixed, 10 open, 21 shown to be imposs
 | [1492](bug-1492-successor-waits-for-lost-stations.md) | fixed | A lone successor waited for ever for stations that were lost |
 | [1493](bug-1493-a-copys-marks-bring-later-records.md) | fixed | A restore took records of dropped commands, through a copy's marks |
 | [1494](bug-1494-tend-forgets-a-second-heir.md) | fixed | `tend` gave up if a node's spare was lost too |
-| [1495](bug-1495-adopting-tokens-vouches-for-a-copy.md) | fixed | `token adopt` makes a stale copy pass for the original |
 | [1496](bug-1496-restore-overlooks-a-copys-original.md) | fixed | A restore by way of a copy overlooked its original |
 | [1520](bug-1520-mended-flags-are-still-blamed.md) | fixed | Sums were refused for ghost flags that had been mended |
 | [1521](bug-1521-tracks-pay-for-a-records-audit.md) | fixed | Tracks were stopped for the waits of a record on another mesh |

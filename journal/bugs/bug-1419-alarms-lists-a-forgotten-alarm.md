@@ -1,6 +1,6 @@
 # Bug 1419: while a resume catches up, `alarms()` lists an alarm whose `forget` was confirmed
 
-State: fixed
+State: tried and failed
 
 A model saw it on real processes, under load. The release was not tried.
 
@@ -8,10 +8,13 @@ A model saw it on real processes, under load. The release was not tried.
 
 **Cause.** The list is of the alarms in force at the resumed run's step. Its request doesn't carry what the client has seen.
 
-**Fix.** A Python client's request carries what it has seen, and the list leaves out an alarm whose `forget` is among that. Other readers get the alarms of the resumed run's step.
+**Tried, and undone.** In both ways the request carried what its client had seen.
 
-**Tried, and undone.** Waiting for the resume to reach those commands, as `orders()` does. A test that reads a fired alarm during a resume then got `Unavailable`, and a forecaster would too.
+| Way | What it did |
+|---|---|
+| Wait for the resume to reach those commands, as `orders()` does | A test that reads a fired alarm during a resume got `Unavailable`, as a forecaster would |
+| Leave out an alarm whose `forget` the client has seen | A model that tested it saw it hide live alarms: one set again under the same name, and one whose `forget` the resume skipped |
 
-**Test.** The last in `tests/past/test_last_faults.py` failed before. It no longer accepts a refusal.
+Listing an alarm too many is the lesser fault. Left to try: choose among a name's orders in `Book.in_force`, and heed skips.
 
-**Cost.** None.
+**Test.** The last in `tests/past/test_last_faults.py` is a strict expected failure.

@@ -1,6 +1,6 @@
 # Bug 1495: `token adopt` makes a stale copy pass for the original
 
-State: fixed
+State: partly fixed
 
 Found by a model, testing the fix of [bug 1310](bug-1310-backup-in-an-unused-copy.md), of which it is a case that remains.
 
@@ -13,3 +13,11 @@ Found by a model, testing the fix of [bug 1310](bug-1310-backup-in-an-unused-cop
 **Test.** `test_adopting_a_copys_tokens_does_not_vouch_for_its_log`, in `tests/launch/test_restored_past.py`, failed before.
 
 **Cost.** A folder that was moved to another file system counts as a copy until a gateway has logged something in it, so its backup's restore may need `--accept-loss`.
+
+**That fix caused bugs,** which a model that tested it found. An original whose files had been put back in place, as by `tar`, counted as an unused copy, so a restore overlooked its later commands. The search for an original now goes by the folder's inode again, and its test failed before.
+
+**What is left.** The fix was kept, since the old fault was a silent loss and the first two of these are not.
+
+- Restoring a fresh backup of such a folder is refused, until a gateway has started in it or `backup` is given `--data`. That is an expected failure in the same file.
+- After `init --resume` in an up-to-date copy, `backup` exits with 2 and says that the original has gone on. The file restores whole.
+- Seen once: starting the roles in a stale copy makes it count as used, and its backup then drops the original's later commands in silence. No fix has been tried, and it has no test.

@@ -288,3 +288,26 @@ def test_adopting_a_copys_tokens_does_not_vouch_for_its_log(site, backup):
     site.folder = copy
     site.must("livesteer", "token", "adopt", "--dir", copy)
     tool(site, "backup", site.home / "stale", code=2)
+
+
+def put_back_in_place(folder):
+    """As tar does: the folder stays, and its files are new."""
+    saved = shutil.copytree(folder, folder.with_name("saved"))
+    for path in [it for it in saved.rglob("*") if it.is_file()]:
+        path.replace(folder / path.relative_to(saved))
+
+
+def test_an_original_that_was_put_back_in_place_is_still_heeded(site, backup):
+    copy = shutil.copytree(site.folder, site.home / "copy")
+    ack(site.folder, 1)
+    put_back_in_place(site.folder)
+    site.folder = copy
+    tool(site, "backup", site.home / "stale", code=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1495: it looks like an unused copy")
+def test_a_folder_that_was_put_back_in_place_gives_a_whole_backup(site, backup):
+    put_back_in_place(site.folder)
+    tool(site, "backup", site.home / "fresh")
+    site.folder = site.home / "new"
+    assert not restore(site, site.home / "fresh")[1]

@@ -21,7 +21,8 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def test_a_resume_on_fewer_nodes_in_an_outage_loses_no_step():
+@pytest.mark.parametrize("late_s", [0, pytest.param(10, marks=known("bug 1416: a recall doesn't wait for them"))])
+def test_a_resume_on_fewer_nodes_in_an_outage_loses_no_step(late_s):
     with World(POND) as world:
         do(user := start(world), "record", "quay", *DEPTH)
         for name in (stations := ("station0", "station1")):
@@ -30,8 +31,12 @@ def test_a_resume_on_fewer_nodes_in_an_outage_loses_no_step():
         world.job.kill()
         job = world.launch(world.job.checkpoints[-1], 2)
         world.until(lambda: job.checkpoints, "no resume", 60)
+        thaws = [world.freeze("agent2")] if late_s else []
         for name in stations:
             world.start(name)
+        world.run(late_s)
+        for thaw in thaws:
+            thaw()
         reach(world, job.step + 100)
         assert not read(user).gaps
 
@@ -77,6 +82,7 @@ def test_orders_has_a_confirmed_track_though_a_resume_is_heard_during_the_call()
         assert [it.name for it in listing.result()] == ["peak"]
 
 
+@known("bug 1419: the request doesn't carry what its client has seen")
 def test_alarms_does_not_list_one_whose_forget_was_confirmed_while_a_resume_catches_up():
     with World(POND) as world:
         do(user := start(world), "alarm", "high", *DEPTH, above=30)

@@ -332,7 +332,7 @@ class Run:
 
     async def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
         """The alarms that have not been forgotten, whether they have fired or not."""
-        return (await self._ask(api.ListAlarms(0, seen=self.session.seen), timeout)).alarms
+        return (await self._ask(api.ListAlarms(0), timeout)).alarms
 
     def track(
         self, object: str, name: str, *args: Any, timeout: float | None = None, **named: Any

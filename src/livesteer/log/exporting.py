@@ -105,8 +105,10 @@ def original_of(copy: Path, cluster: Cluster) -> Path | None:
     """The folder in which this copy's marks were written, if that can be read from here and still holds the run."""
     for folder in sorted({it.data_root.parent for it in marks.read_marks(marks_in(copy, cluster)).values()}):
         with suppress(UsageError):
-            if (theirs := load_cluster(folder)).run_id == cluster.run_id and not marks.is_unused_copy(folder, theirs):
-                return folder
+            if (theirs := load_cluster(folder)).run_id != cluster.run_id or folder.samefile(copy):
+                continue
+            if theirs.home in (0, folder.stat().st_ino) or not marks.is_unused_copy(folder, theirs):
+                return folder  # Its files may have been put back in place, and so look like copies.
     return None
 
 

@@ -456,7 +456,6 @@ class ListAlarms(Message):
     """Answered by AlarmList, which has all that have not been forgotten."""
 
     timeout_s: float = 10.0
-    seen: Seen = Seen()
 
 
 class Alarm(Struct, frozen=True):

@@ -134,12 +134,8 @@ class Alarms:
                 await self._test()
                 await self._note_misses()
 
-    async def describe(
-        self, subject_of: Callable[[Placed], series.Subject], has_ended: bool, seen: int
-    ) -> list[api.Alarm]:
-        """Without those whose `forget` the reader has `seen` applied, though a resume has yet to repeat that."""
-        listed = [it for it in self._book.in_force(ALARM) if it.ended_step is None or it.ended_by > seen]
-        subjects = [(it, subject_of(it)) for it in listed]
+    async def describe(self, subject_of: Callable[[Placed], series.Subject], has_ended: bool) -> list[api.Alarm]:
+        subjects = [(it, subject_of(it)) for it in self._book.in_force(ALARM)]
         await self._test()
         return [self._describe(*it, has_ended) for it in subjects]
 

@@ -151,7 +151,7 @@ class Past:
         if isinstance(request, api.ListAlarms):
             log = self._log
             has_ended = log.sealed or (reach.has_ended and reach.attempt > log.last_old_attempt * bool(log.branch))
-            alarms = await self._alarms.describe(partial(self._subject, reach), has_ended, request.seen.index)
+            alarms = await self._alarms.describe(partial(self._subject, reach), has_ended)
             step = min(max([it.step for it in alarms if it.step is not None], default=-1), self._run_state.reached)
             return api.AlarmList(request.id, alarms, api.Seen(self._run_state.attempt, step))
         placed, earlier = self._find(request)
