@@ -25,7 +25,8 @@ from livesteer.model.shortfall import Shortfall
 
 # Of logs and checkpoints. 2 added groups and schedules, 3 marks of closing, and 4 causes, units and kinds.
 # 5 changed what some commands do, so that no write is dropped or doubled, and a failed handler's writes are put back.
-FORMAT = 5
+# 6 records where a lone log lives, and makes thin writes and gathers that are put back exact.
+FORMAT = 6
 WHOLE_FORMAT = 5  # Commands of earlier formats keep the faults that they ran with.
 ENTRY_BYTES_MAX = 256 * 1024
 BACKLOG_MAX = 4096  # entries whose step is not saved yet, and so the outcomes that ranks remember
