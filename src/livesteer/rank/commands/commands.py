@@ -151,6 +151,7 @@ class Commands:
         # Where the solver's calls have got to.
         self.is_last = False  # True if `apply_rest` follows this `apply`, and raises or returns for both.
         self.is_called_together = False  # True if all ranks are said to be taking the present checkpoint.
+        self.solver_agrees = True  # True if the solver has called `agree` at this boundary.
         self.applying = False
         self._acting = 0  # The action of the schedule with this index is running.
         self._published = False  # True once `publish` has been called at this boundary.
@@ -193,6 +194,11 @@ class Commands:
     @property
     def index(self) -> int:
         return self._acting or self.ledger.applied
+
+    @property
+    def actions_s(self) -> float:
+        """How long this rank has worked on actions, in all."""
+        return self._outcomes.actions_s
 
     @property
     def log_format(self) -> int:

@@ -49,6 +49,7 @@ class Outcomes:
         self.astray = ""  # This says why the attempt is not the run's, if it isn't.
         self.repeated: list[tuple[Receipt, Outcome]] = []  # This batch's repeats stand beside what the log has saved.
         self.to_retime: list[tuple[Receipt, float]] = []  # These ended as saved, but perhaps not at this model time.
+        self.actions_s = 0.0  # This rank has worked so long on actions, in all.
         self._comm = comm
         self._uncounted = uncounted
         self._fates = fates
@@ -78,6 +79,7 @@ class Outcomes:
         timeline = self._timeline
         receipt = Receipt(ACTIONS, self._actions, index, 0, int(timeline.step), timeline.time, *astuple(result))
         self.note(receipt, saved)
+        self.actions_s += receipt.cost_s
         return receipt
 
     def note_revision(self, receipt: Receipt) -> None:
