@@ -3,16 +3,17 @@
 from __future__ import annotations
 
 import re
-import tomllib
 from pathlib import Path
 
 from packaging.version import Version
+
+from livesteer.model.release import VERSION
 
 ROOT = Path(__file__).parents[1]
 
 
 def test_unreleased_changes_have_a_higher_version_than_every_release():
-    version = Version(tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"])
+    version = Version(VERSION)
     changelog = (ROOT / "CHANGELOG.md").read_text()
     newest = max(map(Version, re.findall(r"^## ([\d.]+)$", changelog, re.MULTILINE)))
     assert version > newest if "## Unreleased" in changelog else version == newest

@@ -21,6 +21,7 @@ from msgspec import Struct
 
 from livesteer.model.entries import Command, Outcome
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError
+from livesteer.model.release import OURS
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Again, Plan, load_view
 from livesteer.views import batch
@@ -102,7 +103,7 @@ class Server:
             case api.Describe():
                 return api.Catalogue(request.id, self.objects)
             case api.Login():
-                return api.Session(request.id, "peer", "bench", True, 0)
+                return api.Session(request.id, "peer", "bench", True, 0, release=OURS)
             case api.Ping():
                 return request
             case api.Inspect():

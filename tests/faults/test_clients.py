@@ -8,6 +8,7 @@ import sys
 from contextlib import ExitStack
 
 from livesteer.model.cluster import split_address
+from livesteer.model.release import OURS
 from livesteer.wire import api, codec
 from livesteer.wire.link import LENGTH, MAGIC, frame
 from tests.system.support import CHURN, PATIENT, TIMEOUT_S, saltmarsh, wait_for_step
@@ -30,7 +31,7 @@ def log_in(cluster, stack):
     stream = stack.enter_context(socket.create_connection(split_address(cluster.cluster.gateways[0].public), TIMEOUT_S))
     stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))  # closing resets, as a crash does
     reader = stack.enter_context(stream.makefile("rb"))
-    stream.sendall(MAGIC + frame(api.Login(0, cluster.token)))
+    stream.sendall(MAGIC + frame(api.Login(0, cluster.token, OURS)))
     assert isinstance(receive(reader), api.Session)
     return stream, reader
 

@@ -13,6 +13,7 @@ import uvloop
 
 import livesteer
 from livesteer.gateway.memory import Allowance, Memory
+from livesteer.model.release import OURS
 from livesteer.wire import api, link
 from tests.front.fake import serving, until
 
@@ -41,7 +42,7 @@ async def connect(served, tls=None):
 
 def opening(way, token):
     """What a client sends, in turn, before it falls silent and stops reading."""
-    args, login = json.dumps(WINDOW["args"]).encode(), link.MAGIC + link.frame(api.Login(0, token))
+    args, login = json.dumps(WINDOW["args"]).encode(), link.MAGIC + link.frame(api.Login(0, token, OURS))
     browser = [
         f"GET /api/ws HTTP/1.1\r\nHost: x\r\n{UPGRADE}\r\n\r\n".encode(),
         masked({"type": "Login", "id": 0, "token": token}),

@@ -18,6 +18,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 import livesteer
 from livesteer.front import tokens
+from livesteer.model.release import OURS
 from livesteer.wire import api, codec, link
 from tests.front.fake import serving, until
 
@@ -31,7 +32,7 @@ async def raw(served, data=b""):
 
 
 def greeting(served, *requests):
-    return b"".join([link.MAGIC, *map(link.frame, (api.Login(0, served.token), *requests))])
+    return b"".join([link.MAGIC, *map(link.frame, (api.Login(0, served.token, OURS), *requests))])
 
 
 async def response(reader):
@@ -69,7 +70,9 @@ async def test_a_peer_that_never_logs_in_is_dropped(served, data):
     assert served.front.connections.counters["dropped_no_login"] == 1
 
 
-@pytest.mark.parametrize("data", [link.frame(api.Inspect(1)), link.frame(api.Login(0, "x")), b"\xff" * 8, b"\1\0\0\0x"])
+@pytest.mark.parametrize(
+    "data", [link.frame(api.Inspect(1)), link.frame(api.Login(0, "x", OURS)), b"\xff" * 8, b"\1\0\0\0x"]
+)
 async def test_nothing_reaches_the_gateway_without_a_token(served, data):
     await dropped(*await raw(served, link.MAGIC + data + link.frame(api.Inspect(2))))
     assert not served.gateway.requests

@@ -293,7 +293,7 @@ def test_a_station_that_was_frozen_does_not_vouch_alone(site):
 @pytest.mark.parametrize("then", ["thaws", "ends", "is replaced"])
 def test_a_successor_in_a_copy_confirms_nothing_while_every_station_could_vouch_that_it_never_ran(site, then):
     def begins():
-        cluster, begin = load_cluster(copy), [tree.Hello(""), tree.Begin("nonce", None, [], 0)]
+        cluster, begin = load_cluster(copy), [tree.Call(), tree.Begin("nonce", None, [], 0)]
         decoder = codec.decoder(tree.Verdict | tree.Beat)
         answer = link.exchange(cluster.gateways[0].tree, begin, decoder, 60, secure.run_keys(cluster))
         return isinstance(answer, tree.Granted)

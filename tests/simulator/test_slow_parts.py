@@ -11,9 +11,8 @@ from unittest.mock import patch
 import pytest
 
 from livesteer.client.gateways import Gateways
-from livesteer.frames import control
 from livesteer.tree.uplink import Uplink
-from livesteer.wire import api, tree
+from livesteer.wire import api
 from livesteer.wire.link import Link
 from tests.simulator import checks
 from tests.simulator.seams import watch
@@ -269,29 +268,3 @@ def test_only_a_long_stall_needs_a_person():
         site.world.run(10)
         assert site.status().needs_person[0].startswith("no step has finished for 6")
         thaw()
-
-
-@pytest.mark.parametrize(("role", "name"), [("station1", "station1"), ("agent1", "node1")])
-def test_a_role_of_another_release_is_named_until_it_is_upgraded(role, name):
-    def age(_: Link, message: Any, *__: Any) -> None:
-        if isinstance(message, tree.Hello) and message.name == name:
-            message.protocol = 0
-
-    def reasons_after_a_restart() -> list[str]:
-        site.world.kill(role)
-        site.world.start(role)
-        site.world.run(5)
-        return site.status().needs_person
-
-    with running(1e-9) as site:
-        with watch(Link, "send", before=age):
-            (reason,) = reasons_after_a_restart()
-        assert f"another release of Livesteer runs on {name};" in reason
-        assert not reasons_after_a_restart()
-
-
-def test_ranks_of_another_release_are_named():
-    with running(1e-9) as site:
-        site.world.roles["agent3"].frames.readers[0].ints[control.PROTOCOL] = 0
-        site.world.run(2)
-        assert site.status().needs_person[0].startswith("node3: its ranks and its agent run different releases")

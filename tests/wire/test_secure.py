@@ -14,6 +14,7 @@ import livesteer
 from livesteer.front import tokens
 from livesteer.front.connections import Connection
 from livesteer.front.keys import GatewayKeys
+from livesteer.model import release
 from livesteer.model.cluster import Cluster
 from livesteer.tree.uplink import Uplink
 from livesteer.wire import api, codec, link, secure
@@ -160,7 +161,13 @@ async def test_another_machine_must_use_tls_for_every_protocol(tmp_path, monkeyp
                 assert (response.status, response.headers["Location"]) == (307, secured + "/")
             async with web.get(secured + "/api/session", ssl=trust) as response:
                 assert (await response.json())["user"] == "ada"
-        login = (served.front.address, [api.Login(0, served.token)], codec.decoder(api.Response), 30, secure.Keys())
+        login = (
+            served.front.address,
+            [api.Login(0, served.token, release.OURS)],
+            codec.decoder(api.Response),
+            30,
+            secure.Keys(),
+        )
         assert "in the clear" in (await asyncio.to_thread(link.exchange, *login)).message
 
 

@@ -72,6 +72,7 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         sweep(cluster.shm_dir, cluster.run_id)
         self.folder = NodeFolder(cluster.node_dir(self.node))
+        self.folder.sign("agent")
         self._box = Mailbox(self.folder.path)
         self.frames = NodeFrames(self.folder.path)
         self._ranks = NodeRanks(self.folder.path, len(cluster.gateways))
@@ -142,6 +143,7 @@ class Agent:
         self._loop.remove_reader(self.folder.doorbell)
         try:
             self.folder.reopen()
+            self.folder.sign("agent")
         finally:
             self._loop.add_reader(self.folder.doorbell, self._courier.hear, self.folder.doorbell)
         self._listener.close()

@@ -13,11 +13,13 @@ from typing import Any
 from livesteer.agent.pieces import Holders, RankFrames, read_pieces
 from livesteer.frames import control
 from livesteer.frames.fence import fence
+from livesteer.frames.folder import other_release, version_in
 from livesteer.frames.head import Ref
 from livesteer.frames.reader import FrameLost, RankFrame, RankReader, Reads, words_of
 from livesteer.model import bits, cover
 from livesteer.model.catalogue import Catalogue, query_key
 from livesteer.model.outlines import is_nested
+from livesteer.model.release import refusal
 from livesteer.model.spec import ObjectSpec
 from livesteer.wire import codec, tree
 
@@ -148,6 +150,7 @@ class NodeFrames:
         self.ranks = b""
         self._folder = folder
         self._absence = ""
+        self.version = ""  # The ranks have this version of Livesteer.
         self._words = words_of([])
         self._frames: dict[int, NodeFrame] = {}
         self._last: NodeFrame | None = None  # The last frame that was made is kept, if it has every rank.
@@ -167,6 +170,9 @@ class NodeFrames:
         self._absence = (
             _ABSENT.format(absent[0][2], self._folder.parent, os.strerror(int(absent[0][3]))) if absent else ""
         )
+        self.version = version_in(self._folder, "ranks") or self.version
+        if not found and (theirs := other_release(self._folder, "ranks")):
+            self._absence = refusal("the solver", theirs, "the agent")
         known = {reader.rank for reader in self.readers}
         for attempt, rank in found:
             if attempt < self.attempt or rank not in known:
@@ -205,8 +211,6 @@ class NodeFrames:
 
     def problem(self) -> str:
         """What the first rank here with something to tell clients says, or nothing."""
-        if self.readers and (words := self.readers[0].ints)[control.SIZE] and words[control.PROTOCOL] != tree.PROTOCOL:
-            return "its ranks and its agent run different releases of Livesteer; upgrade and restart the older"
         troubled = self.readers if self.most(control.TROUBLED) else []
         return next(filter(None, [reader.problem() for reader in troubled]), self._absence)
 

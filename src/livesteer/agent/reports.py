@@ -91,7 +91,13 @@ class Reporter:
         if (roster := (placed, self.stall, self._problem, self._dead, catalogue)) != self._roster:
             self._roster = roster
             member = tree.Member(
-                self._node, frames.ranks, self.bulk_address, stall=self.stall, problem=self._problem, dead=self._dead
+                self._node,
+                frames.ranks,
+                self.bulk_address,
+                stall=self.stall,
+                problem=self._problem,
+                dead=self._dead,
+                version=frames.version,
             )
             uplink.send_roster(tree.Roster(frames.attempt, first.ints[control.SIZE], [member], catalogue))
         receipts = self.receipts.take()

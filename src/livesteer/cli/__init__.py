@@ -9,6 +9,7 @@ from typing import Any
 import click
 
 from livesteer.model.errors import SteeringError, UsageError
+from livesteer.model.release import VERSION
 
 _FAMILIES = (
     "demo",
@@ -67,6 +68,6 @@ def _commands_of(family: str) -> list[click.Command]:
 
 
 @click.group(cls=_Commands, context_settings={"help_option_names": ["-h", "--help"], "show_default": True})
-@click.version_option(package_name="livesteer")
+@click.version_option(VERSION)
 def main() -> None:
     """Look inside and adjust a parallel simulation while it runs. To try it: livesteer demo"""

@@ -92,6 +92,7 @@ def show_status(status: api.Status, nodes: bool) -> None:
         ("nodes", _tally({node.name: node.state for node in status.nodes})),
         ("stations", _tally(status.stations)),
         ("gateways", _tally(status.gateways) if len(status.gateways) > 1 else ""),
+        ("versions", _versions(status.versions)),
         ("nodes' work", _spread({node.name: node.work_s for node in status.nodes})),
         ("delays", _spread({node.name: node.link_s for node in status.nodes} | status.delay_s)),
         ("log syncs", _spread(status.log_sync_s)),
@@ -112,6 +113,11 @@ def show_status(status: api.Status, nodes: bool) -> None:
             for n in status.nodes
         ]
         table(listed, ("node", "state", "station", "ranks", "work", "delay", "figures"))
+
+
+def _versions(versions: dict[str, str]) -> str:
+    parts = {version: [name for name, it in versions.items() if it == version] for version in {*versions.values()}}
+    return "; ".join(version + f" on {_some(names)}" * (len(parts) > 1) for version, names in sorted(parts.items()))
 
 
 def _connected(connected: api.Connected) -> str:

@@ -32,6 +32,7 @@ from livesteer.client.places import Place
 from livesteer.client.slowness import Slowness
 from livesteer.client.topology import FileWatch, after_moves
 from livesteer.model.errors import SteeringError, Unauthorized, Unavailable
+from livesteer.model.release import OURS, refusal
 from livesteer.wire import api, codec, link, public
 from livesteer.wire.link import Link
 
@@ -159,7 +160,7 @@ class Gateways:
     def greet(self) -> None:
         """Ask for a newer `welcome`."""
         if self.link is not None:
-            self.link.send(api.Login(UNNUMBERED, self._token))
+            self.link.send(api.Login(UNNUMBERED, self._token, OURS))
 
     def tick(self, waited_s: float, owing: Container[Link | None]) -> None:
         """Called while requests are unanswered, with the time for which this process has been listening.
@@ -276,7 +277,7 @@ class Gateways:
 
     def _send_login(self, peer: Peer, on: Link) -> None:
         peer.timed = peer.timed or (self._loop.time(), on.received_bytes)
-        on.send(api.Login(UNNUMBERED, self._token))
+        on.send(api.Login(UNNUMBERED, self._token, OURS))
 
     def _time_login(self, peer: Peer, welcome: api.Session) -> None:
         if peer.timed and peer.link:
@@ -337,6 +338,8 @@ class Gateways:
             peer.pinged = False
 
     def _logged_in(self, peer: Peer, welcome: api.Session) -> None:
+        if reason := refusal("the gateway", welcome.release, "this client"):
+            return self._end(peer, Unauthorized(reason), hopeless=True)
         if self.welcome is not None and welcome.run_id != self.welcome.run_id:
             reason = f"it serves run {welcome.run_id}, not {self.welcome.run_id}; connect again to follow that run"
             return self._end(peer, Unavailable(reason), hopeless=True)

@@ -7,12 +7,16 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import glob
 import os
 import shutil
 import time
 from pathlib import Path
 
+from livesteer.model.release import VERSION, Release
+
 AGENTS_SOCKET = "timers"  # there from an agent's start until it ends in good order
+AGENTS_LOCK = "agent.lock"  # held for as long as an agent lives
 LOCAL_PREFIX = "livesteer-local-"  # of the folder that a local run keeps its nodes' folders in
 NEWCOMER = b"+"  # on the doorbell, from a rank that the agent has yet to find; native/courier.c repeats it
 _ABANDONED_S = 10.0
@@ -24,6 +28,13 @@ class NodeFolder:
     def __init__(self, path: Path) -> None:
         self.path = path
         self._fd, self.doorbell = _enter(path)
+
+    def sign(self, part: str) -> None:
+        """Leave this process's version as that of the "agent" or the "ranks". A link's text takes no page."""
+        with contextlib.suppress(OSError):
+            draft = self.path / f"draft-version-{os.getpid()}"
+            draft.symlink_to(VERSION)
+            draft.replace(self.path / f"version-{part}")
 
     def reopen(self) -> None:
         """After it has been removed."""
@@ -70,6 +81,29 @@ def _restore(parent: Path) -> None:
         parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     if is_local and parent.lstat().st_uid != os.geteuid():
         raise PermissionError(f"{parent} belongs to another user")
+
+
+def version_in(path: Path, part: str) -> str:
+    """What that part has signed a node's folder with, or nothing."""
+    try:
+        return os.readlink(path / f"version-{part}")
+    except OSError:
+        return ""
+
+
+def other_release(path: Path, part: str) -> Release | None:
+    """That of a live "agent", or of live "ranks", that use the same node's folder for another protocol."""
+    # Many ranks may test an agent's lock at once, so they must not mistake each other for its holder.
+    lock, mode = (AGENTS_LOCK, fcntl.LOCK_SH) if part == "agent" else ("", fcntl.LOCK_EX)
+    node = str(path).rpartition("@")[0]
+    for other in {Path(it) for it in (node, *glob.glob(f"{glob.escape(node)}@*"))} - {path}:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            stack.callback(os.close, fd := os.open(other / lock, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK))
+            try:
+                fcntl.flock(fd, mode | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return Release(version=version_in(other, part) or Release().version)
+    return None
 
 
 def sweep(shm_dir: str, run_id: str) -> None:

@@ -19,7 +19,6 @@ from livesteer.frames.late_bell import hand_over
 from livesteer.frames.life import show_life
 from livesteer.frames.mailbox import Mailbox
 from livesteer.frames.pool import Buffer, Pool
-from livesteer.wire.tree import PROTOCOL
 
 OFFERS = 3
 _SUPERSEDED = (
@@ -65,7 +64,6 @@ class FrameWriter:
         self.ints, self.floats = self.control.ints, self.control.floats
         self.prove, self.sit_out = kept.prove, kept.sit_out
         self._heads: list[Buffer | None] = [None] * FRAME_RING  # each row's header has a buffer of its own
-        self.ints[control.PROTOCOL] = PROTOCOL
         self.ints[control.SIZE] = size
 
     def appear(self, have: int, applied: int) -> None:
@@ -73,6 +71,7 @@ class FrameWriter:
         self.ints[control.HAVE], self.ints[APPLIED] = have, applied
         if self._error:
             logger.warning(_HIDDEN, self.rank, os.strerror(self._error))
+        self.folder.sign("ranks")
         self._name_file()
 
     def begin(self, serial: int) -> None:

@@ -26,6 +26,7 @@ from livesteer.front.tokens import Keyring, Permit
 from livesteer.front.turnstile import Turnstile
 from livesteer.gateway import Caller, Gateway, memory
 from livesteer.model.errors import Overloaded, Unauthorized
+from livesteer.model.release import OURS
 from livesteer.wire import api, public
 from livesteer.wire.link import Link
 
@@ -381,6 +382,7 @@ class Connections:
             gateway.run_state.is_whole,
             gateway.lag_s,
             gateway.log.lineage if gateway.log.epoch else None,
+            OURS,
         )
 
     def sweep(self) -> None:

@@ -18,6 +18,7 @@ from livesteer.front.tokens import Permit
 from livesteer.gateway import Caller
 from livesteer.gateway.topics import Subscriber, Update
 from livesteer.model.errors import BadRequest, Overloaded, SteeringError, Unauthorized
+from livesteer.model.release import refusal
 from livesteer.wire import api, codec, link, sizes
 
 
@@ -260,6 +261,8 @@ class Native(Exchange):
             return self.ask(request, size, self.send)
         if type(request) is AskTicket:
             return self._give_ticket(request)
+        if type(request) is api.Login and (reason := refusal("this client", request.release, "the gateway")):
+            return self._refuse(request.id, Unauthorized(reason))  # Every release gives up at once on that error.
         self.receive(request, size)
         if self.logged_in:
             source.bytes_max = self.all.limits.request_bytes_max

@@ -35,7 +35,7 @@ _answers = msgspec.msgpack.Decoder(tree.Revoked | tree.Denied)
 
 def swap(cluster: Cluster, index: int, revoked: tree.Revoked) -> tree.Revoked:
     """Tell a gateway of revoked tokens. Returns all that it has stored, or raises OSError."""
-    told = [tree.Hello(""), revoked]
+    told = [tree.Call(), revoked]
     answer = link.exchange(cluster.gateways[index].tree, told, _answers, SILENCE_S, secure.run_keys(cluster))
     if isinstance(answer, tree.Denied):
         raise OSError(answer.reason)

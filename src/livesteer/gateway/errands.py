@@ -52,5 +52,5 @@ class Errands:
         with suppress(OSError, SteeringError):
             async with asyncio.timeout(DIAL_S):
                 link = await dial(address, codec.decoder(tree.Beat), lambda *_: None, lambda _: None, keys)
-            link.send(tree.Hello(""))
+            link.send(tree.Call())
             self._links[index] = link

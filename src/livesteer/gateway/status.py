@@ -14,6 +14,7 @@ from livesteer.gateway.run_state import RunState
 from livesteer.gateway.slow_parts import Survey
 from livesteer.model import bits
 from livesteer.model.cluster import Cluster
+from livesteer.model.release import OURS, Release, refusal
 from livesteer.tree.children import Children
 from livesteer.wire import api, tree
 
@@ -73,13 +74,15 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
     survey = Survey(cluster, gateway.index, gateway.children)
     state, (pieces, pieces_step) = _state(run_state), run_state.counts()
     deaths = [death for it in run_state.members for death in it.dead] if state == "dead" else []
+    releases = dict(sorted((gateway.children.releases() | {f"gateway{gateway.index}": OURS}).items()))
+    of_ranks = ", ".join(sorted({it.version for it in run_state.members if it.version}))
     troubles = [
         gateway.recorder.broken,
         log.problem,
         gateway.blobs.problem,
         *log.store.ailments,
         *(f"ranks declare {it!r} differently" for it in run_state.disputed),
-        _mismatch(gateway.children.mismatched()),
+        *_refusals(releases),
     ]
     slow = survey.slow | log.store.slow_disks
     faults = [*filter(None, troubles), *run_state.problems()]  # These need a person.
@@ -134,6 +137,7 @@ def describe(gateway: Source, id: int, details: dict[str, Any]) -> api.Status:
         _losses(run_state, state, stations | survey.gateways, now) + faults,
         may_pause=cluster.allow_pause,
         unsaved=gateway.unsaved(),
+        versions={name: it.version for name, it in releases.items()} | ({"ranks": of_ranks} if of_ranks else {}),
     )
 
 
@@ -152,9 +156,13 @@ def _nodes(gateway: Source, homes: dict[str, str], survey: Survey, details: dict
     return list(nodes.values())
 
 
-def _mismatch(names: list[str]) -> str:
-    listed = ", ".join(names[:8]) + (f" and {len(names) - 8} more" if names[8:] else "")
-    return listed and f"another release of Livesteer runs on {listed}; upgrade and restart the older processes"
+def _refusals(releases: dict[str, Release]) -> list[str]:
+    """A sentence for each release whose parts are kept out of the run."""
+    reasons = []
+    for release in dict.fromkeys(releases.values()):
+        first, *others = [name for name, it in releases.items() if it == release]
+        reasons.append(refusal(first + f", like {len(others)} more," * bool(others), release, "this gateway"))
+    return reasons
 
 
 def _losses(run_state: RunState, state: str, roles: dict[str, str], now: float) -> list[str]:

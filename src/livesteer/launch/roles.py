@@ -260,13 +260,13 @@ async def _open_agent(role: Role, cluster: Cluster, stack: AsyncExitStack) -> tu
     from livesteer.agent import Agent
     from livesteer.agent.processes import count_running
     from livesteer.frames import control
-    from livesteer.frames.folder import NodeFolder
+    from livesteer.frames.folder import AGENTS_LOCK, NodeFolder
     from livesteer.launch.pulse import keep_pulse
 
     agent = Agent(cluster, role.node or "", role.listen)
     folder = NodeFolder(cluster.node_dir(agent.node))
     stack.callback(folder.leave)
-    _be_alone(role, folder.path / "agent.lock", stack)
+    _be_alone(role, folder.path / AGENTS_LOCK, stack)
     await _start(agent, stack)
     if agent.node == cluster.nodes[0] and (cluster.layout.spares or cluster.layout.version):
         ballots = partial(agent.frames.least, control.BALLOTS)

@@ -130,7 +130,7 @@ async def _ask_stations(cluster: Cluster) -> None:
 
     def ask(address: str) -> object:
         with suppress(OSError):
-            told = [tree.Hello(""), tree.Moved(cluster.topology)]
+            told = [tree.Call(), tree.Moved(cluster.topology)]
             return link.exchange(address, told, decoder, _GATEWAYS_S, secure.tree_keys(cluster))
         return None
 
@@ -152,7 +152,7 @@ async def _ask_gateways(cluster: Cluster, heeded: list[Path]) -> tuple[int | Non
         head = marked
         try:
             while True:
-                page = link.exchange(address, [tree.Hello(""), tree.Fetch(head)], decoder, _GATEWAYS_S, keys)
+                page = link.exchange(address, [tree.Call(), tree.Fetch(head)], decoder, _GATEWAYS_S, keys)
                 if isinstance(page, tree.Denied) and page.final:
                     doubts.append(f"the gateway at {address} says: {page.reason}")
                 if not isinstance(page, tree.Page):

@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from livesteer.model.errors import UsageError
+from livesteer.model.release import PROTOCOL
 
 FILE_NAME = "cluster.json"
 STORE_BYTES = 10_000_000_000
@@ -192,8 +193,8 @@ class Cluster(Struct, dict=True, forbid_unknown_fields=True):
         return [self.stations[home], *others, *self.standbys]
 
     def node_dir(self, node: str) -> Path:
-        """Where one node's ranks and agent meet."""
-        return Path(self.shm_dir) / f"livesteer-{self.log_id}-{node}"
+        """Where one node's ranks and agent meet. Those of another protocol never share their memory."""
+        return Path(self.shm_dir) / f"livesteer-{self.log_id}-{node}@{PROTOCOL}"
 
 
 def load_cluster(folder: str | Path) -> Cluster:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster, Topology
+from livesteer.model.release import OURS
 from livesteer.station.feed import Feed
 from livesteer.station.relay import Relay
 from livesteer.tree import topology
@@ -128,7 +129,9 @@ class Station:
             return tree.Timings(stamp)
         self._cell_due_at[gateway] = now + _CELL_S
         lags_s = [it.lag_s if it.link else None for it in self._uplinks]
-        cell = tree.Cell(children.held_s, lags_s, children.node_timings(), children.mismatched())
+        parents = {f"gateway{at}": it.release for at, it in enumerate(self._uplinks)}
+        others = {name: it for name, it in (children.releases() | parents).items() if it and it != OURS}
+        cell = tree.Cell(children.held_s, lags_s, children.node_timings(), others)
         return tree.Timings(stamp, cell=cell)
 
     def _opened(self, link: Link) -> None:

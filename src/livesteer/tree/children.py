@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from livesteer.model import bits
 from livesteer.model.catalogue import Catalogue, newest
 from livesteer.model.cluster import Cluster
+from livesteer.model.release import OURS, Release, refusal
 from livesteer.tree.delays import Loss, Rate, Stamper
 from livesteer.tree.pulse import Pulse
 from livesteer.wire import codec, secure, stripes, tree
@@ -25,7 +26,7 @@ _DROP_AFTER_SILENCES = 5
 _GREETING_S = 10.0
 _STRANGERS_MAX = 4096
 _ABOUT_ITSELF = frozenset((tree.Report, tree.Roster, tree.Beat, tree.Timings))
-_MISMATCH_S = 3.0  # A child of another release may be dropped whenever it dials, so it is remembered for this long.
+_REFUSED_S = 10.0  # A child of another protocol keeps dialling, and is listed until this long after it last did.
 _NEWEST = attrgetter("newest")
 _SERIAL = attrgetter("serial")
 _OF_ALL = attrgetter("vitals.proved", "vitals.held", "vitals.forked", "vitals.staged", "vitals.safe", "vitals.revised")
@@ -61,6 +62,7 @@ class Child:
     def __init__(self, link: Link, name: str, number: int, lag_s: Callable[[], float] = float) -> None:
         self.link = link
         self.name = name
+        self.release = OURS
         self._number = number
         self.stamper = Stamper(link, lag_s)
         self.roster = tree.Roster(0, 0, [], Catalogue())
@@ -131,7 +133,7 @@ class Children:
         self._rates: dict[str, Rate] = {}  # by station. Nobody can avoid a node's own link.
         self._orphaned = orphaned
         self._above_s = above_s
-        self._mismatched: dict[str, float] = {}  # Each child with another protocol last dialled at this time.
+        self._refused: dict[str, tuple[Release, float]] = {}  # Each of these children last dialled at that time.
         cluster.followers.append(self._tell_of_move)
 
     async def listen(self, address: str, host: str | None) -> None:
@@ -169,11 +171,17 @@ class Children:
         heard = [it for it in self.by_name.values() if not it.silent]
         return {it.name: tree.NodeTimes(it.stamper.work.value, it.stamper.trip.value) for it in heard}
 
-    def mismatched(self) -> list[str]:
-        """The stations and nodes below that run another release."""
-        since = self._loop.time() - _MISMATCH_S
-        own = [name for name, at in self._mismatched.items() if at > since or name in self.by_name]
-        return sorted({*own, *(name for it in self.by_name.values() for name in it.stamper.cell.mismatched)})
+    def releases(self) -> dict[str, Release]:
+        """Those of the children, the refused ones, and the children's own neighbours. A direct link counts most."""
+        since = self._loop.time() - _REFUSED_S
+        found = {name: release for name, (release, at) in self._refused.items() if at > since}
+        for child in self.by_name.values():
+            found |= child.stamper.cell.releases
+        for child in self.by_name.values():
+            cell = child.stamper.cell
+            linked = [f"gateway{at}" for at, lag_s in enumerate(cell.gateways_s) if lag_s is not None]
+            found |= {name: cell.releases.get(name, child.release) for name in (*cell.nodes, *linked)}
+        return found | {name: child.release for name, child in self.by_name.items()}
 
     def members(self) -> list[tree.Member]:
         """Every node of this attempt that has been heard of. One that has moved is listed as it was last heard."""
@@ -220,11 +228,19 @@ class Children:
         self._strangers.pop(link, None)
 
     def _greet(self, link: Link, hello: Any) -> None:
-        if not isinstance(hello, tree.Hello):
+        if not isinstance(hello, tree.Hello | tree.Call):
             return link.close()
+        name = hello.name if isinstance(hello, tree.Hello) else ""
+        if reason := refusal(name or "this process", hello.release, "the gateway or station that it dialled"):
+            if name:
+                self._refused[name] = hello.release, link.heard_at
+            link.send(tree.Denied(reason, final=True))
+            # The peer is left to hang up, since closing with its request unread could lose the reason.
+            link.decode, link.on_message, link.bytes_max = len, lambda *_: None, MESSAGE_BYTES_MAX
+            return
         del self._strangers[link]
         link.bytes_max = MESSAGE_BYTES_MAX
-        if not hello.name:
+        if isinstance(hello, tree.Call):
             link.on_message = self._on_caller or (lambda link, _: link.close())
             return
         earlier = self.by_name.get(hello.name)
@@ -236,12 +252,11 @@ class Children:
         child = self.by_name[hello.name] = Child(link, hello.name, self._joined, self._onward_s)
         rate = None if child.name in self._cluster.nodes else self._rates.setdefault(child.name, Rate())
         child.stamper.go_on_from(self._losses.setdefault(child.name, child.stamper.loss), rate)
-        self._mismatched.pop(hello.name, None)
-        if hello.protocol != tree.PROTOCOL:
-            self._mismatched[hello.name] = link.heard_at
+        child.release = hello.release
+        self._refused.pop(hello.name, None)
         link.on_message = partial(self._receive, child)
         link.on_close = lambda _: self._lose(child)
-        link.send(tree.Beat(orphaned=self._orphaned(), lag_s=self._onward_s()))
+        link.send(tree.Beat(orphaned=self._orphaned(), lag_s=self._onward_s(), release=OURS))
         if self._cluster.layout.version:
             link.send(tree.Moved(self._cluster.topology))
         self._owner.roster_changed(child)

@@ -12,7 +12,7 @@ from typing import Any
 
 from livesteer.model.cluster import Cluster, Topology
 from livesteer.wire import codec, secure, tree
-from livesteer.wire.link import Link, dial
+from livesteer.wire.link import HANGS_UP, Link, dial
 
 CALL_EVERY_S = 0.5
 HANDING_OVER = "it is still copying its large arrays and records to the other gateways"
@@ -25,12 +25,12 @@ async def call(cluster: Cluster, address: str, request: tree.Moved | tree.Move, 
     answers = asyncio.Queue[tree.Moved | tree.Denied]()
 
     def closed(link: Link) -> None:
-        answers.put_nowait(tree.Denied("it closed the connection", final=False))
+        answers.put_nowait(tree.Denied(f"it closed the connection{HANGS_UP}", final=False))
 
     async with asyncio.timeout(timeout_s):
         link = await dial(address, _answers, lambda _, it: answers.put_nowait(it), closed, secure.tree_keys(cluster))
         try:
-            link.send(tree.Hello(""))
+            link.send(tree.Call())
             link.send(request)
             answer = await answers.get()
         finally:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from livesteer.model import lags
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Cluster
+from livesteer.model.release import Release, refusal
 from livesteer.tree import delays, topology
 from livesteer.wire import codec, secure, stripes, tree
 from livesteer.wire.link import Link, dial
@@ -63,6 +64,8 @@ class Uplink:
         self._has_been_home = False  # The first parent has passed on something from above.
         self.link: Link | None = None
         self.dials = 0
+        self.release: Release | None = None  # The parent that last answered has this one, even if it was refused.
+        self._refusals: set[str] = set()
         self._cluster, self._name, self._addresses = cluster, name, addresses
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._loop = asyncio.get_running_loop()
@@ -182,15 +185,18 @@ class Uplink:
         answered: asyncio.Future[None] = self._loop.create_future()
         measured_at = self._loop.time() + delays.SETTLED_S
         link_s: float | None = None
+        greeted = False
 
         def first(link: Link, message: Any) -> None:
-            nonlocal link_s
+            nonlocal link_s, greeted
             if link_s is None:
                 link_s = link.heard_at - link.sent_at
             is_pressed = not self.link or self._troubled or (self._parent_admits and self.lag_s > lags.SLOW_S)
             if isinstance(message, tree.Stamp):
                 link.send(tree.Timings(message.at))
                 link_s = message.link_s or link_s
+            elif not greeted and not self._accepts(message, at):
+                link.close()
             elif not answered.done() and (not measure or is_pressed or link.heard_at > measured_at):
                 answered.set_result(None)
                 beat = message if isinstance(message, tree.Beat) else tree.Beat()
@@ -199,6 +205,7 @@ class Uplink:
                     self.lag_s = beat.lag_s
                     self._adopt(link, at)
                     self._receive(link, message)
+            greeted |= not isinstance(message, tree.Stamp)
 
         def closed(link: Link) -> None:
             if not answered.done():
@@ -215,7 +222,7 @@ class Uplink:
                 link = await dial(self._addresses[at], _downward, first, closed, secure.tree_keys(self._cluster))
             if self.link and at == self._at and not self._troubled:
                 return False  # A greeting would make this parent drop the link that has just recovered.
-            link.send(tree.Hello(self._name, protocol=tree.PROTOCOL))
+            link.send(tree.Hello.of(self._name))
             async with asyncio.timeout(allowed_s + delays.SETTLED_S * measure):
                 await answered
         except OSError:
@@ -225,6 +232,18 @@ class Uplink:
             if link and link is not self.link:
                 link.close()
         return link is not None and link is self.link
+
+    def _accepts(self, answer: Any, at: int) -> bool:
+        """Whether the parent that gave this answer to the Hello has our protocol. Each new refusal is logged once."""
+        if isinstance(answer, tree.Denied):
+            self.release, reason = None, answer.reason
+        else:
+            self.release = getattr(answer, "release", None) or Release()
+            reason = refusal(f"the parent at {self._addresses[at]}", self.release, self._name)
+        if reason and reason not in self._refusals:
+            self._refusals.add(reason)
+            logger.error("%s", reason)
+        return not reason
 
     def _adopt(self, link: Link, at: int) -> None:
         if self.link and self._in_doubt:
@@ -238,7 +257,8 @@ class Uplink:
         self._catalogue, self._adopted_at = None, self._loop.time()
         self._check(link, self._adopted_at)
         if self._striped:
-            stripes.open_for(link, self._addresses[at], secure.tree_keys(self._cluster), tree.Hello(self._name, True))
+            greeting = tree.Hello.of(self._name, stripe=True)
+            stripes.open_for(link, self._addresses[at], secure.tree_keys(self._cluster), greeting)
         self._on_open(link)
 
     def _closed(self, link: Link) -> None:

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from livesteer.model.entries import ENTRY_BYTES_MAX
 from livesteer.model.errors import BadRequest
+from livesteer.model.release import PROTOCOL
 from livesteer.model.spec import Field, ObjectSpec
 from livesteer.model.view import Plan, View, load_view
 from livesteer.views import batch
 from livesteer.views.formats import QUESTION
-from livesteer.wire.tree import PROTOCOL
 
 ROLL = 0  # the number of the question by which rank 0 says which orders are due
 ROLL_PATH = f"{__name__}:Roll"

@@ -11,6 +11,7 @@ from livesteer.model import errors
 from livesteer.model.entries import PAUSE_S_DEFAULT, PAUSE_S_MAX, Blob, Command, Outcome
 from livesteer.model.lineage import Lineage
 from livesteer.model.orders import Order
+from livesteer.model.release import Release
 from livesteer.model.spec import ObjectSpec
 
 TIMEOUT_S_MAX = 300.0
@@ -32,6 +33,7 @@ class Login(Message):
     """The first message on a native link. Answered by Session."""
 
     token: str
+    release: Release = Release()  # A native link must give the gateway's protocol. A WebSocket gives none.
 
 
 class Session(Message):
@@ -46,6 +48,7 @@ class Session(Message):
     lineage: Lineage | None = (
         None  # A restored log gives its own, by which a client can tell if its commands are there.
     )
+    release: Release = Release()
 
 
 class Moves(Message):
@@ -574,6 +577,7 @@ class Status(Message):
     connected: Connected | None = None
     # The gateways have yet to store these up to the run's last step. Each has what stands in the way, if anything does.
     unsaved: dict[str, str] = {}
+    versions: dict[str, str] = {}  # Each gateway, station and node's agent has its version here, as do the "ranks".
 
 
 class SetBudget(Message):

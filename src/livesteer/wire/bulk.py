@@ -267,7 +267,7 @@ def greet(stream: socket.socket, key: str, request: Any) -> None:
 
 def greet_inside(stream: socket.socket, request: Fetch | Replicate) -> None:
     """Open a connection to a gateway's tree port."""
-    messages = (tree.Hello(""), tree.Bulk(codec.encode(request)))
+    messages = (tree.Call(), tree.Bulk(codec.encode(request)))
     stream.sendall(b"".join([link.MAGIC, *map(link.frame, messages)]))
 
 

@@ -20,6 +20,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from livesteer.model.release import VERSION, Release
 from livesteer.wire import api, codec, resending, secure, tree
 
 MAGIC = b"\x89LS1"
@@ -28,6 +29,7 @@ GREETING_BYTES_MAX = 4096
 MESSAGE_BYTES_MAX = 64 << 20
 UNSENT_BYTES_MAX = 96 << 20
 WORKING_S_MAX = 60.0
+HANGS_UP = f", as it does if it has Livesteer {Release().version}; this process has {VERSION}"
 STRIPED = 0xFFFF_FFFF  # In place of a length, this says that the message comes by `wire.stripes`.
 _STRIPED_BYTES_MIN = 64 << 10
 _READ_BYTES = 128 << 10
@@ -379,4 +381,4 @@ def exchange(
                     return answer
             raise TimeoutError(f"{address} is still at work on the request")
         except codec.DECODE_ERRORS as error:
-            raise ConnectionError(f"{address} closed the connection without an answer") from error
+            raise ConnectionError(f"{address} closed the connection without an answer{HANGS_UP}") from error

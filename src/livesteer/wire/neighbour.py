@@ -48,7 +48,7 @@ class Neighbour(Generic[T]):
             async with asyncio.timeout(self._silence_s):
                 link = await dial(address, self._decoder, lambda _, it: hear(it), lambda _: hear(None), keys)
             self._link = link
-            link.send(tree.Hello(""))
+            link.send(tree.Call())
         return link
 
     async def _answer(self, link: Link) -> T:

@@ -16,10 +16,10 @@ from livesteer.budget.allowance import Allowance
 from livesteer.model.catalogue import Catalogue
 from livesteer.model.cluster import Topology
 from livesteer.model.entries import Entry, Outcome, Progress, Script
+from livesteer.model.release import OURS, Release
 from livesteer.wire.past import Holdings, Parcel
 from livesteer.wire.receipts import Receipts, Rewind
 
-PROTOCOL = 4  # Raise it in a release that changes these messages or the layout of shared memory.
 WATCHED_S = 60.0  # For so long after a query or a command, the ranks keep fresh frames if they can afford them.
 # For so long after a query that names a step, as a subscription's do, they show each step if they can.
 FOLLOWED_S = 5.0
@@ -40,11 +40,29 @@ class Message(Struct, tag=True, array_like=True):
 
 
 class Hello(Message):
-    """The first message on a link whose ends `wire.secure` has proved."""
+    """A child's first message, once `wire.secure` has proved both ends. It is answered by a Beat, or by Denied."""
 
-    name: str  # It names a node or a station, and is empty for rank 0.
+    name: str  # It names a node or a station.
     stripe: bool = False  # True if this is an extra connection for that child's link.
-    protocol: int = 0  # A child gives its PROTOCOL here.
+    protocol: int = Release().protocol
+    version: str = Release().version
+
+    @classmethod
+    def of(cls, name: str, stripe: bool = False) -> Hello:
+        return cls(name, stripe, OURS.protocol, OURS.version)
+
+    @property
+    def release(self) -> Release:
+        return Release(self.protocol, self.version)
+
+
+class Call(Message):
+    """The first message of rank 0, a tool or another gateway. A request follows at once.
+
+    A release that doesn't check its callers can't decode this, and so hangs up before it has read the request.
+    """
+
+    release: Release = OURS
 
 
 class Beat(Message):
@@ -53,6 +71,7 @@ class Beat(Message):
     unheard: bool = False  # True if nothing from this child has arrived for a while.
     orphaned: bool = False  # True if this station reaches no gateway.
     lag_s: float = 0.0  # In the answer to a Hello, this is what the parent adds to a round trip.
+    release: Release | None = None  # The parent gives its own in the answer to a Hello.
 
 
 class Stamp(Message):
@@ -75,7 +94,7 @@ class Cell(Struct, frozen=True, array_like=True):
     held_s: float = 0.0  # This is the mean wait that the station's own pauses cause.
     gateways_s: list[float | None] = []  # Each gateway has its lag here, or None if there is no link to it.
     nodes: dict[str, NodeTimes] = {}
-    mismatched: list[str] = []  # These nodes' agents have another PROTOCOL.
+    releases: dict[str, Release] = {}  # These agents and gateways have another release than the station's.
 
 
 class Timings(Message):
@@ -101,6 +120,7 @@ class Member(Struct, frozen=True, array_like=True):
     serial: int = 0  # Unless the agent is ok, this is the last frame that was heard from it.
     problem: str = ""  # Its ranks want clients to be told this.
     dead: tuple[Death, ...] = ()
+    version: str = ""  # Its ranks have this version of Livesteer.
 
 
 class Roster(Message):
@@ -427,6 +447,7 @@ class Denied(Message):
 
 Upward = (
     Hello
+    | Call
     | Beat
     | Timings
     | Roster
@@ -448,5 +469,5 @@ Upward = (
     | Moved
     | Move
 )
-Downward = Beat | Stamp | Batch | Stand | Recall | Keep | Entries | Rewind | Settings | Moved
+Downward = Beat | Stamp | Batch | Stand | Recall | Keep | Entries | Rewind | Settings | Moved | Denied
 Verdict = Granted | Page | Denied

@@ -26,6 +26,7 @@ from hypothesis import strategies as st
 from livesteer.front import tokens
 from livesteer.launch import LocalCluster
 from livesteer.model.entries import Blob
+from livesteer.model.release import OURS
 from livesteer.wire import api, bulk, codec, link, secure
 from tests.front.fuzz import values
 from tests.front.fuzz.values import floats, integers, mostly, texts
@@ -62,7 +63,7 @@ class Target:
     @contextlib.contextmanager
     def native(self, token: str) -> Iterator[socket.socket]:
         with secure.connect_blocking(secure.Keys(), self.address, TIMEOUT_S) as stream:
-            stream.sendall(link.MAGIC + link.frame(api.Login(0, token)))
+            stream.sendall(link.MAGIC + link.frame(api.Login(0, token, OURS)))
             assert isinstance(receive(stream), api.Session)
             yield stream
 
@@ -86,7 +87,7 @@ class Target:
         return response.status, data
 
     def position(self) -> int:
-        return self.ask(api.Login(1, self.steerer)).position
+        return self.ask(api.Login(1, self.steerer, OURS)).position
 
     def applied(self, index: int) -> None:
         self.acked += 1

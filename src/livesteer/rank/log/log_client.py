@@ -191,7 +191,7 @@ class LogClient:
         take_from_agent(self.cluster)
         address, self._turn = self._address(0), self._turn + 1
         keys = secure.run_keys(self.cluster)
-        verdict = link.exchange(address, [tree.Hello(""), request], _verdicts, silence_s, keys, working_s)
+        verdict = link.exchange(address, [tree.Call(), request], _verdicts, silence_s, keys, working_s)
         if isinstance(verdict, tree.Denied):
             raise (UsageError if verdict.final else Unavailable)(verdict.reason)
         self._turn -= 1

@@ -10,6 +10,7 @@ import socket
 import tempfile
 import weakref
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from copy import copy
 from functools import partial
 from itertools import chain, islice, takewhile
@@ -19,6 +20,7 @@ from typing import IO, TYPE_CHECKING, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from livesteer.frames.folder import AGENTS_SOCKET, other_release
 from livesteer.model.cluster import Cluster, Layout, LogPlace, load_cluster
 from livesteer.model.entries import (
     FORMAT,
@@ -33,6 +35,7 @@ from livesteer.model.entries import (
     unknown_kind,
 )
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
+from livesteer.model.release import OURS, Release, refusal
 from livesteer.rank.collectives.comm import Communicator, from_first
 from livesteer.rank.log.launched import check_launch
 from livesteer.rank.log.ledger import decode_command
@@ -244,6 +247,7 @@ def open_run(
     node: str | None,
 ) -> tuple[AttemptStart, LogSource, str]:
     """Collective. Also gives this rank's node. Raises UsageError on all ranks if the attempt can't start."""
+    _check_releases(comm)
     replay = wishes.replay
     # Open MPI passes the environment only to ranks on its own machine, and rank 0 need not be one of those.
     folder = (folder if comm.rank == 0 else None) or os.environ.get("LIVESTEER_DIR")
@@ -303,7 +307,24 @@ def _place(comm: Communicator, cluster: Cluster, host: str) -> str:
             f"rank {stray[0]} is on {stray[1].decode()!r}, which is not among the run's nodes, so no agent would serve "
             f"it; set its LIVESTEER_NODE to a name from the run's list, such as {''.join(cluster.nodes[:1])}"
         )
+    folder = cluster.node_dir(node or host)
+    theirs = None if (folder / AGENTS_SOCKET).exists() else other_release(folder, "agent")
+    _refuse_together(comm, refusal(f"the agent of {node}", theirs, "the solver") if theirs else "")
     return node or host
+
+
+def _check_releases(comm: Communicator) -> None:
+    """This is the first collective in every release, since the later ones may differ between releases."""
+    first = from_first(comm, codec.encode(OURS))
+    theirs = Release()
+    with suppress(*codec.DECODE_ERRORS):
+        theirs = codec.decoder(Release).decode(first[1] if first else b"")
+    _refuse_together(comm, refusal("rank 0", theirs, f"rank {comm.rank}"))
+
+
+def _refuse_together(comm: Communicator, reason: str) -> None:
+    if first := from_first(comm, reason.encode() or None):
+        raise UsageError(first[1].decode())
 
 
 def _abandoned_attempt(run_id: str, progress: Progress | None) -> int:
