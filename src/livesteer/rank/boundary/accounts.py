@@ -27,7 +27,7 @@ _ACTIONS_FLOOR = 0.6  # of the budget is left for scheduled actions, however muc
 class Accounts:
     """They are settled once a period, by votes that ride in a ballot."""
 
-    WIDTH = 3 + Sensor.WIDTH + Laps.WIDTH
+    WIDTH = 4 + Sensor.WIDTH + Laps.WIDTH
 
     def __init__(self, budget: float, sensor: Sensor) -> None:
         self.sensor = sensor
@@ -59,9 +59,10 @@ class Accounts:
         self._voted_step = self.commands_step
         self._node = node
         laps = self.laps.cast(self.controller.orders.is_firm_in_debt)
+        actions_s, self._counted_actions_s = self.actions_s - self._counted_actions_s, self.actions_s
         if not node:
             signals = Signals(frameless=cramped or self._keeps_no_frames(now))
-            return [0.0, 0.0, -1.0, *self.sensor.cast_period(signals, 1.0), *laps]
+            return [0.0, 0.0, -1.0, -actions_s, *self.sensor.cast_period(signals, 1.0), *laps]
         floats, words = node.board.floats, node.outbox.ints
         self.calls = node.board.ints[board.CALLS]
         signals = Signals(
@@ -81,15 +82,14 @@ class Accounts:
         before_s, self._admitted_s = self._admitted_s, node.board.admitted_s()
         admitted_s = max(map(sub, self._admitted_s, before_s), default=0.0)
         # The newest budget counts, since a node whose agent is lost hears of no change.
-        most = [floats[board.BUDGET], max(admitted_s, 0.0), self.sharers]
+        most = [floats[board.BUDGET], max(admitted_s, 0.0), self.sharers, actions_s]
         return [-it for it in most] + self.sensor.cast_period(signals, self.sharers) + laps
 
     def count(self, votes: Sequence[float], in_step: bool) -> None:
         controller, rhythm = self.controller, self.rhythm
         Laps.count(votes[-Laps.WIDTH :], controller.orders)
-        reading = self.sensor.count_period(votes[3 : -Laps.WIDTH], in_step, rhythm.skipped_steps > 0)
-        actions_s, self._counted_actions_s = self.actions_s - self._counted_actions_s, self.actions_s
-        reading = reading._replace(admitted_s=-votes[1], actions_s=min(actions_s, reading.spent.commands))
+        reading = self.sensor.count_period(votes[4 : -Laps.WIDTH], in_step, rhythm.skipped_steps > 0)
+        reading = reading._replace(admitted_s=-votes[1], actions_s=min(-votes[3], reading.spent.commands))
         if starting := controller.allowance.period < STARTING_PERIODS:
             reading = reading._replace(spent=Spent(commands=reading.spent.commands), drift_lost=0.0)
             self.sensor.forget_leads()

@@ -520,6 +520,7 @@ class Boundary:
             sensor.end(UPKEEP)
         changes = commands.changes
         due = last > self._ledger.applied
+        commands.solver_agrees = self._reduces
         if self._attempt:
             commands.pace = self.accounts.pace
         self._words[ANSWERING] = _AT_COMMANDS
@@ -532,11 +533,11 @@ class Boundary:
         self._words[ANSWERING] = _AT_COMMANDS * bool(effects)
         if due:
             self._commanded_at = self._steps
-            self._unfinished = (self._unfinished + 1) * (last > self._ledger.applied and not commands.batch_full)
+            self._unfinished = self._unfinished + 1 if last > self._ledger.applied else 0
             self.accounts.has_backlog = self._unfinished > 1
         self._commanding = self._has_commands()
         self.accounts.commands_step = commands.step  # With no `agree`, the next ballot is cast before `publish`.
-        self.accounts.actions_s = commands.debts.spent_s
+        self.accounts.actions_s = commands.actions_s
         self._forget_outside_time()
         commands.note_cost(sensor.end(COMMANDS) if commands.changes != changes else sensor.end_timing())
         return effects
