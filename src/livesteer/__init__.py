@@ -23,9 +23,10 @@ if TYPE_CHECKING:
     from livesteer.model.region import Point, Region
     from livesteer.model.spec import Field, Param
     from livesteer.model.view import View
+    from livesteer.rank.attaching import attach
     from livesteer.rank.objects.objects import Mesh, Points
     from livesteer.rank.objects.parameters import Parameters
-    from livesteer.rank.steering import Steering, attach
+    from livesteer.rank.steering import Steering
 
 _HOMES = {
     "connect": "client",
@@ -39,7 +40,7 @@ _HOMES = {
     "Points": "rank.objects.objects",
     "Unstructured": "rank.objects.unstructured",
     "Steering": "rank.steering",
-    "attach": "rank.steering",
+    "attach": "rank.attaching",
 }
 
 __all__ = [

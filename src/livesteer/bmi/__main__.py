@@ -21,7 +21,7 @@ from livesteer.bmi.clock import Clock
 from livesteer.bmi.variables import ModelRefused, Scalars, declare, unit_from
 from livesteer.model.cluster import load_cluster
 from livesteer.model.errors import UsageError
-from livesteer.rank.steering import attach
+from livesteer.rank.attaching import attach
 
 
 def _updates_of_run(given: int | None, attempt: int) -> int:

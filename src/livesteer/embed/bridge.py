@@ -19,12 +19,13 @@ from livesteer.model.errors import SteeringError, UsageError
 from livesteer.model.params import offer
 from livesteer.model.region import Region, brief
 from livesteer.model.spec import Param
+from livesteer.rank.attaching import attach
 from livesteer.rank.commands.commands import NOTHING
 from livesteer.rank.objects.geometry import STRETCHED_CELLS_MAX
 from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
 from livesteer.rank.objects.parameters import Parameters
 from livesteer.rank.objects.unstructured import Unstructured
-from livesteer.rank.steering import Steering, attach
+from livesteer.rank.steering import Steering
 
 FAILED, MISUSE = -1, -2
 _NOUNS = {

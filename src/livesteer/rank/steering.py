@@ -1,13 +1,12 @@
-"""What a simulation calls: `attach`, then `agree`, `apply` and `publish` at each boundary, then `close`."""
+"""What a simulation calls once it has attached: `agree`, `apply` and `publish` at each boundary, then `close`."""
 
 from __future__ import annotations
 
 import logging
 import math
 import os
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, ClassVar, NoReturn, TypeVar
 from weakref import ref
 
 import numpy as np
@@ -20,9 +19,9 @@ from livesteer.model.errors import UsageError
 from livesteer.model.spec import Field, ObjectSpec, name_in
 from livesteer.model.units import changed_unit, units_of_values
 from livesteer.rank.boundary.boundary import Boundary
-from livesteer.rank.collectives.comm import Communicator, Timed, adapt, release
+from livesteer.rank.collectives.comm import Communicator, Timed, release
 from livesteer.rank.commands.commands import NOTHING, Commands
-from livesteer.rank.log.opening import AttemptStart, LogSource, Wishes, open_run
+from livesteer.rank.log.opening import AttemptStart, LogSource
 from livesteer.rank.objects import geometry
 from livesteer.rank.objects.catalogue import Objects
 from livesteer.rank.objects.declare import declaring, model_time, spatial_spec
@@ -36,50 +35,19 @@ logger = logging.getLogger(__name__)
 _Object = TypeVar("_Object", bound=Steerable)
 
 
-def attach(
-    comm: Any = None,
-    *,
-    resume: bytes | None = None,
-    replay: str | Path | None = None,
-    skip: Iterable[int] = (),
-    revise: Iterable[int] = (),
-    keep: Iterable[int] = (),
-    unsteered: bool = False,
-    folder: str | Path | None = None,
-    node: str | None = None,
-) -> Steering:
-    """Make this simulation steerable. Collective over `comm`: an mpi4py communicator, or None for one process.
-
-    `folder` holds the run's cluster.json, and defaults to $LIVESTEER_DIR; with neither, the run is not steered.
-    `node` defaults to $LIVESTEER_NODE, then to the host's name. No steering process has to be running, unless the
-    run has been started before: then a gateway must answer, so that its commands can be applied again. A run has one
-    live attempt, so `attach` is refused while an earlier one is still running.
-    `resume` is what `checkpoint` returned. `replay` is a log file, to apply with no steering network.
-    `skip` names commands, by index, to leave behind, and `revise` those that may end otherwise than the log says.
-    `keep` names alarms' firings to repeat, though a skipped command may have caused them. $LIVESTEER_SKIP,
-    $LIVESTEER_REVISE and $LIVESTEER_KEEP add to these, as in 3,7-20. A steered run's checkpoint needs its folder or a
-    `replay`, unless `unsteered` or LIVESTEER_UNSTEERED=1 gives up the commands that came after it.
-    Only rank 0's arguments count, apart from `node`.
-    """
-    ranks = adapt(comm)
-    try:
-        return Steering(ranks, *open_run(ranks, Wishes(resume, replay, skip, revise, keep, unsteered), folder, node))
-    except UsageError:
-        release(ranks)
-        raise
-
-
 class Steering:
     """`step` is the last boundary, and `index` the last command applied, or the one that is running.
 
     A scheduled action has the index of its schedule.
     """
 
+    _PUBLISHER: ClassVar[type[Publisher]] = Publisher
+
     def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
         self._comm = comm
         self._source = source
         self._writer = self._open_writer(opening, node)
-        self._publisher = Publisher(self._writer)
+        self._publisher = self._PUBLISHER(self._writer)
         self._objects = Objects(comm.rank)
         timed = Timed(comm)
         self._commands = Commands(timed, opening, source, self._writer, self._publisher.bindings)

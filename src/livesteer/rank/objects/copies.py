@@ -93,21 +93,26 @@ def _doubled_cell(comm: Communicator, topology: Topology | None, bounds: np.ndar
 
 
 def _amid_rim(topology: Topology, places: np.ndarray) -> np.ndarray:
-    """Which places are in the inner half of a cell of the rim. The centre of a flat cell may lie on another's edge."""
     rows = topology.rim()[0]
     rim = Topology(topology.connectivity[rows], topology.coordset, np.ones(len(rows), bool), *topology.columns[3:])
+    return amid(rim, places)
 
-    def cells_at(positions: np.ndarray) -> np.ndarray:
-        cells = np.full(len(positions), -1)
-        with suppress(BadRequest):  # Its own cells overlap, which the other checks name.
-            located = rim.locate(positions[:, 0].copy(), positions[:, 1].copy(), False)
-            cells[located.samples()] = located.rows
-        return cells
 
-    is_amid = (cells := cells_at(places)) >= 0
+def amid(topology: Topology, places: np.ndarray) -> np.ndarray:
+    """Which places are in the inner half of an owned cell. The centre of a flat cell may lie on another's edge."""
+    is_amid = (cells := cells_at(topology, places)) >= 0
     held = cells[is_amid]
-    is_amid[is_amid] = cells_at(2 * places[is_amid] - rim.centres(held)) == held
+    is_amid[is_amid] = cells_at(topology, 2 * places[is_amid] - topology.centres(held)) == held
     return is_amid
+
+
+def cells_at(topology: Topology, places: np.ndarray) -> np.ndarray:
+    """The row of the owned cell at each place, or -1."""
+    cells = np.full(len(places), -1)
+    with suppress(BadRequest):  # Its own cells overlap, which the other checks name.
+        located = topology.locate(places[:, 0].copy(), places[:, 1].copy(), False)
+        cells[located.samples()] = located.rows
+    return cells
 
 
 def _misflagged_vertex(comm: Communicator, topology: Topology | None, bounds: np.ndarray) -> str:

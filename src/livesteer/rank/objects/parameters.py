@@ -130,10 +130,13 @@ class Parameters(Steerable):
     def digests(self) -> dict[str, int]:
         """32 bits for each value, as it was when it was assigned. A change within an array is not seen."""
         for name in self.values.keys() - self._digests.keys():
-            value = self.values[name]
-            value = repr(value + 0.0) if type(value) is float else value  # so that all NaNs and both zeros are alike
-            self._digests[name] = zlib.crc32(codec.encode([self.key, name, value]))
+            self._digests[name] = self.digest_of(name)
         return self._digests
+
+    def digest_of(self, name: str) -> int:
+        value = self.values[name]
+        value = repr(value + 0.0) if type(value) is float else value  # so that all NaNs and both zeros are alike
+        return zlib.crc32(codec.encode([self.key, name, value]))
 
     def digest(self) -> int:
         if self._digest is None:

@@ -40,6 +40,8 @@ class Frames(Protocol):
 
     def redeclare(self) -> None: ...
 
+    def watched(self, name: str, handler: Callable[..., Any]) -> Callable[..., Any]: ...
+
     def show_table_again(self, owner: Any) -> None: ...
 
     def report(self, subject: str, problem: str) -> None: ...
@@ -87,7 +89,8 @@ class Steerable:
                 with declaring(f"{called}, whose handler and check must take a target and then {list(declared)}"):
                     inspect.signature(function, follow_wrapped=False).bind(self, **declared)
             self._redeclare(commands={**self.spec.commands, called: command})
-            self.handlers[called] = Handler(self._counted(handler), check and self._solvers(check))
+            apply = self._publisher.watched(f"{self.spec.name}.{called}", self._counted(handler))
+            self.handlers[called] = Handler(apply, check and self._solvers(check))
             return handler
 
         return declare if handler is None else declare(handler)

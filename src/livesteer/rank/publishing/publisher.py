@@ -145,6 +145,10 @@ class Publisher:
         spent_s, self.lending_s = self.lending_s, 0.0
         return spent_s
 
+    def watched(self, name: str, handler: Callable[..., Any]) -> Callable[..., Any]:
+        """The checking mode wraps each of the solver's handlers here."""
+        return handler
+
     def redeclare(self) -> None:
         self._declared = self.redeclared = True
 

@@ -1,0 +1,182 @@
+"""The solver's calls, with the checks around them."""
+
+from __future__ import annotations
+
+import logging
+import sys
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
+
+import numpy as np
+
+from livesteer._native import without_traps
+from livesteer.model.errors import UsageError
+from livesteer.model.spec import ObjectSpec
+from livesteer.model.stacks import quietly
+from livesteer.rank.checking import objects
+from livesteer.rank.checking.commands import Handlers, Traces
+from livesteer.rank.checking.findings import Contract, Findings
+from livesteer.rank.checking.loans import Loans
+from livesteer.rank.collectives.comm import Communicator
+from livesteer.rank.commands.undo import _row_numbers
+from livesteer.rank.log.opening import AttemptStart, LogSource
+from livesteer.rank.objects.objects import Fielded, Mesh, Points, Steerable
+from livesteer.rank.objects.parameters import Parameters
+from livesteer.rank.objects.unstructured import Unstructured
+from livesteer.rank.publishing.publisher import Publisher
+from livesteer.rank.steering import Steering
+
+logger = logging.getLogger(__name__)
+_Object = TypeVar("_Object", bound=Steerable)
+
+
+class _Publisher(Publisher):
+    """Every loan, announcement and edit passes through the publisher, so this one tells the checks of them."""
+
+    loans: Loans
+    handlers: Handlers
+    traces: Traces
+
+    def empty(self, shape: int | Sequence[int], dtype: Any, in_place: bool = False) -> np.ndarray:
+        self.loans.lend(array := super().empty(shape, dtype, in_place), in_place)
+        return array
+
+    def release(self, array: np.ndarray) -> None:
+        self.loans.release(array)
+        super().release(array)
+
+    def writing(self, arrays: Sequence[np.ndarray]) -> None:
+        self.loans.announce(arrays)
+        super().writing(arrays)
+
+    def withdraw(self, owner: Fielded, field: str, values: Any, rows: Any, began_at: float) -> None:
+        flags = None
+        if rows is not None:
+            flags = np.zeros(len(values), bool)
+            flags[_row_numbers(values, list(rows) if isinstance(rows, set | frozenset) else rows)] = True
+        if len(values):
+            self.loans.announce(*(([values], flags) if isinstance(values, np.ndarray) else (values, None)))
+        self.handlers.note_edit(owner, field, values, flags)
+        if self.bindings.handling:
+            self.traces.note_edit(owner, field)
+        super().withdraw(owner, field, values, rows, began_at)
+
+    def watched(self, name: str, handler: Callable[..., Any]) -> Callable[..., Any]:
+        return lambda target, /, **arguments: self.handlers.run(name, lambda: handler(target, **arguments))
+
+
+class CheckedSteering(Steering):
+    _PUBLISHER = _Publisher
+    _publisher: _Publisher
+
+    def __init__(self, comm: Communicator, opening: AttemptStart, source: LogSource, node: str) -> None:
+        super().__init__(comm, opening, source, node)
+        self._findings = findings = Findings(comm)
+        history = None
+        if source.lookout and opening.cluster:
+            history = source.lookout.folder / "runs" / opening.cluster.run_id / "checked-handlers"
+        skipped = opening.script.skipped
+        publisher = self._publisher
+        publisher.loans = Loans(findings)
+        publisher.traces = Traces(findings)
+        publisher.handlers = Handlers(
+            findings, self._objects.own.values(), lambda: [self.step, self._commands.index, skipped], history
+        )
+        self._ids = objects.LastingIds(findings)
+        self._cell_owners = objects.CellOwners(findings, publisher._problems)
+        self._forced: set[tuple[str, str]] = set()  # The parameters that have followed a series.
+        self._deleted_after_saving: dict[str, int] = {}  # The step of each, by name.
+        self._checked_steps = 0
+
+    @property
+    def looking(self) -> bool:
+        return True
+
+    def writing(self, *arrays: np.ndarray) -> None:
+        self._publisher.writing(arrays)
+
+    def delete(self, name: str) -> None:
+        super().delete(name)
+        if self.step == self._commands.deletions._saved_step and self._begun and not self._commands.applying:
+            self._deleted_after_saving[name] = self.step
+
+    def agree(self, value: float) -> float:
+        if not (self._commands.applying or self._closed):
+            self._findings.meet("agree")
+        return super().agree(value)
+
+    def apply(self, step: int, time: float | None = None, *, last: bool = False) -> frozenset[str]:
+        if self._is_checking():
+            self._findings.meet(f"apply({step}{', last=True' * bool(last)})")
+            _calmly(self._publisher.traces.check, self._own(Fielded))
+        self._findings.step = step
+        try:
+            return super().apply(step, time, last=last)
+        finally:
+            self._publisher.traces.end_commands()
+
+    def publish(self, step: int, time: float, *arguments: Any, **options: Any) -> Any:
+        if self._is_checking():
+            self._findings.meet(f"publish({step})")
+            if step == self.step:
+                with self._publisher.bindings:
+                    _calmly(self._check_step)
+                self._findings.raise_any()
+        return super().publish(step, time, *arguments, **options)
+
+    def checkpoint(self, *, together: bool = False) -> bytes:
+        if together and self._is_checking() and not (self._commands.is_last or self._commands.applying):
+            self._findings.meet("checkpoint(together=True)")
+        return super().checkpoint(together=together)
+
+    def _end(self) -> None:
+        if not self._is_checking():
+            super()._end()
+            return
+        findings = self._findings
+        findings.meet("close")
+        lacks_last = self._begun and not self._commands.is_last
+        is_failing = sys.exception() is not None  # A `finally` is closing the run, and its error must not be hidden.
+        super()._end()
+        if lacks_last and not is_failing:
+            raise UsageError(findings.describe(Contract.LAST_STEP, f"close follows step {self.step} with no last"))
+        if self._comm.rank == 0 and not lacks_last:
+            words = "LIVESTEER_CHECK: found no breach in %d steps and %d calls of the solver's handlers"
+            logger.warning(words, self._checked_steps, self._publisher.handlers.count)
+
+    def _declare(self, kind: type[_Object], spec: ObjectSpec) -> _Object:
+        if (step := self._deleted_after_saving.get(spec.name)) is not None:
+            evidence = (
+                f"{spec.name!r} was deleted just after the checkpoint of step {step}, and is declared again, so a run "
+                "that resumes from there would take the new object for the old"
+            )
+            self._findings.note(Contract.DELETE_BEFORE_SAVING, evidence)
+        return super()._declare(kind, spec)
+
+    def _is_checking(self) -> bool:
+        return not (self._findings.is_over or self._closed or self._is_in_a_fork())
+
+    def _own(self, kind: type[_Object]) -> list[_Object]:
+        return [it for it in self._objects.own.values() if isinstance(it, kind)]
+
+    def _check_step(self) -> None:
+        """Collective."""
+        findings, loans = self._findings, self._publisher.loans
+        loans.verify()
+        for owner in self._own(Fielded):
+            for field, array in objects.check_fields(findings, owner).items():
+                loans.watch(owner, field, array)
+        objects.check_layouts(findings, self._own(Mesh))
+        for mesh in self._own(Mesh):
+            objects.check_bounds(findings, mesh)
+        self._cell_owners.check(self._own(Unstructured))
+        self._ids.check(self._own(Points))
+        self._forced.update([it.place for it in self._commands._plans.held.values()])
+        objects.check_parameters(findings, self._own(Parameters), self._forced)
+        self._publisher.handlers.compare()
+        self._checked_steps += 1
+
+
+def _calmly(check: Callable[..., None], *arguments: Any) -> None:
+    """A solver may trap floating-point errors, which a check of its NaNs must not set off."""
+    without_traps(quietly, (check, *arguments))
