@@ -435,6 +435,7 @@ class ReadSeries(Message):
     values: bool = True
     timeout_s: float = 10.0
     order: Index | None = None  # By default it is the newest record of that name that had begun by `until_step`.
+    attempt: Index | None = None
 
 
 class Series(Message):
@@ -453,12 +454,14 @@ class Series(Message):
     more_from: int | None = None
     newest: Recorded | None = None  # The last row's whole reply says where the samples are.
     earlier: list[int] = []  # The records with these indices had the same name before it.
+    ids: Any = None  # These are the points that the second axis of `values` runs over, if it runs over points.
 
 
 class ListAlarms(Message):
     """Answered by AlarmList, which has all that have not been forgotten."""
 
     timeout_s: float = 10.0
+    seen: Seen = Seen()
 
 
 class Alarm(Struct, frozen=True):
@@ -496,6 +499,7 @@ class History(Message):
     limit: int = 100
     scheduled: bool = False
     timeout_s: float = 10.0
+    forcings: bool = False  # If True, there are only the `follow` commands that no later command has ended.
 
 
 class Record(Struct, frozen=True):
@@ -578,6 +582,7 @@ class Status(Message):
     # The gateways have yet to store these up to the run's last step. Each has what stands in the way, if anything does.
     unsaved: dict[str, str] = {}
     versions: dict[str, str] = {}  # Each gateway, station and node's agent has its version here, as do the "ranks".
+    leaving_out: list[int] = []  # The records with these indices are leaving out steps, as the budget is short.
 
 
 class SetBudget(Message):
