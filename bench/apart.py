@@ -16,6 +16,8 @@ from pathlib import Path
 
 import click
 
+from bench.desk import fresh_seed
+from bench.neighbours import competing
 from bench.options import COUNT, FOLDER
 from bench.setting import ROOT, warm_up
 
@@ -30,6 +32,7 @@ LARGE_PACKET_BYTES, QUEUE_BYTES = 60_000, 400_000  # of a capped link, as in a t
 @click.option("--gateways", type=COUNT, default=3)
 @click.option("--stations", type=COUNT, default=1)
 @click.option("--link-mbit", type=COUNT, help="Cap what each machine receives, and drop what a short queue can't hold.")
+@click.option("--noisy", is_flag=True, help="Let a neighbour halve and stall each core. It needs root.")
 @click.option("--budget", type=float, default=0.05, help="Raise it to time all of a load.")
 @click.option("--out", type=FOLDER, help="Keep each machine's logs, and the results, in this folder.")
 @click.option("--inside", is_flag=True, hidden=True)
@@ -40,6 +43,7 @@ def apart(
     gateways: int,
     stations: int,
     link_mbit: int | None,
+    noisy: bool,
     budget: float,
     out: Path | None,
     inside: bool,
@@ -50,6 +54,8 @@ def apart(
     The station, gateways, log and load share the cores that the nodes leave. For example:
 
     --work 2.5 --run ordinary=turns/60 --run lockstep=turns/60 --pad-ms 28
+
+    --work 6 --collective-ms 20 --noisy --run ordinary=turns/180
     """
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < (needed := nodes * node_cores + OTHER_CORES_MIN):
@@ -57,7 +63,14 @@ def apart(
     if not inside:
         warm_up()
         again = ["unshare", "--map-root-user", "--net", sys.executable, "-m", "bench", *sys.argv[1:], "--inside"]
-        sys.exit(subprocess.call(again))
+        with ExitStack() as stack:
+            if noisy:
+                print(f"The neighbours' seed is {(seed := fresh_seed())}", flush=True)
+                try:
+                    stack.enter_context(competing(cores, seed))
+                except PermissionError:
+                    raise click.UsageError("--noisy sets a real-time priority, so run it as root") from None
+            sys.exit(subprocess.call(again))
     others = cores[nodes * node_cores :]
     places = [cores[node * node_cores :][:node_cores] for node in range(nodes)] + [others] * (gateways + stations + 1)
     hosts = [f"{NETWORK}.{FIRST_HOST + number}" for number in range(len(places))]

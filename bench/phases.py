@@ -22,7 +22,7 @@ import numpy as np
 
 import livesteer
 import livesteer.aio
-from bench import history
+from bench import collectives, history
 from bench.gatherer import Gatherer
 from bench.load import CONNECT_S, run_load
 from bench.overhead import Span, added_time
@@ -132,6 +132,7 @@ class Driver:
         timed = steps, self.follower.switches, self.cycle, *steps.between(*phase.span)
         plain = added_time(*timed)
         phase.row |= added_time(*timed, imbalance_s) | {"plain": plain["added"], "plain_within": plain["within"]}
+        phase.row |= collectives.per_step(self.follower.collectives, range(*steps.between(*phase.span)))
         if planted_s:
             phase.row["planted"] = round(1e5 * planted_s * self.ranks_per_core / phase.row["bare_ms"], 2)
         return phase

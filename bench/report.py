@@ -107,6 +107,9 @@ def row_notes(row: dict[str, Any]) -> list[str]:
     if "shares" in (status := row.get("status", {})):
         shares = " ".join(f"{name} {share * 100:.1f}" for name, share in status["shares"].items())
         notes.append(f"{status.get('lane')} lane, charged {shares}")
+    if "collectives" in row:
+        causes = ", ".join(f"{cause} {count:.2f}" for cause, count in row["collectives"].items())
+        notes.append(f"{row['collectives_added']:.2f} collectives added to a step ({causes})")
     if row.get("failures"):
         notes.append(f"served {row['served_per_s']:g}/s at a p99 of {brief(row['served_p99'])}")
         notes += [f"{count} x {cause[:50]}" for cause, count in list(row["failures"].items())[:2]]

@@ -49,6 +49,7 @@ class Setting:
     budget: float = 0.05
     work: float = 1.0
     pad_ms: float = 0.0  # the CPU time to which each rank's stencil is padded, for lockstep
+    collective_ms: float = 0.0  # added to each collective of the ranks, in a stage
 
     @property
     def ranks(self) -> int:
@@ -129,7 +130,7 @@ def flags(options: dict[str, Any]) -> list[str]:
 def solver_command(options: dict[str, Any]) -> list[str]:
     """Runs bench.solver. Beside Saltmarsh's options there may be its own two, `follower` and `pad_ms`."""
     options = dict(options)
-    own = [options.pop("follower", ""), str(options.pop("pad_ms", 0))]
+    own = [options.pop("follower", ""), str(options.pop("pad_ms", 0)), "0"]
     return ["env", "-C", str(ROOT), sys.executable, "-m", "bench.solver", *own, *flags(options)]
 
 

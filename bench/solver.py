@@ -1,6 +1,6 @@
-"""Saltmarsh as the benchmarks run it: able to take turns, and to pad its ranks to equal work.
+"""Saltmarsh as the benchmarks run it: able to take turns, to pad its ranks, and to slow its collectives.
 
-    python -m bench.solver FOLLOWER PAD_MS [SALTMARSH'S OPTIONS]
+    python -m bench.solver FOLLOWER PAD_MS COLLECTIVE_MS [SALTMARSH'S OPTIONS]
 
 It changes Saltmarsh from outside, so that earlier releases of it can be timed in the same way.
 """
@@ -11,11 +11,12 @@ import sys
 import time
 from typing import Any
 
+from bench.collectives import Collectives
 from bench.sweeps import Sweeps
 from bench.turns import TurnTaker, plan_params
 
 
-def take_turns(follower: str, sweeps: Sweeps) -> None:
+def take_turns(follower: str, sweeps: Sweeps, collectives: Collectives) -> None:
     from saltmarsh import steered
 
     class Turning(steered.Steered):
@@ -38,7 +39,7 @@ def take_turns(follower: str, sweeps: Sweeps) -> None:
                 super().apply_and_publish(*given, **named)
             else:
                 model.gauges.record(model.step)
-            self._taker.passed(model.step, self._plan, self._steering)
+            self._taker.passed(model.step, self._plan, self._steering, collectives.take())
             self.agree = self._agree if self._taker.steers else model.least
 
     steered.Steered = Turning
@@ -48,5 +49,5 @@ if __name__ == "__main__":
     sys.modules["scipy.linalg.cython_blas"] = None  # as `python -m saltmarsh` does, to start sooner
     from saltmarsh.cli import main
 
-    take_turns(sys.argv[1], Sweeps(float(sys.argv[2]) / 1e3))
-    main(sys.argv[3:], "saltmarsh")
+    take_turns(sys.argv[1], Sweeps(float(sys.argv[2]) / 1e3), Collectives(float(sys.argv[3]) / 1e3))
+    main(sys.argv[4:], "saltmarsh")

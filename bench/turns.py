@@ -17,7 +17,7 @@ import socket
 import threading
 import time
 from bisect import bisect_right
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import cycle
 from typing import Any, NamedTuple, Protocol
@@ -87,12 +87,18 @@ class TurnTaker:
         self._order: Iterator[bool] = iter(())
         self._in_steered_turn = True
         self._bare_s = self._switched_at = 0.0
+        self._collectives: list[tuple[int, Sequence[str]]] = []  # the causes of each steered step's, in this plan
 
     def fetch_s(self, step: int) -> float:
         return self._plan.fetch_s * (step <= self._last_step)
 
-    def passed(self, step: int, params: Mapping[str, Any], steering: Any = None) -> None:
-        """`params` are the solver's `turns`. The budget of `steering` earns nothing in bare turns."""
+    def passed(self, step: int, params: Mapping[str, Any], steering: Any = None, causes: Sequence[str] = ()) -> None:
+        """`params` are the solver's `turns`. The budget of `steering` earns nothing in bare turns.
+
+        `causes` are those of the collectives that this step has had inside steering's calls.
+        """
+        if self.steers and self._follower and step <= self._last_step:
+            self._collectives.append((step, causes))
         if self.steers and params["seed"] != self._plan.seed:
             self._plan = Plan(*(params[name] for name in Plan._fields))
             self._order = self._plan.order()
@@ -107,7 +113,9 @@ class TurnTaker:
             self._in_steered_turn = planned is not False
             self._switch(step + 1)
         if step == self._last_step:
-            self._send({"first": self._first_step, "imbalance_s": self._sweeps.end(self._comm) if self._sweeps else []})
+            imbalance_s = self._sweeps.end(self._comm) if self._sweeps else []
+            self._send({"first": self._first_step, "imbalance_s": imbalance_s, "collectives": self._collectives})
+            self._collectives = []
         if hasattr(steering, "stop_clock"):  # peers and releases up to 8e48277 have no such clock
             if not self.steers:
                 steering.stop_clock()
@@ -169,6 +177,7 @@ class Follower:
         self.clock = LoadClock()
         self.switches = [Switch(0, True, 0.0)]
         self.ended: queue.Queue[dict[int, float]] = queue.Queue()  # at the end of a plan, each step's imbalance
+        self.collectives: list[tuple[int, list[str]]] = []  # by then, the causes of each steered step's
         self._heard_at = [0.0]
 
     def cut(self, at: float) -> float:
@@ -184,6 +193,7 @@ class Follower:
         with suppress(OSError), listener.accept()[0] as link, link.makefile("rb") as stream:
             for message in map(json.loads, stream):
                 if isinstance(message, dict):
+                    self.collectives = message["collectives"]
                     self.ended.put(dict(enumerate(message["imbalance_s"], message["first"])))
                 else:
                     self.hear(Switch(*message), time.time())
