@@ -59,7 +59,9 @@ def test_edits_of_a_static_field_reach_only_later_frames(tmp_path, ghosts):
             rows = random.choice(6, 2, replace=False)
             scene.water.edit("bed", rows)[rows] = expected[rows] = value
         assert np.array_equal(scene.water["bed"], expected)
-        assert np.array_equal(shown, before) and frame.intact()
+        assert np.array_equal(shown, before) or not frame.intact()
+        assert np.array_equal(field(again := frame.apart(), "bed"), before) and again.intact()
+        assert np.array_equal(shown, before)
         frame = scene.advance()
         assert np.array_equal(field(frame, "bed"), expected)
 

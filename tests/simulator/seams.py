@@ -248,8 +248,6 @@ def _descriptors(world: World) -> list[Any]:
         world.scheduler.running.on_death.append(lambda: release(owner))
 
     def release(owner: Any) -> None:
-        if isinstance(owner, FrameWriter):  # Its pool would otherwise use the descriptor when it is collected.
-            owner.pool.close()
         for fd in held.pop(owner, ()):
             os.close(fd)
 

@@ -97,17 +97,11 @@ class SlowViews:
 
     def _evaluate(self, worker: Worker, link: Link, batch: tree.Batch, frame: NodeFrame, until: float) -> None:
         """In the worker's thread, which nothing may end."""
-
-        def pause() -> None:
-            self._check_wanted(link, until)
-            if frame.reads.reused():
-                raise Abort
-
         answer, charge, began_s = None, self._meter.charge_view, clock.cpu_s()
         try:
             charge()
             try:
-                records, ranks = self._answerer.read(batch, frame, pause, batches.QUERY_BYTES_MAX)
+                records, ranks = self._read(batch, frame, partial(self._check_wanted, link, until))
             finally:
                 charge()
             answer = self._answerer.own_errors(records) if batch.ask else records, ranks
@@ -121,6 +115,22 @@ class SlowViews:
                 frame.ranks,
             )
         self._loop.call_soon_threadsafe(self._finish, worker, link, batch, frame, answer, clock.cpu_s() - began_s)
+
+    def _read(self, batch: tree.Batch, frame: NodeFrame, check_wanted: Callable[[], None]) -> tuple[bytes, bytes]:
+        """It begins again if an edit moves a pinned array to a copy, which happens once at most to each."""
+
+        def pause() -> None:
+            check_wanted()
+            if frame.reads.reused():
+                raise Abort
+
+        while True:
+            try:
+                return self._answerer.read(batch, frame, pause, batches.QUERY_BYTES_MAX)
+            except Abort:
+                if not frame.reads.have_moved():
+                    raise
+                frame = frame.apart()
 
     def _finish(
         self, worker: Worker, link: Link, batch: tree.Batch, frame: NodeFrame, answer: _Answer, cpu_s: float

@@ -16,7 +16,7 @@ import numpy as np
 
 HUGE_BYTES = 2 << 20
 _MAP_FIXED, _MAP_NORESERVE, _PUNCH_HOLE = 0x10, 0x4000, 3
-_MADV_POPULATE_READ, _MADV_COLLAPSE = 22, 25  # Linux has them since 5.14 and 6.1
+_MADV_COLLAPSE = 25  # Linux has it since 6.1
 _READ_WRITE, _PRIVATE = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 _RETRY_S = 30.0
 _SETTING = Path("/sys/kernel/mm/transparent_hugepage/enabled")
@@ -40,15 +40,11 @@ def private_memory(size: int, writable: bool = True) -> memoryview:
 
 
 def attach_file(memory: memoryview, fd: int, offset: int) -> None:
-    """Put part of a file in the place of private memory. Unlike `mmap.mmap`, that takes no further descriptor."""
-    _replace(memory, mmap.MAP_SHARED, fd, offset)
-    _advise(address_of(memory), len(memory), mmap.MADV_DONTDUMP)
-
-
-def _replace(memory: memoryview, flags: int, fd: int, offset: int) -> None:
+    """Put part of a file behind these addresses. Unlike `mmap.mmap`, that takes no further descriptor."""
     address, protection = address_of(memory), mmap.PROT_READ if memory.readonly else _READ_WRITE
-    if _map(address, len(memory), protection, flags | _MAP_FIXED, fd, offset) != address:
+    if _map(address, len(memory), protection, mmap.MAP_SHARED | _MAP_FIXED, fd, offset) != address:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    _advise(address, len(memory), mmap.MADV_DONTDUMP)
 
 
 def address_of(memory: memoryview) -> int:
@@ -67,15 +63,6 @@ class Arena:
         memory = private_memory(size + -size % mmap.PAGESIZE, self._writable)
         attach_file(memory, self._fd, offset)
         return memory
-
-    def remap(self, memory: memoryview, offset: int, committed: int) -> None:
-        """Put another part of the file behind the same addresses. Its pages are faulted in all at once."""
-        attach_file(memory, self._fd, offset)
-        _advise(address_of(memory), committed, _MADV_POPULATE_READ)
-
-    def make_private(self, memory: memoryview, offset: int) -> None:
-        """From now on, writes to it stay in this process. The file must not change there."""
-        _replace(memory, mmap.MAP_PRIVATE | _MAP_NORESERVE, self._fd, offset)
 
     def commit(self, offset: int, have: int, size: int) -> int:
         """Grow a buffer's pages from `have` bytes to at least `size`. Returns how many bytes it has then."""

@@ -5,6 +5,9 @@ any byte changes, so an agent that is still reading finds out afterwards. A solv
 bumps it too. Pages are allocated before they are handed out, so full shared memory is an OSError here and never a
 SIGBUS in the solver.
 
+The pages behind a lent array never change, since MPI or a GPU may have registered them. When the solver has to write to
+an array that frames name, the frames' slot moves to a copy, and readers follow it there.
+
 A pinned buffer has to be replaced, and allocating a large one would lengthen a step. So a few buffers of each span are
 held in reserve, with no pages until the agent allocates them ahead of a pin. The pinned one then takes its place.
 Or the agent asks for a single frame, and the older one gives up a buffer a step early, so that none is allocated.
@@ -77,9 +80,9 @@ class Buffer(Slot):
 
 
 class Pool(Lender):
-    """Use it inside `with pool:`, but for `lend` and `give_back`, which take that lock themselves.
+    """Use it inside `with pool:`, but for `lend`, `give_back` and `close`, which take that lock themselves.
 
-    `close` leaves the solver its arrays, as memory of its own.
+    After `close`, the solver may write to the arrays that it still has.
     """
 
     def __init__(self, fd: int, control: Control, kept: Kept) -> None:
@@ -101,8 +104,7 @@ class Pool(Lender):
         self._trimmed_at = monotonic()
         self.forked = False  # this is a child process, which must not use it
         self._loans = np.zeros(2 * SLOTS, np.uintp).data  # by slot: its address, and how many bytes are lent
-        self.close = finalize(self, _end_loans, self._arena, self.lent, [guard_forks(self._loans)])
-        self.close.atexit = False
+        finalize(self, _guard_while_alive, self.lent, self._loans, guard_forks(self._loans)).atexit = False
         super().__init__(self.kept, self._free, self.lent, self._kinds, np.ndarray, self._pins, self._loans)
         _POOLS.add(self)
 
@@ -160,25 +162,33 @@ class Pool(Lender):
         return True
 
     def leave_to_frames(self, old: Buffer) -> None:
-        """Put a copy behind a lent array, so that the solver may write to it and frames still have what they name.
+        """Move the slot that frames name to a copy of a lent array, so that the solver may write to the array.
 
-        The two buffers exchange their mappings. With no room for the copy, the frames lose the array.
+        The array keeps its pages, under another slot. With no room for the copy, the frames lose the array.
         """
-        array, loans = old.lent, self._loans
+        array, loans, control = old.lent, self._loans, self._control
         size = loans[2 * old.slot + 1]
         try:
             new = self._take_forerunner(old, size) or self._take(size, old.span)
         except OSError:
             return self.withdraw(old)
         copying.copy(np.frombuffer(new.memory, np.uint8, size), np.frombuffer(old.memory, np.uint8, size))
-        old.memory, new.memory = new.memory, old.memory
-        for it, lent_size in (new, size), (old, 0):
-            it.committed, it.kind, it.form_shape = min(it.committed, len(it.memory)), None, None
-            self._arena.remap(it.memory, it.offset, it.committed)
+        full_fence()
+        places = [(it.offset, it.memory, it.committed, control.pages[it.slot]) for it in (old, new)]
+        for it, place, lent_size in zip((new, old), places, (size, 0), strict=True):
+            it.offset, it.memory, it.committed, control.pages[it.slot] = place
+            it.kind, it.form_shape, control.offsets[it.slot] = None, None, it.offset
             loans[2 * it.slot], loans[2 * it.slot + 1] = address_of(it.memory), lent_size
-        old.lent, new.lent, new.in_place, self.lent[id(array)] = None, array, False, new
+        full_fence()  # A reader that sees any of the solver's writes also sees that the slot has moved.
+        old.lent, new.lent, new.in_place, self.lent[id(array)] = None, array, old.in_place, new
         old.forerunner, new.forerunner = None, (old, old.generation)
         self.drop(old)
+
+    def close(self) -> None:
+        """Call it as the run ends. Agents go on serving the last frames, which no later write must reach."""
+        with self:
+            for buffer in [it for it in self.lent.values() if it.first]:
+                self.leave_to_frames(buffer)
 
     def withdraw(self, *buffers: Buffer) -> None:
         """Let their owner write to these buffers. The frames that name them lose them."""
@@ -312,11 +322,15 @@ def _is_named(buffer: Buffer, serials: tuple[int, ...]) -> bool:
     return False
 
 
-def _end_loans(arena: Arena, lent: dict[int, Buffer], guards: list[object]) -> None:
-    """Agents go on serving the last frames, which no later write must reach."""
+def _guard_while_alive(lent: dict[int, Buffer], loans: memoryview, guard: object) -> None:
+    """Arrays that outlive their pool are still in shared memory, so a forked child still needs copies of them."""
     for buffer in lent.values():
-        arena.make_private(buffer.memory, buffer.offset)
-    guards.clear()
+        finalize(buffer.lent, _end_guard, loans, buffer.slot, buffer.memory, guard).atexit = False
+        buffer.lent = None
+
+
+def _end_guard(loans: memoryview, slot: int, *kept_until_now: object) -> None:
+    loans[2 * slot + 1] = 0
 
 
 def _in_child() -> None:

@@ -10,6 +10,7 @@ from __future__ import annotations
 import math
 import mmap
 import os
+import threading
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
@@ -99,7 +100,10 @@ class RankReader:
         self.editions = self.control.editions
         self._patches: dict[bytes, list[np.ndarray]] = {}  # by form
         self._leases: dict[int, dict[tuple[int, int], float]] = {}  # by slot, then by generation and holder
-        self._memories: dict[int, memoryview] = {}  # by slot
+        self.offsets = self.control.offsets
+        self._memories: dict[int, list[memoryview]] = {}  # by slot: all its mappings, the largest last
+        self._mapped_at: dict[int, int] = {}  # by slot: the offset that those show
+        self._mapping = threading.Lock()
         self._arrays: dict[bytes, np.ndarray] = {}  # by form
         self._contents, self._revision = Contents(rank, (), {}), 0
         self._catalogue: Block | None = None
@@ -131,6 +135,8 @@ class RankReader:
 
     def array(self, ref: Ref) -> np.ndarray:
         """Its buffer stays mapped while it lives."""
+        if ref.slot != INLINE:
+            self.follow(ref.slot)
         array = self._arrays.get(ref.form)
         if array is None:
             form = _decode_form(ref.form)
@@ -142,6 +148,16 @@ class RankReader:
             memory = self._memory(ref.slot, form.room)
             array = self._arrays[ref.form] = np.ndarray(form.shape, form.dtype, memory, form.offset, form.strides)
         return array
+
+    def follow(self, slot: int) -> int:
+        """If the rank has moved a slot, put its new place behind all the arrays that show it. Returns its offset."""
+        if (offset := self.offsets[slot]) != self._mapped_at.get(slot):
+            with self._mapping:
+                offset = self.offsets[slot]
+                for memory in self._memories.setdefault(slot, []):
+                    attach_file(memory, self.fd, offset)
+                self._mapped_at[slot] = offset
+        return offset
 
     def before_edits(self, ref: Ref, edition: int, reads: Reads, listed: bool) -> Storage:
         """A lent array as its frame had it, now that it is at a later edition. Raises FrameLost.
@@ -214,12 +230,13 @@ class RankReader:
         return True
 
     def _memory(self, slot: int, size: int) -> memoryview:
-        memory = self._memories.get(slot)
-        if memory is None or len(memory) < size:
-            memory = self._memories[slot] = self._arena.map(
-                self.control.offsets[slot], max(size + size // 2, span_of(0))
-            )
-        return memory
+        self.follow(slot)
+        memories = self._memories[slot]
+        if not memories or len(memories[-1]) < size:
+            with self._mapping:
+                memories.append(self._arena.map(self._mapped_at[slot], max(size + size // 2, span_of(0))))
+                memories.sort(key=len)
+        return memories[-1]
 
     def _copy_contents(self, given: head.ContentsIndex) -> Contents:
         """Private copies, so that nothing can change a table between its check and its use."""
@@ -257,10 +274,11 @@ def _table(block: Block, data: bytes) -> Any:
 class Reads:
     """The buffers of one frame that have been handed out. Only these have to be intact for an answer to stand."""
 
-    __slots__ = ("_generations", "_samples")
+    __slots__ = ("_generations", "_places", "_samples")
 
     def __init__(self) -> None:
         self._generations: list[tuple[memoryview, int, int]] = []
+        self._places: list[tuple[memoryview, int, int]] = []
         self._samples: list[tuple[RankReader, Ref]] = []
 
     def add(self, reader: RankReader, ref: Ref) -> int:
@@ -274,10 +292,20 @@ class Reads:
         fence()
         return edition
 
+    def follow(self, reader: RankReader, ref: Ref) -> None:
+        """Call it before reading an array, since one in the solver's own pages may move to a copy."""
+        if ref.lent or ref.sample:
+            self._places.append((reader.offsets, ref.slot, reader.follow(ref.slot)))
+
+    def have_moved(self) -> bool:
+        """If so, what was read may hold the solver's later writes, and reading it afresh gives the frame's values."""
+        fence()
+        return any([offsets[slot] != offset for offsets, slot, offset in self._places])
+
     def reused(self) -> bool:
-        """Whether a rank has said that one of them is gone, or has been edited."""
-        for generations, slot, generation in self._generations:  # noqa: SIM110
-            if generations[slot] != generation:
+        """Whether a rank has said that one of them is gone, has been edited, or has moved."""
+        for words, slot, word in self._generations + self._places:  # noqa: SIM110
+            if words[slot] != word:
                 return True
         return False
 
@@ -295,6 +323,7 @@ def storage(frame: RankFrame, key: str, field: str, reads: Reads, listed: bool =
     if ref.slot != INLINE:
         if reader.generations[ref.slot] != ref.generation:
             raise FrameLost
+        reads.follow(reader, ref)
         if (edition := reads.add(reader, ref)) != ref.edition:
             return reader.before_edits(ref, edition, reads, listed)
     array = reader.array(ref)

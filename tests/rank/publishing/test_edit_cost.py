@@ -198,7 +198,12 @@ def test_one_readers_end_leaves_anothers_pin(tmp_path):
     second.pin(KEY, 600.0)
     second.unpin(KEY)
     scene.water.edit("bed", [2])[2] = 9
-    assert np.array_equal(held, before) and first.intact()
+    assert first.reads.have_moved() and not first.intact()
+    for _ in range(12):
+        scene.water.edit("bed")[...] = 8
+        scene.advance()
+    assert np.array_equal(field(again := first.apart(), "bed"), before) and again.intact()
+    assert np.array_equal(held, before)
 
 
 def test_a_frame_whose_former_rows_are_gone_is_lost(tmp_path):

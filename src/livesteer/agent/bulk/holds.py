@@ -67,10 +67,16 @@ class Hold:
         self.frame.pin(self.key, self.until - monotonic() + _PIN_SLACK_S, self.fields)
 
     @contextlib.contextmanager
-    def reading(self) -> Iterator[None]:
-        """Every use of its buffers goes in here. If one was reused, FrameLost replaces the result or the error."""
+    def reading(self) -> Iterator[Reads]:
+        """Every use of its buffers goes in here. If one was reused, FrameLost replaces the result or the error.
+
+        Values must be read again if the buffers `have_moved` meanwhile. Each moves once at most.
+        """
+        places = Reads()
+        for reader, ref in self.refs:
+            places.follow(reader, ref)
         try:
-            yield
+            yield places
         finally:
             if self.ended or not self._reads.intact():
                 raise FrameLost

@@ -145,8 +145,11 @@ class BulkPort:
         with PageSender(stream, self._pacer.slice_bytes) if lend else contextlib.nullcontext() as pages:
             for number in range(request.first, request.end):
                 try:
-                    with hold.reading():
-                        self._send_chunk(hold, number, stream, pages)
+                    is_sound = False
+                    while not is_sound:  # A chunk that is sent again, before `Done`, replaces the earlier one.
+                        with hold.reading() as places:
+                            self._send_chunk(hold, number, stream, pages)
+                            is_sound = not places.have_moved()
                 except FrameLost:
                     raise BadRequest(_LOST) from None
                 bulk.send(stream, bulk.Done())

@@ -11,10 +11,13 @@ from __future__ import annotations
 
 import os
 import threading
+from collections.abc import Iterator
 from contextlib import ExitStack, closing
+from itertools import chain, islice
 from pathlib import Path
 from time import monotonic
 
+from livesteer.agent.bulk.chunks import SLAB_BYTES
 from livesteer.agent.bulk.holds import Hold
 from livesteer.agent.bulk.pacing import Pacer
 from livesteer.frames.reader import FrameLost
@@ -62,10 +65,9 @@ class StoreWriter:
                     self._files[field] = stack.enter_context(closing(files))
                 for number in range(len(chunks.shapes)):
                     self._report(number)
-                    with self._hold.reading():
-                        for field, files in self._files.items():
-                            for buffers in chunks.values(field, number):
-                                self._pacer.write(files.write_some, buffers)
+                    for field, files in self._files.items():
+                        for slab in self._slabs(field, number):
+                            self._pacer.write(files.write_some, [slab])
                 for files in self._files.values():
                     files.finish()
             self._report(len(chunks.shapes))
@@ -73,6 +75,21 @@ class StoreWriter:
             self._report(0, error)
         except Exception as error:  # of the disk, or of a derived field's function
             self._report(0, BadRequest(f"writing its part raised {type(error).__name__}: {error}"[:500]))
+
+    def _slabs(self, field: str, number: int) -> Iterator[memoryview]:
+        """Copies of a chunk's bytes, each checked before it is given, since a file is written only once."""
+        given = 0
+        while True:
+            with self._hold.reading() as places:
+                buffers = chain.from_iterable(self._hold.chunks.values(field, number))
+                slabs = (it[at : at + SLAB_BYTES] for it in buffers for at in range(0, len(it), SLAB_BYTES))
+                for slab in map(bytes, islice(slabs, given, None)):
+                    if places.have_moved():
+                        break
+                    yield memoryview(slab)
+                    given += 1
+                else:
+                    return
 
     def _report(self, done: int, error: BaseException | None = None) -> None:
         with self._changed:

@@ -310,7 +310,16 @@ class Transfer:
     def _receive(self, stream: socket.socket, stripe: _Stripe) -> tuple[Chunk, int]:
         """A chunk, and the count of its cells. It has no values if they were spilt."""
         stream.settimeout(bulk.patience_s(SILENCE_S, self._round_trip_s))
-        head, mark = bulk.expect(stream, bulk.Head), self.manifest.mark
+        answer: object = bulk.expect(stream, bulk.Head)
+        while isinstance(answer, bulk.Head):  # A node sends a chunk again if an edit has moved its array meanwhile.
+            received = self._receive_after(answer, stream, stripe)
+            answer = bulk.receive_final(stream)
+        if not isinstance(answer, bulk.Done):
+            raise ConnectionError(f"got a {type(answer).__name__} in place of a Done")
+        return received
+
+    def _receive_after(self, head: bulk.Head, stream: socket.socket, stripe: _Stripe) -> tuple[Chunk, int]:
+        mark = self.manifest.mark
         if head.number != stripe.next:
             raise ConnectionError(f"chunk {head.number} came in place of {stripe.next}")
         start, start_cell = stripe.start + head.item, stripe.start_cell + head.cell
@@ -326,7 +335,6 @@ class Transfer:
             if monotonic() - began > bulk.IDLE_S / 2:  # on so slow a link, the agent may not wait for receipts
                 self._lend = False
             stream.sendall(bulk.RECEIPT)
-        bulk.expect(stream, bulk.Done)
         return Chunk(
             mark.step, mark.time, stripe.portion.node, values, table.view(np.recarray), start, start_cell
         ), cells

@@ -1,7 +1,7 @@
 """Makes an array that frames still name safe to write to.
 
-The solver always keeps its array, at the same address and with the same values, just as it does unsteered. Frames keep
-the former rows or the old pages of a lent array, and lose one that is read in place.
+The solver always keeps its array, with the same address, pages and values, just as it does unsteered. Frames keep the
+former rows or a copy of a lent array, and lose one that is read in place.
 """
 
 from __future__ import annotations

@@ -220,14 +220,14 @@ class Showing:
         return buffer.in_place or (not buffer.first and self._owner.is_unfinished)
 
     def _name(self, field: str, array: np.ndarray, buffer: Buffer, serial: int) -> Ref:
-        if array is not buffer.lent:
-            form = encode_form(
-                buffer.slot, buffer.committed, buffer.offset_of(array), array.dtype, array.shape, array.strides
-            )
+        lent: Any = buffer.lent  # Readers keep to its bytes, since a copy that the slot moves to may have no more.
+        if array is not lent:
+            offset = buffer.offset_of(array)
+            form = encode_form(buffer.slot, lent.nbytes, offset, array.dtype, array.shape, array.strides)
         elif buffer.form_shape == array.shape:
             form = buffer.form
         else:
-            form = encode_form(buffer.slot, buffer.committed, 0, array.dtype, array.shape, array.strides)
+            form = encode_form(buffer.slot, lent.nbytes, 0, array.dtype, array.shape, array.strides)
             buffer.form, buffer.form_shape = form, array.shape
         buffer.first = buffer.first or serial
         if buffer.last < serial:
