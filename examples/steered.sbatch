@@ -27,12 +27,26 @@ set -euo pipefail
 
 # After `sbatch --export=...`, srun would otherwise pass on only the variables that were named there.
 export SLURM_EXPORT_ENV=ALL
+# Slurm 22.05 to 23.02 don't pass `sbatch --cpus-per-task` on to srun.
+[ -z "${SLURM_CPUS_PER_TASK:-}" ] || export SRUN_CPUS_PER_TASK=$SLURM_CPUS_PER_TASK
 export LIVESTEER_DIR
 LIVESTEER_DIR=$(realpath -m "${RUN:-run-$SLURM_JOB_ID}")
 [ $# -gt 0 ] || set -- saltmarsh --patches 100000 --steps 0
 spares=${SPARES:-0}
 restarts=${RESTARTS:-$spares}
 shm="${SHM:-/dev/shm}/livesteer-job-$SLURM_JOB_ID"
+
+# A restart names its number of ranks. That is what --ntasks asked for, or else --ntasks-per-node on all but the spares.
+allocated=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | wc -l)
+nodes=$((allocated - spares))
+per_node=${SLURM_NTASKS_PER_NODE:-1}
+ranks=${SLURM_NTASKS:-$((allocated * per_node))}
+if [ "$ranks" -eq $((allocated * per_node)) ]; then
+    ranks=$((nodes * per_node))
+elif [ -n "${SLURM_NTASKS_PER_NODE:-}" ] && [ "$ranks" -gt $((nodes * per_node)) ]; then
+    echo "$ranks ranks don't fit on $nodes nodes at $per_node each; ask for more nodes, or for fewer spares" >&2
+    exit 2
+fi
 
 # Cells and secrets follow from the host list. The gateway goes on the first node.
 options=(--nodes "$SLURM_JOB_NODELIST" --cell-size "${CELL_SIZE:-32}" --port "${PORT:-7400}" --shm-dir "$shm")
@@ -57,6 +71,13 @@ tidily=(sh -c 'trap : INT TERM USR1 USR2; "$@"; rm -rf "$0"' "$shm")
 kill_wait=$(scontrol show config | awk '$1 == "KillWait" { print $3 }')
 linger=$((kill_wait > 10 ? kill_wait - 5 : kill_wait / 2))
 
+# On Slingshot, only a few steps on a node may use the fast network. The roles need only TCP, and from 23.02.1 can say so.
+network=()
+if scontrol show config | awk '$1 == "SwitchType" && $3 ~ /slingshot/ { found = 1 } END { exit !found }' &&
+    printf '%s\n' 23.02.1 "$(scontrol show config | awk '$1 == "SLURM_VERSION" { print $3 }')" | sort -CV; then
+    network=(--network=no_vni)
+fi
+
 # Runs one task on each host of a role, beside the ranks. A task that is lost takes no other with it.
 # Every srun has a session of its own, where `scancel --full` doesn't reach it. It would answer by killing its tasks.
 on_hosts() {
@@ -64,7 +85,8 @@ on_hosts() {
     count=$(wc -l < "$hosts")
     shift
     exec setsid srun --overlap --disable-status --mpi=none --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
-        --nodelist="$(paste -sd, "$hosts")" --nodes="$count" --ntasks="$count" --ntasks-per-node=1 "$@"
+        --nodelist="$(paste -sd, "$hosts")" --nodes="$count" --ntasks="$count" --ntasks-per-node=1 \
+        ${network[@]+"${network[@]}"} "$@"
 }
 
 # The simulation ends first. srun passes SIGINT on to its tasks, but answers SIGTERM by killing them.
@@ -121,9 +143,7 @@ if [ "$restarts" -eq 0 ] && [ "$spares" -eq 0 ]; then
     livesteer tend --lost-after 60 -- setsid srun --overlap --kill-on-bad-exit=1 "${as_node[@]}" "$@"
 else
     # Each start reads the list of nodes again, since a spare may have joined it.
-    nodes=$(wc -l < "$LIVESTEER_DIR/hosts/agent")
     livesteer tend --restarts "$restarts" -- \
         sh -c 'exec setsid srun --nodelist="$(paste -sd, "$LIVESTEER_DIR/hosts/agent")" "$@"' start \
-        --overlap --kill-on-bad-exit=1 --nodes="$nodes" --ntasks="$((nodes * ${SLURM_NTASKS_PER_NODE:-1}))" \
-        "${as_node[@]}" "$@"
+        --overlap --kill-on-bad-exit=1 --nodes="$nodes" --ntasks="$ranks" "${as_node[@]}" "$@"
 fi

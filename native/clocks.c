@@ -48,7 +48,7 @@ static double queued_s(void) {
     }
     char text[64] = {0}, *rest;
     if (thread.fd < 0 || pread(thread.fd, text, sizeof text - 1, 0) <= 0) return -1;
-    strtoull(text, &rest, 10);
+    if (!strtoull(text, &rest, 10)) return -1; /* A kernel whose counts are off prints zeros, even for the time run. */
     return 1e-9 * (double)strtoull(rest, NULL, 10);
 }
 

@@ -216,3 +216,20 @@ def test_the_real_clocks_count_a_sleep_as_held_and_leave_no_descriptor_behind_a_
         time.sleep(0.01)
     ((held_s, cpu_s, core),) = seen
     assert held_s > 0.04 > cpu_s and core in os.sched_getaffinity(0)
+
+
+def test_a_kernel_that_prints_zeros_keeps_no_count_of_waits(tmp_path):
+    def read():
+        clock.queued_s()
+        own = os.path.realpath("/proc/thread-self/schedstat")
+        (fd,) = [int(it) for it in os.listdir("/proc/self/fd") if os.path.realpath(f"/proc/self/fd/{it}") == own]
+        for text in ("5000 0 3\n", "0 0 0\n"):
+            (tmp_path / "counts").write_text(text)
+            with open(tmp_path / "counts") as counts:
+                os.dup2(counts.fileno(), fd)
+            seen.append(clock.queued_s())
+
+    seen = []
+    (thread := threading.Thread(target=read)).start()
+    thread.join()
+    assert seen == [0.0, None]

@@ -94,3 +94,14 @@ def test_a_ranks_keeper_dies_of_the_signal_that_ended_the_rank(number):
 @pytest.mark.parametrize("code", [0, 1, 130, 147, 255])
 def test_any_other_status_is_passed_on(code):
     assert status_of_the_keeper(f"exit {code}") == code
+
+
+def test_open_mpi_is_told_to_leave_the_scheduler_alone(tmp_path):
+    program, mpiexec = build(tmp_path, "libmpi.so.40"), launcher(tmp_path / "bin/mpiexec", "mpiexec (Open MPI) 5.0.11")
+    with open(mpiexec, "a") as script:
+        script.write(f"env > {tmp_path}/given\n")
+    argv = [sys.executable, "-m", "livesteer", "run", "--ranks", "2", "--", program]
+    subprocess.run(argv, cwd=tmp_path, capture_output=True, timeout=120)
+    given = dict(it.split("=", 1) for it in (tmp_path / "given").read_text().splitlines() if "_MCA_" in it)
+    for name in ("PRTE_MCA_ras", "PRTE_MCA_plm", "OMPI_MCA_ras", "OMPI_MCA_plm"):
+        assert given[name].startswith("^") and "slurm" in given[name][1:].split(",")

@@ -8,6 +8,7 @@ import time
 from contextlib import AsyncExitStack, closing, suppress
 from urllib.parse import urlsplit
 
+import google_crc32c
 import pytest
 
 from livesteer.log import open_log, wal
@@ -17,6 +18,7 @@ from livesteer.log.etcd_client import connect
 from livesteer.log.etcd_process import _SETTINGS
 from livesteer.log.founding import MemberReport
 from livesteer.log.member import TICK_S, Member
+from livesteer.log.member_disk import copy_for_restart
 from livesteer.log.membership import Voice
 from livesteer.log.others import report_of
 from livesteer.model.errors import Unavailable
@@ -172,6 +174,26 @@ async def test_a_member_that_has_heard_of_its_own_removal_can_restart_the_log(st
     members.start(*members.all)
     assert await count_commands(members) == 4
     assert not any("is damaged" in members.said(it) for it in members.all)
+
+
+def test_a_removed_members_copy_has_a_new_id_in_every_file_and_all_its_entries(tmp_path):
+    """etcd 3.6 would find the old id among the removed in its database. Here a new file was begun after the removal."""
+    removal = b"\x08\x01\x10\x02\x18\x01\x22\x04\x10\x01\x18\x07"
+    entries, crc = [removal, b"\x08\x00\x10\x02\x18\x02"], 0
+    for folder in ("wal", "snap"):
+        (tmp_path / "data/member" / folder).mkdir(parents=True)
+    for number, entry in enumerate(entries):
+        frames = wal._frame(wal._CRC, b"", crc)
+        for kind, payload in ((wal._METADATA, b"\x08\x07\x10\x09"), (wal._ENTRY, entry)):
+            frames += wal._frame(kind, payload, crc := google_crc32c.extend(crc, payload))
+        (tmp_path / f"data/member/wal/{number}.wal").write_bytes(frames)
+    copy_for_restart(tmp_path / "data", tmp_path / "copy")
+    first, second = [list(wal._records(it.read_bytes())) for it in sorted(tmp_path.glob("copy/member/wal/*"))]
+    (names,) = {payload for kind, payload, *_ in first + second if kind == wal._METADATA}
+    assert wal.fields_of(names)[1] != 7 and wal.fields_of(names)[2] == 9
+    assert [payload for kind, payload, *_ in first + second if kind == wal._ENTRY] == entries
+    assert second[0][2] == first[-1][2] and second[-1][0] == wal._STATE
+    assert wal.read_tail(tmp_path / "data").is_removed and not wal.read_tail(tmp_path / "copy").is_removed
 
 
 async def test_a_stale_disk_does_not_win_by_its_term(start):

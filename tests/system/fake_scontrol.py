@@ -6,7 +6,7 @@ import sys
 from livesteer.launch.hosts import expand_hosts
 
 if sys.argv[-1] == "config":
-    print("KillWait = 30 sec")
+    print("KillWait = 30 sec", os.environ.get("CONFIG", ""), sep="\n")
 elif sys.argv[-2] == "hostnames":
     print(*expand_hosts(sys.argv[-1]), sep="\n")
 else:

@@ -34,8 +34,8 @@ def shim_library() -> Path:
     headers = Path(sysconfig.get_path("include"))
     if not (headers / "Python.h").exists():
         raise SteeringError(f"there is no Python.h in {headers}; install Python's development files (python3-dev)")
-    python = json.dumps(sys.executable, ensure_ascii=False)
-    options = ["-std=c99", "-O2", "-fPIC", f"-I{headers}", f"-I{INCLUDE}", f"-DLIVESTEER_PYTHON={python}"]
+    options = ["-std=c99", "-O2", "-fPIC", f"-I{headers}", f"-I{INCLUDE}"]
+    options += [f"-DLIVESTEER_{name}={json.dumps(it, ensure_ascii=False)}" for name, it in _environment().items()]
     compiler, sources = shlex.split(os.environ.get("CC") or "cc"), (HOME / "shim.c", INCLUDE / "livesteer.h")
     made_from = [compiler, options, sys.version, os.uname().machine, *(it.read_bytes() for it in sources)]
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "livesteer"
@@ -47,6 +47,13 @@ def shim_library() -> Path:
             _run(["ar", "rcs", f"{scratch}/{library.name}", f"{scratch}/shim.o"])
             os.replace(f"{scratch}/{library.name}", library)
     return library
+
+
+def _environment() -> dict[str, str]:
+    """This interpreter, its library, and the folders on PYTHONPATH that packages are installed in, as by a module."""
+    folders = [Path(it).absolute() for it in os.environ.get("PYTHONPATH", "").split(os.pathsep) if it]
+    installed = [str(it) for it in folders if any(it.glob("*-info")) or HOME.is_relative_to(it / "livesteer")]
+    return {"PYTHON": sys.executable, "HOME": f"{sys.base_prefix}:{sys.base_exec_prefix}", "PATH": ":".join(installed)}
 
 
 def _python_flags() -> list[str]:

@@ -129,7 +129,8 @@ static int take_exception(void) {
     return code;
 }
 
-/* The solver's locale, standard streams and signal handlers stay as they are. */
+/* The solver's locale, standard streams and signal handlers stay as they are. PYTHONHOME and PYTHONPATH may be meant
+ * for another Python, so the library and the packages are those that the program was built with. */
 static int start_python(void) {
     PyPreConfig early;
     PyPreConfig_InitPythonConfig(&early);
@@ -140,6 +141,8 @@ static int start_python(void) {
     PyConfig_InitPythonConfig(&config);
     config.install_signal_handlers = config.configure_c_stdio = config.parse_argv = 0;
     if (!PyStatus_Exception(status)) status = PyConfig_SetBytesString(&config, &config.program_name, LIVESTEER_PYTHON);
+    if (!PyStatus_Exception(status)) status = PyConfig_SetBytesString(&config, &config.home, LIVESTEER_HOME);
+    if (!PyStatus_Exception(status)) status = PyConfig_SetBytesString(&config, &config.pythonpath_env, LIVESTEER_PATH);
     if (!PyStatus_Exception(status)) status = Py_InitializeFromConfig(&config);
     PyConfig_Clear(&config);
     if (PyStatus_Exception(status)) {

@@ -16,10 +16,12 @@ from livesteer.launch.family import KEEPER
 from livesteer.launch.folder import LaunchError
 from livesteer.launch.placement import ranks_of_node
 
+_NO_SCHEDULER = "^slurm,pbs,tm,lsf,gridengine"  # Open MPI 4 and 5 leave out the components of these names.
 ON_THIS_MACHINE = {
-    # In a scheduler's job MPICH would start the ranks through the scheduler, on any of the job's machines.
+    # In a scheduler's job, an MPI would start the ranks through the scheduler, on any of the job's machines.
     "HYDRA_LAUNCHER": "fork",
     "HYDRA_RMK": "user",
+    **{f"{prefix}_MCA_{part}": _NO_SCHEDULER for prefix in ("OMPI", "PRTE") for part in ("ras", "plm")},
     # Open MPI 4 and 5 would bind every run's ranks to the machine's first cores, whichever cores the run was given.
     "OMPI_MCA_hwloc_base_binding_policy": "none",
     "PRTE_MCA_hwloc_default_binding_policy": "none",

@@ -22,6 +22,7 @@ from urllib.parse import urlsplit
 from livesteer.log import certificates, wal
 from livesteer.model.cluster import Cluster
 from livesteer.model.errors import Unavailable, UsageError
+from livesteer.wire.secure import host_to_bind
 
 OLDEST = (3, 4, 14)
 QUOTA_BYTES = 8 << 30
@@ -97,7 +98,7 @@ def member_folder(cluster: Cluster, folder: str | Path, index: int) -> Path:
 def _listen_url(url: str, host: str | None) -> str:
     """etcd binds only to addresses, not to names."""
     parts = urlsplit(url)
-    found = socket.getaddrinfo(host or parts.hostname, parts.port, type=socket.SOCK_STREAM)
+    found = socket.getaddrinfo(host_to_bind(host or parts.hostname or "") or "0.0.0.0", None, type=socket.SOCK_STREAM)
     address = str(min(found, key=lambda info: info[0])[4][0])
     return f"https://[{address}]:{parts.port}" if ":" in address else f"https://{address}:{parts.port}"
 

@@ -49,6 +49,7 @@ from livesteer.log.records import Damaged
 from livesteer.log.store import cancel
 from livesteer.model.cluster import Cluster, load_cluster
 from livesteer.model.errors import SteeringError, Unavailable, UsageError
+from livesteer.wire.secure import host_to_bind
 
 TICK_S = 0.1
 CHECK_S = 0.25
@@ -332,7 +333,9 @@ class Member:
         await runner.setup()
         try:
             url, tls = urlsplit(self._url), tls_context(self._cluster, self._etcd.hosts, server=True)
-            await web.TCPSite(runner, self._listen or url.hostname, url.port, ssl_context=tls).start()
+            await web.TCPSite(
+                runner, host_to_bind(self._listen or url.hostname or ""), url.port, ssl_context=tls
+            ).start()
             yield
         finally:
             for relay in relays:  # aiohttp prints a traceback if one ends just as its wait for them does.

@@ -10,6 +10,7 @@ import os
 import shutil
 import time
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -119,5 +120,6 @@ def copy_for_restart(data: Path, copy: Path) -> wal.Tail:
                 os.fsync(target.fileno())
         sync_folder(copy / folder)
     sync_folder(copy / "member")
-    wal.commit_all(wal.blank_removals(tail, copy / tail.file.relative_to(data)), 1 + max(tail.term, tail.term_seen))
+    copied = replace(tail, file=copy / tail.file.relative_to(data))
+    wal.commit_all(wal.rename_member(copied) if tail.is_removed else copied, 1 + max(tail.term, tail.term_seen))
     return tail

@@ -11,6 +11,7 @@ for a shorter one, it would be thrown away.
 from __future__ import annotations
 
 import os
+import secrets
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from itertools import pairwise
@@ -46,7 +47,7 @@ class Tail:
     term_seen: int = 0
     promoted: int = 0  # the index of a recent entry that makes this member a voter
     changed: int = 0  # no entry after this index changes the members
-    removals: tuple[int, ...] = ()  # where each entry in `file` ends that removes this member
+    is_removed: bool = False  # a recent entry removes this member
 
 
 def _read_varint(data: bytes, at: int) -> tuple[int, int]:
@@ -130,7 +131,6 @@ def read_tail(data_dir: Path) -> Tail | None:
         return None
     tail, me = Tail(files[0]), None
     for file in files[-2:]:  # the newest may have just been started
-        tail.removals = ()
         for kind, fields, crc, end in _known_records(file):
             tail.file, tail.offset, tail.crc = file, end, crc
             if kind == _METADATA:
@@ -139,8 +139,7 @@ def read_tail(data_dir: Path) -> Tail | None:
                 tail.term, tail.index = fields[2], fields[3]
                 change = fields_of(fields[4]) if fields.get(1) == _CHANGE_OF_MEMBERS else {}
                 tail.changed = max(tail.changed, tail.index if fields.get(1) or not tail.changed else 0)
-                if (change.get(2), change.get(3)) == (_REMOVE, me):
-                    tail.removals += (end,)
+                tail.is_removed |= (change.get(2), change.get(3)) == (_REMOVE, me)
                 if (change.get(2), change.get(3)) == (_ADD_VOTER, me):
                     tail.promoted = tail.index
                 elif tail.index <= tail.promoted:
@@ -160,22 +159,25 @@ def _frame(kind: int, payload: bytes, crc: int) -> bytes:
     return length.to_bytes(8, "little") + record + bytes(padding)
 
 
-def blank_removals(tail: Tail, copy: Path) -> Tail:
-    """Makes the member's own removal an empty entry in a copy of the tail's file, and returns that copy's tail.
+def rename_member(tail: Tail) -> Tail:
+    """Gives the member a new id in each file of a copy's log, and returns the tail as it is then.
 
-    etcd can't restart a log from a member that has been removed, though its records are as good as any.
+    etcd can't restart a log from a member that has been removed, though its records are as good as any. It can from
+    one that the log has never heard of, which it then adds. That holds wherever a release keeps its list of members.
     """
-    if not tail.removals:
-        return replace(tail, file=copy)
-    frames, running = bytearray(), 0
-    for kind, payload, crc, end in _records(copy.read_bytes()):
-        if end in tail.removals:
-            entry = fields_of(payload)
-            payload = b"\x08\x00\x10" + _varint(entry[2]) + b"\x18" + _varint(entry[3])
-        running = crc if kind == _CRC else google_crc32c.extend(running, payload)
-        frames += _frame(kind, payload, running)
-    copy.write_bytes(frames)
-    return replace(tail, file=copy, offset=len(frames), crc=running, removals=())
+    member, running = b"\x08" + _varint(1 << 63 | secrets.randbits(63)), 0
+    for file in sorted(tail.file.parent.glob("*.wal")):
+        frames = bytearray()
+        for kind, payload, crc, _ in _records(file.read_bytes()):
+            if kind == _METADATA:
+                payload = member + b"\x10" + _varint(fields_of(payload)[2])
+            running = (running or crc) if kind == _CRC else google_crc32c.extend(running, payload)
+            frames += _frame(kind, payload, running)
+        with open(file, "wb") as target:
+            target.write(frames)
+            target.flush()
+            os.fsync(target.fileno())
+    return replace(tail, offset=len(frames), crc=running, is_removed=False)
 
 
 def commit_all(tail: Tail, term: int) -> None:

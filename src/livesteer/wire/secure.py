@@ -21,6 +21,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from functools import cache, cached_property, partial
+from ipaddress import ip_address
 from typing import Any, TypeVar
 
 from livesteer.model.cluster import Cluster, split_address
@@ -308,9 +309,21 @@ def _bind(host: str, port: int) -> list[socket.socket]:
     return _on_each_address(host, port, partial(socket.create_server, backlog=BACKLOG, reuse_port=shared))
 
 
+def host_to_bind(host: str) -> str:
+    """Nothing, which means every address, for a machine's name that gives only loopback here. Otherwise `host`.
+
+    Debian and Ubuntu map a machine's own name to 127.0.1.1, but other machines know that name by another address.
+    """
+    with suppress(OSError):  # Whoever binds it reports that.
+        found = {str(it[4][0]) for it in socket.getaddrinfo(host, None)}
+        if host not in found and "localhost" not in host and all(ip_address(it).is_loopback for it in found):
+            return ""
+    return host
+
+
 def _on_each_address(host: str, port: int, bind: Callable[..., socket.socket]) -> list[socket.socket]:
     """Every address of `host` that this machine has."""
-    found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+    found = socket.getaddrinfo(host_to_bind(host) or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
     servers: list[socket.socket] = []
     failure = OSError(f"{host} has no address")
     for family, address in dict.fromkeys((it[0], it[4]) for it in found):

@@ -1,0 +1,3 @@
+# Jobs and sites
+
+## etcd 3.6
