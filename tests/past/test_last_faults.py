@@ -3,15 +3,14 @@
 from __future__ import annotations
 
 import asyncio
-from contextlib import suppress
 from dataclasses import replace
 from unittest.mock import patch
 
 import pytest
 
-from livesteer import SteeringError
+from livesteer import Unavailable
 from livesteer.gateway.past.service import Past
-from tests.past.ponds import DEPTH, POND, Pond, end, leave_only_gateways, pour, reach, resume
+from tests.past.ponds import DEPTH, POND, Failing, Pond, end, leave_only_gateways, pour, reach, resume
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator import test_tracks as tracks
 from tests.simulator.world import World
@@ -48,7 +47,13 @@ class Closing(Pond):
         self.process.sleep(2)
 
 
-@known("bug 1417: a final map is given as whole")
+def check_lacks(user, index):
+    with pytest.raises(Unavailable, match=f"lacks the confirmed command {index}; ask with last_kept"):
+        tracks.read(user, "peak")
+    reply = tracks.read(user, "peak", last_kept=True)
+    assert not reply.complete and f"confirmed command {index}" in reply.problem
+
+
 def test_a_final_map_that_lacks_a_command_which_close_applied_is_not_given_as_whole():
     with World(replace(POND, toy=Closing)) as world:
         user = tracks.begin(world, ["peak"])
@@ -56,8 +61,59 @@ def test_a_final_map_that_lacks_a_command_which_close_applied_is_not_given_as_wh
         world.until(lambda: world.job.ranks[0].phase == "closing", "no closing")
         done = pour(user, gate=1)
         end(world)
-        with suppress(SteeringError):
-            assert tracks.read(user, "peak").index >= done.index
+        check_lacks(user, done.index)
+        world.run(2)
+        leave_only_gateways(world)
+        check_lacks(user, done.index)
+
+
+def test_a_final_map_is_whole_though_close_has_applied_an_order():
+    with World(replace(POND, toy=Closing)) as world:
+        user = tracks.begin(world, ["peak", "low"])
+        world.job.end()
+        world.until(lambda: world.job.ranks[0].phase == "closing", "no closing")
+        do(user, "forget", "low")
+        end(world)
+        tracks.check(tracks.read(user, "peak"))
+
+
+def test_a_skip_of_what_close_applied_keeps_the_row_of_that_step():
+    with World(replace(POND, toy=Closing)) as world:
+        do(user := start(world), "record", "quay", *DEPTH)
+        world.job.end()
+        world.until(lambda: world.job.ranks[0].phase == "closing", "no closing")
+        done = pour(user, gate=1)
+        end(world)
+        user = resume(world, world.job.around_closing[0], skip=(done.index,))
+        reach(world, done.step + 50)
+        assert done.step in (series := read(user)).steps and not series.gaps
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+@pytest.mark.parametrize("afterwards", ["restart", "false start"])
+def test_the_map_of_a_resume_that_ends_before_a_confirmed_command_is_not_given_as_whole(afterwards, is_scheduled):
+    with World(POND) as world:
+        user = tracks.begin(world, ["peak"])
+        step = world.job.step + 200
+        if is_scheduled:
+            done = user.call(lambda run: run.schedule("pond", "set", {"gate": 1.0}, at_step=step))
+        reach(world, step + 5)
+        done = done if is_scheduled else pour(user, gate=1)
+        world.run(1)
+        world.job.kill()
+        resume(world, saved := next(it for it in world.job.checkpoints if it.step > step - 150))
+        end(world)
+        world.run(2)
+        assert world.job.step < step
+        if afterwards == "restart":
+            leave_only_gateways(world)
+        else:
+            world.shape = replace(POND, toy=Failing)
+            world.launch(saved)
+            world.run(2)
+            world.job.kill()
+            world.run(3)
+        check_lacks(user, done.index)
 
 
 def test_orders_has_a_confirmed_track_though_a_resume_is_heard_during_the_call():
@@ -68,9 +124,9 @@ def test_orders_has_a_confirmed_track_though_a_resume_is_heard_during_the_call()
         world.job.kill()
         leave_only_gateways(world)
 
-        async def slowly(self):
+        async def slowly(self, seen):
             await asyncio.sleep(4)
-            return await orders(self)
+            return await orders(self, seen)
 
         with patch.object(Past, "orders", slowly):
             listing = user.process.create_task(user.run.orders(timeout=60))
@@ -82,7 +138,6 @@ def test_orders_has_a_confirmed_track_though_a_resume_is_heard_during_the_call()
         assert [it.name for it in listing.result()] == ["peak"]
 
 
-@known("bug 1419: the request doesn't carry what its client has seen")
 def test_alarms_does_not_list_one_whose_forget_was_confirmed_while_a_resume_catches_up():
     with World(POND) as world:
         do(user := start(world), "alarm", "high", *DEPTH, above=30)
@@ -92,3 +147,18 @@ def test_alarms_does_not_list_one_whose_forget_was_confirmed_while_a_resume_catc
         resume(world, None)
         reach(world, 60)
         assert not alarms(user)
+
+
+@pytest.mark.parametrize("case", ["set again", "forget skipped"])
+def test_alarms_hides_no_live_one_while_a_resume_catches_up(case):
+    with World(POND) as world:
+        do(user := start(world), "alarm", "high", *DEPTH, above=30)
+        reach(world, 200)
+        forgotten = do(user, "forget", "high")
+        if case == "set again":
+            do(user, "alarm", "high", *DEPTH, above=40)
+        world.job.kill()
+        newcomer = resume(world, None, skip=(forgotten.index,) * (case == "forget skipped"))
+        reach(world, 60)
+        assert [it.above for it in alarms(user)] == [40 if case == "set again" else 30]
+        assert [it.above for it in alarms(newcomer)] == [30] and world.job.step < 200

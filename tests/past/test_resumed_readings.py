@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
-from livesteer import Unavailable
+from livesteer import BadRequest, Unavailable
 from tests.past.ponds import DEPTH, POND, SHUT, Depth, Pond, gateways, pour, reach, resume
 from tests.past.test_records import alarms, do, read, start
 from tests.simulator.world import World
@@ -132,17 +132,25 @@ def test_a_step_whose_checkpoint_came_before_its_publish_is_held_or_named(hangs,
         assert alarms(user)[0].steps_missed == hangs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1413: a series has only the living attempt's steps")
-def test_rows_that_were_shown_fill_the_gaps_of_a_resume_that_repeats_them():
+def test_rows_that_were_shown_are_read_by_their_attempt_and_fill_no_gap_of_a_resume():
     with World(POND) as world:
         user = start(world)
-        reach(world, last := do(user, "record", "quay", *DEPTH).step + 100)
+        first = do(user, "record", "quay", *DEPTH).step
+        pour(user, inflow=1)
+        reach(world, (last := first + 100) + 20)
+        shown = read(user, until_step=last)
         world.job.kill()
         with patch.object(Depth, "merge", lambda *_: 1 / 0):
             user = resume(world, None)
             reach(world, last - 50)
-        reach(world, last + 20)
-        assert not read(user).gaps
+        reach(world, last + 40)
+        living, earlier = read(user, until_step=last), read(user, until_step=last, attempt=1)
+        [(low, high)] = living.gaps
+        assert low == first and living.attempt == 2 and living.steps.tolist() == list(range(high + 1, last + 1))
+        assert earlier.attempt == 1 and earlier.steps.tolist() == list(range(first, last + 1)) and not earlier.gaps
+        assert earlier.values.tolist() == shown.values.tolist()
+        with pytest.raises(BadRequest, match="attempts 1 to 2, not 3"):
+            read(user, attempt=3)
 
 
 class Uneven(Pond):
@@ -184,7 +192,6 @@ def test_steps_that_a_resume_has_tested_after_all_are_not_recalled_as_missed():
         assert read(user, "high").dropped_before > first + 100 and not alarms(user)[0].steps_missed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1415: only the resume that saves a skip notices")
 def test_a_second_resume_from_a_replays_checkpoint_shows_no_skipped_effect_either():
     with World(POND) as world:
         user = start(world)
@@ -197,4 +204,4 @@ def test_a_second_resume_from_a_replays_checkpoint_shows_no_skipped_effect_eithe
             reach(world, last + 20)
             series = read(user)
             world.job.kill()
-        assert not series.values.any()
+        assert not series.values.any() and series.gaps == [(cause.step, saved.step)]

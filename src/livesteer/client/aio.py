@@ -313,10 +313,11 @@ class Run:
         until_step: int | None = None,
         *,
         order: int | None = None,
+        attempt: int | None = None,
         timeout: float | None = None,
     ) -> past.Series:
-        """A record's values over time. Both steps are included. `order` picks an earlier record of that name."""
-        return await past.series(partial(self._ask, timeout=timeout), name, since_step, until_step, order)
+        """A record's values over time. Both steps are included. `order` and `attempt` pick an earlier one."""
+        return await past.series(partial(self._ask, timeout=timeout), name, since_step, until_step, order, attempt)
 
     async def recorded(
         self,
@@ -332,7 +333,7 @@ class Run:
 
     async def alarms(self, timeout: float | None = None) -> list[api.Alarm]:
         """The alarms that have not been forgotten, whether they have fired or not."""
-        return (await self._ask(api.ListAlarms(0), timeout)).alarms
+        return (await self._ask(api.ListAlarms(0, seen=self.session.seen), timeout)).alarms
 
     def track(
         self, object: str, name: str, *args: Any, timeout: float | None = None, **named: Any

@@ -407,10 +407,12 @@ class Run:
         until_step: int | None = None,
         *,
         order: int | None = None,
+        attempt: int | None = None,
         timeout: float | None = None,
     ) -> past.Series:
-        """A record's values over time. Both steps are included. `order` picks an earlier record of that name."""
-        return self._worker.call(self._inner.series, name, since_step, until_step, order=order, timeout=timeout)
+        """A record's values over time. Both steps are included. `order` and `attempt` pick an earlier one."""
+        how = {"order": order, "attempt": attempt, "timeout": timeout}
+        return self._worker.call(self._inner.series, name, since_step, until_step, **how)
 
     def recorded(
         self,

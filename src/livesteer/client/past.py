@@ -105,9 +105,11 @@ def alarm(
     return _order(find, name, question) | _numbers(Real, above=above, below=below) | action
 
 
-async def series(ask: Ask, name: str, since_step: Any, until_step: Any, order: Any = None) -> Series:
+async def series(
+    ask: Ask, name: str, since_step: Any, until_step: Any, order: Any = None, attempt: Any = None
+) -> Series:
     """A long one comes in pages. It starts again if the run is resumed, or the oldest are dropped, between two."""
-    steps = _numbers(Integral, since_step=since_step, until_step=until_step, order=order)
+    steps = _numbers(Integral, since_step=since_step, until_step=until_step, order=order, attempt=attempt)
     pages = [await ask(api.ReadSeries(0, _name(name), **steps))]
     while (more_from := pages[-1].more_from) is not None:
         pages.append(await ask(api.ReadSeries(0, name, **steps | {"since_step": more_from, "order": pages[0].index})))

@@ -105,6 +105,7 @@ class SeriesOptions(Options):
     until_step: api.Step | None = None
     values: bool = True
     order: api.Index | None = None
+    attempt: api.Index | None = None
 
 
 class RecordedOptions(Options):
@@ -331,7 +332,7 @@ async def _recorded(request: web.Request) -> web.StreamResponse:
 async def _series(request: web.Request) -> web.StreamResponse:
     """Gives a record's values over time. If the answer has `more_from`, ask again from that step."""
     it, name = read_options(dict(request.query), SeriesOptions), request.match_info["name"]
-    asked = api.ReadSeries(0, name, it.since_step, it.until_step, it.values, it.timeout, it.order)
+    asked = api.ReadSeries(0, name, it.since_step, it.until_step, it.values, it.timeout, it.order, it.attempt)
     answer = await ask(request, asked, it)
     if isinstance(answer, api.Failure):
         return failure_response(answer)
@@ -340,8 +341,9 @@ async def _series(request: web.Request) -> web.StreamResponse:
 
 async def _alarms(request: web.Request) -> web.StreamResponse:
     """Lists the alarms."""
-    options = read_options(dict(request.query), Options)
-    return await json_response(request, await ask(request, api.ListAlarms(0, options.timeout), options))
+    options = read_options(dict(request.query), SeenOptions)
+    seen = conversation_of(request).added_to(options.newest_seen)
+    return await json_response(request, await ask(request, api.ListAlarms(0, options.timeout, seen), options))
 
 
 async def _track(request: web.Request) -> web.StreamResponse:

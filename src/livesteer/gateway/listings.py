@@ -42,7 +42,7 @@ async def orders(
         await recorder.until(lambda: run_state.published and run_state.applied >= request.seen.index)
         if not request.forgotten:
             return api.OrderList(request.id, list(run_state.orders.live.values()))
-    live, forgotten = await past.orders()
+    live, forgotten = await past.orders(request.seen.index)
     if run_state.published and run_state.applied < request.seen.index:  # A resume's ranks have been heard meanwhile.
         return await orders(log, recorder, past, tracks, request)
     copied = await tracks.orders() if past.copies.exists else []

@@ -18,6 +18,7 @@ from functools import partial
 import numpy as np
 from msgspec import Struct
 
+from livesteer.gateway.past.coverage import Cover
 from livesteer.gateway.past.service import Past
 from livesteer.model.entries import TRACK
 from livesteer.model.errors import Unavailable
@@ -28,6 +29,7 @@ from livesteer.tracks.sheet import Sheet
 from livesteer.tracks.snapshot import Account, Loss
 from livesteer.tracks.tiles import Tiles
 from livesteer.wire import codec
+from livesteer.wire.api import Seen
 from livesteer.wire.past import Note, Parcel, Version
 
 COPIES_MAX = 64
@@ -64,9 +66,18 @@ class TrackStore:
     def is_catching_up(self) -> bool:
         return self._past.bearings.is_catching_up
 
-    async def owed_until(self, order: Order) -> int:
-        """The first step that the track doesn't owe. It may have been forgotten since a copy was made."""
-        return await self._past.bearings.owed_until(order.index)
+    def covers(self, copy: _Head | Sheet, wanted: Seen) -> Cover:
+        return self._past.coverage.of(_extent(copy), wanted)
+
+    async def note_lacks(self, sheet: Sheet, seen: Seen, is_last: bool) -> None:
+        """Tell the sheet which later steps and commands it lacks. If it `is_last`, the ranks can give no newer."""
+        order, account = sheet.order, sheet.account
+        if order.stopped_step is not None:
+            sheet.steps_behind = max(await self._past.bearings.owed_until(order.index) - order.stopped_step, 1)
+        elif order.ended_step is None and is_last:
+            if not (sheet.ended and sheet.attempt >= self.attempt):
+                sheet.steps_behind = max(await self._past.bearings.owed_until(order.index) - 1 - account.step, 0)
+            sheet.lacks = await self._past.coverage.first_lacking(_extent(sheet), seen)
 
     async def version(self, order: Order) -> Version:
         """Of the copy that a majority of the gateways hold."""
@@ -126,7 +137,7 @@ class TrackStore:
         await self._copies.here(_drop_unwanted)
 
     def _has_happened(self, copy: _Head | Sheet) -> bool:
-        return self._past.has_happened(copy.attempt, copy.account.step)
+        return self.covers(copy, Seen()) is not Cover.OTHER_PAST
 
     async def _load(self, head: _Head) -> Sheet | None:
         if (parts := await self._copies.here(partial(_parts, head))) is None:
@@ -143,6 +154,10 @@ class TrackStore:
 
 
 _decode_head = codec.decoder(_Head).decode
+
+
+def _extent(copy: _Head | Sheet) -> Seen:
+    return Seen(copy.attempt, copy.account.step, copy.account.index)
 
 
 def _also_lacks(copy: _Head, loss: Loss) -> bool:

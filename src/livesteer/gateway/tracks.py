@@ -15,6 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from livesteer.gateway.caller import Caller
+from livesteer.gateway.past.coverage import Cover
 from livesteer.gateway.queries import Queries
 from livesteer.gateway.run_state import THE_RUN, RunState
 from livesteer.gateway.tallies import Tallies
@@ -64,14 +65,17 @@ class Tracks:
             sheet = self._held_at(asked)
         elif query.last_kept and (run_state.stuck or not run_state.is_current):
             sheet = await self._from_store(asked, Unavailable(_NO_COPY), last_kept=True)
-            if sheet.order.closed_step is None:
-                sheet.steps_behind = max(await self._store.owed_until(sheet.order) - 1 - sheet.account.step, 0)
+            await self._store.note_lacks(sheet, query.seen, is_last=True)
         else:
-            sheet = await self._final(asked, query.seen, deadline) or await self._newest(caller, query, asked, deadline)
+            sheet = await self._ended(asked, query.seen, deadline) or await self._newest(caller, query, asked, deadline)
+            await self._store.note_lacks(sheet, query.seen, is_last=sheet.ended)
         if asked.object not in ("", sheet.order.object):
             raise BadRequest(f"the track {asked.name!r} is of {sheet.order.object}, not of {brief(asked.object)}")
-        if asked.at_step is None and (stopped_step := sheet.order.stopped_step) is not None:
-            sheet.steps_behind = max(await self._store.owed_until(sheet.order) - stopped_step, 1)
+        if sheet.lacks and asked.at_step is None and not query.last_kept:
+            raise Unavailable(
+                f"the last map of the track {asked.name!r} is of step {sheet.account.step}, and lacks the confirmed "
+                f"command {sheet.lacks}; ask with last_kept to accept it"
+            )
         self._hold(sheet)
         return sheet.reply(query.id, asked.first_row, asked.stride)
 
@@ -82,12 +86,13 @@ class Tracks:
     async def fetch(self, caller: Caller, order: Order, seen: api.Seen, deadline: float) -> Sheet:
         """With the commands in `seen`, and no older than the newest step that had been heard of at the call."""
         run_state = self._run_state
-        attempt, step = max((run_state.attempt, run_state.step), (seen.attempt, seen.step))
-        step = step if order.closed_step is None else -1
+        wanted = seen.then(run_state.attempt, run_state.step, 0)
+        wanted = wanted if order.closed_step is None else api.Seen(wanted.attempt)
         async with self._turns.setdefault(order.index, asyncio.Lock()):
-            for it in self._held:
-                is_fresh = (it.attempt, it.account.step) >= (attempt, step) and self._is_final_or_shown(it, seen)
-                if it.order == order and is_fresh and not it.missing:
+            for it in [it for it in self._held if it.order == order and not it.missing]:
+                if it.account.is_paused and not run_state.vitals.paused:  # The solver has since finished that step.
+                    continue
+                if self._store.covers(it, wanted.then(0, -1, run_state.applied * it.account.is_paused)) is Cover.WHOLE:
                     return replace(it, ended=run_state.vitals.ended) if run_state.vitals.ended > it.ended else it
             self._make_room(samples := windows.samples_in(order))
             self._fetching += samples
@@ -127,29 +132,20 @@ class Tracks:
             return await self._from_store(asked, Unavailable(f"the run is catching up, and has no track {which} yet"))
         return await self._from_store(asked, BadRequest(f"there is no track {which}; the run has {names}"))
 
-    async def _final(self, asked: api.Tracked, seen: api.Seen, deadline: float) -> Sheet | None:
+    async def _ended(self, asked: api.Tracked, seen: api.Seen, deadline: float) -> Sheet | None:
         """The copy from the track's last step, if the run's ranks are gone."""
-        run_state = self._run_state
-        sheet = None if run_state.is_current else await self._store.read(asked.name, asked.order)
-        if sheet and sheet.order.closed_step is not None:
-            if asked.order is None:  # Ranks that are yet to be heard may have a newer track of that name.
-                await self._until(lambda: run_state.is_current or run_state.has_no_ranks, deadline)
-            return None if run_state.is_current else sheet
-        if not (sheet and sheet.ended and sheet.attempt >= max(self._store.attempt, seen.attempt)):
+        run_state, store = self._run_state, self._store
+        if run_state.is_current or not (sheet := await store.read(asked.name, asked.order)):
             return None
-        if sheet.attempt < run_state.newest_attempt:  # That one has taken no step, unless it is about to.
+        if sheet.order.closed_step is not None:
+            may_change = asked.order is None  # Ranks that are yet to be heard may have a newer track of that name.
+        elif sheet.ended and store.covers(sheet, api.Seen(max(store.attempt, seen.attempt))) is Cover.WHOLE:
+            may_change = sheet.attempt < run_state.newest_attempt  # That one may be about to take its first step.
+        else:
+            return None
+        if may_change:
             await self._until(lambda: run_state.is_current or run_state.has_no_ranks, deadline)
         return None if run_state.is_current else sheet
-
-    def _is_final_or_shown(self, sheet: Sheet, seen: api.Seen) -> bool:
-        """Whether a held sheet has the confirmed commands, or can never have more.
-
-        News of a command can come long before that of its step. A paused step changes again when the solver ends it.
-        """
-        run_state, account = self._run_state, sheet.account
-        if account.is_paused:
-            return run_state.vitals.paused and account.index >= max(run_state.applied, seen.index)
-        return account.index >= seen.index or sheet.ended or sheet.order.closed_step is not None
 
     async def _from_store(self, asked: api.Tracked, otherwise: SteeringError, last_kept: bool = False) -> Sheet:
         sheet = await self._store.read(asked.name, asked.order)

@@ -123,8 +123,8 @@ class Committed:
         return self._state.control.origins
 
     @property
-    def parted(self) -> tuple[int, int] | None:
-        return self._state.control.parted
+    def ends(self) -> list[tuple[int, int]]:
+        return self._state.control.ends
 
     @property
     def retested(self) -> frozenset[int]:

@@ -81,8 +81,9 @@ class Control(Struct, frozen=True, omit_defaults=True):
     kept: frozenset[int] = frozenset()  # Those that a resume has kept, though it skipped what may have caused them.
     reopened: int = 0  # The entries up to this one are from before the newest skip or branch, and so for other values.
     changes: tuple[tuple[int, int], ...] = ()  # What `reopened` has been, each with the first step that skips changed.
-    # In a branch, the attempts up to this one hold only for the steps before this.
-    parted: tuple[int, int] | None = None
+    # By each skipped entry that had changed the run: the last attempt that had it, and the first step that it changed.
+    undoing: dict[int, tuple[int, int]] = {}
+    parted: tuple[int, int] | None = None  # Format 5 kept one such pair, for all the skips of a branch.
     revoked: frozenset[str] = frozenset()  # the digests of tokens, which no copy of the run's folder can bring back
     of_gap: Lineage | None = None  # as the newest Gap left it, whose entries are from its checkpoint's epochs
 
@@ -93,6 +94,11 @@ class Control(Struct, frozen=True, omit_defaults=True):
         for count, epoch in zip(self.restores[since:], self.epochs[since + 1 :], strict=True):
             lineage = lineage.then(count, epoch)
         return lineage
+
+    @property
+    def ends(self) -> list[tuple[int, int]]:
+        """Where saved skips have ended a past. The attempts up to each one hold only for the steps before its step."""
+        return [*[it for index, it in self.undoing.items() if index in self.skipped], *filter(None, [self.parted])]
 
     def skips_reached_by(self, progress: Progress | None) -> set[int]:
         """Those that the last attempt came to, if only its checkpoint knows that."""

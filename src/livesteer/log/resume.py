@@ -105,12 +105,10 @@ async def begin_branch(draft: Draft, history: History, run_id: str, skip: list[i
     skip, control = sorted(retested.union(skip)), draft.control
     if len(control.skipped.union(skip)) > SKIPPED_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands at most")
-    past, parted = await _read_past(history, None, skip), control.parted
-    earlier = parted[1] if parted and parted[0] == control.attempt else math.inf
-    if (step := min(firings.first_changed(draft, past.skipping), earlier)) < math.inf:
-        parted = control.attempt, int(step)
+    past = await _read_past(history, None, skip)
     control = replace(_reopened(draft, control, past), retested=control.retested & control.skipped | retested)
-    draft.control = replace(control, branch=run_id, parted=parted, skipping=_skipping(draft, past), sealed=False)
+    control = replace(control, undoing=_undoing(draft, past, None), skipping=_skipping(draft, past))
+    draft.control = replace(control, branch=run_id, sealed=False)
     draft.save_skips(draft.head)
 
 
@@ -245,21 +243,27 @@ def fork(
     if len(skipped) > SKIPPED_MAX or len(control.rewrites) > MOVES_MAX:
         raise BadRequest(f"a run can skip {SKIPPED_MAX} commands and fork {MOVES_MAX} times at most; start a new run")
     if {RECORD, ALARM, TRACK} & draft.state.kinds.union(progress.kinds if progress else ()):
-        parent = (max(progress.attempt, 1), _last_shared(draft, past, progress)) if progress else (0, -1)
+        parent = (max(progress.attempt, 1), progress.step) if progress else (0, -1)
         control = replace(control, origins=(*control.origins, (attempt, *parent))[-MOVES_MAX:])
     if skipped != control.skipped and draft.state.with_orders:
         control = _reopened(draft, control, past)
     control = replace(control, retested=control.retested & control.skipped | retested)
+    control = replace(control, undoing=_undoing(draft, past, progress))
     draft.control = replace(control, attempt=attempt, sealed=False, last_step=None, skipping=_skipping(draft, past))
     draft.save_skips(progress.index if progress else 0)
     draft.save(attempt, _fitted(news))
 
 
-def _last_shared(draft: Draft, past: Past, progress: Progress) -> int:
-    """The last step that the checkpoint's past shares with its attempt. One from a replay may have skipped more."""
-    reached = draft.control.skips_reached_by(progress)
-    news = [it for it in past.skipping if it[0].index <= progress.index and it[0].index not in reached]
-    return int(min(progress.step, firings.first_changed(draft, news) - 1))
+def _undoing(draft: Draft, past: Past, progress: Progress | None) -> dict[int, tuple[int, int]]:
+    """`Control.undoing`, with the new skips. Once a skip is saved, the log no longer shows what its entry had done."""
+    control = draft.control
+    known = control.skipped | control.skips_reached_by(progress)
+    undoing = {index: it for index, it in control.undoing.items() if index in known}
+    for entry, outcome in [it for it in past.skipping if it[0].index not in known]:
+        if (step := firings.first_changed(draft, [(entry, outcome)])) < math.inf:
+            ran = draft.state.actions.get(entry.index, outcome)
+            undoing[entry.index] = control.attempt, int(step) + bool(ran and ran.closing)  # That follows the `publish`.
+    return undoing
 
 
 def _reopened(draft: Draft, control: Control, past: Past) -> Control:

@@ -37,16 +37,18 @@ class Source(Protocol):
     def read(self, order: int, attempt: int, first_step: int, last_step: int, depth: int) -> Iterator[Stretch]: ...
 
 
-def lineage_of(origins: Iterable[tuple[int, int, int]], attempt: int) -> Lineage:
-    """Each origin is an attempt, and the attempt and step of its checkpoint.
+def lineage_of(origins: Iterable[tuple[int, int, int]], attempt: int, ends: Iterable[tuple[int, int]] = ()) -> Lineage:
+    """Each origin is an attempt, and the attempt and step of its checkpoint. `ends` is as `Control.ends`.
 
-    A log from an old backup lacks those of the attempts since. Each is then taken to have followed the one before.
+    A log from an old backup lacks the later attempts' origins. Each is then taken to have followed the one before.
     """
     known = {child: (min(parent, child - 1), step) for child, parent, step in origins}
     lineage = [(attempt, STEP_MAX)]
     while attempt > 1:
         attempt, step = known.get(attempt, (attempt - 1, STEP_MAX))
         lineage.append((attempt, min(step, lineage[-1][1])))
+    for last_attempt, step in set(ends):
+        lineage = [(at, min(last, step - 1) if at <= last_attempt else last) for at, last in lineage]
     return lineage[::-1]
 
 

@@ -27,6 +27,7 @@ class Sheet(Struct, eq=False):
     missing: list[api.Gap] = []
     ended: bool = False  # The run has.
     steps_behind: int = 0  # So many are owed after its last, since it was stopped or is an early copy.
+    lacks: int = 0  # The index of the first confirmed command that came after its last step, in a run that is over.
 
     @classmethod
     def unpack(cls, data: bytes) -> Sheet:
@@ -71,6 +72,9 @@ class Sheet(Struct, eq=False):
             problems.append(self.order.problem or "this is the last copy that was kept")
             reason = f"the steps after {account.step}: {problems[-1]}"
             lacking.append(api.Gap(None, [], reason, is_asked_for=not self.order.problem))
+        if self.lacks:
+            problems.append(f"it lacks the confirmed command {self.lacks}")
+            lacking.append(api.Gap(None, [], problems[-1], is_asked_for=True))
         result |= {
             "extent": [left, bottom, right, top],
             "shape": [rows, columns],

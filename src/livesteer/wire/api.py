@@ -435,7 +435,7 @@ class ReadSeries(Message):
     values: bool = True
     timeout_s: float = 10.0
     order: Index | None = None  # By default it is the newest record of that name that had begun by `until_step`.
-    attempt: Index | None = None
+    attempt: Index | None = None  # It gives the steps as that attempt had them, though a resume has undone them since.
 
 
 class Series(Message):
@@ -458,7 +458,7 @@ class Series(Message):
 
 
 class ListAlarms(Message):
-    """Answered by AlarmList, which has all that have not been forgotten."""
+    """Answered by AlarmList, which has all that have not been forgotten, by the run or by a command in `seen`."""
 
     timeout_s: float = 10.0
     seen: Seen = Seen()

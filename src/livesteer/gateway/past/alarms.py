@@ -134,10 +134,9 @@ class Alarms:
                 await self._test()
                 await self._note_misses()
 
-    async def describe(self, subject_of: Callable[[Placed], series.Subject], has_ended: bool) -> list[api.Alarm]:
-        subjects = [(it, subject_of(it)) for it in self._book.in_force(ALARM)]
+    async def describe(self, listed: list[tuple[Placed, series.Subject]], has_ended: bool) -> list[api.Alarm]:
         await self._test()
-        return [self._describe(*it, has_ended) for it in subjects]
+        return [self._describe(*it, has_ended) for it in listed]
 
     def firing(self, alarm: Placed) -> dict[str, Any]:
         """What it saw, or nothing. The ranks know of it too, which counts if the log is from an older backup."""

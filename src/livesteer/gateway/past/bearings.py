@@ -19,7 +19,7 @@ from livesteer.model.spec import ObjectSpec
 from livesteer.past.owed import Reach
 from livesteer.past.peers import Copies
 from livesteer.past.series import Lineage, lineage_of
-from livesteer.past.store import STEP_MAX, Store
+from livesteer.past.store import Store
 from livesteer.wire import codec
 from livesteer.wire.past import Note, Parcel, Version
 
@@ -53,16 +53,18 @@ class Bearings:
 
     @property
     def lineage(self) -> Lineage:
-        return [(attempt, min(last, self._last_shared)) for attempt, last in self._lineage_of(self.attempt)]
+        """The steps that lead to the run as it is now. A branch has its parent's, up to its first change."""
+        return self.lineage_of(self.attempt, self._log.attempt + 1)
 
     def shares_past(self, one: int, other: int, step: int) -> bool:
         """Whether two attempts have the steps up to this one from the same attempts."""
-        ours, theirs = dict(self._lineage_of(one)), dict(self._lineage_of(other))
+        ours, theirs = dict(self.lineage_of(one, one)), dict(self.lineage_of(other, other))
         return any([min(ours[it], theirs[it]) >= step for it in ours.keys() & theirs.keys()])
 
-    def _lineage_of(self, attempt: int) -> Lineage:
-        """The ranks know of attempts that a log from an older backup lacks."""
-        return lineage_of((*self.orders.origins, *self._log.origins), attempt)
+    def lineage_of(self, attempt: int, seen_from: int) -> Lineage:
+        """With the skips that the attempt `seen_from` has. The ranks know of attempts that an older backup lacks."""
+        ends = [it for it in self._log.ends if it[0] < seen_from]
+        return lineage_of((*self.orders.origins, *self._log.origins), attempt, ends)
 
     @property
     def orders(self) -> Orders:
@@ -77,7 +79,7 @@ class Bearings:
             await self.load()
         ends = [it.ended_step for it in self.orders.ended.values() if it.index == index and it.ended_step is not None]
         reached = max([it.step for it in (self._reach, self._now(False)) if it.attempt == self.attempt], default=-1)
-        return min(ends, default=min(reached, self._last_shared) + 1)
+        return min(ends, default=min(reached, self.lineage[-1][1]) + 1)
 
     def stopped(self, index: int) -> Order | None:
         """That order, if the ranks have found it too dear."""
@@ -106,8 +108,8 @@ class Bearings:
         )
         if is_going:
             return replace(now, step=furthest.step, time=furthest.time)
-        if furthest.step > self._last_shared:
-            return Reach(attempt, self._last_shared, is_heard=furthest.is_heard)
+        if furthest.step > (last := self.lineage[-1][1]):
+            return Reach(attempt, last, is_heard=furthest.is_heard)
         return replace(furthest, has_stopped=True)
 
     async def load(self) -> None:
@@ -146,12 +148,6 @@ class Bearings:
                 notes.append(Note(_OBJECTS, version, codec.encode(list(specs.values()))))
             await self._copies.here(lambda store: store.take(Parcel(notes=notes)))
             self._noted_specs = specs
-
-    @property
-    def _last_shared(self) -> int:
-        """Until a branch has taken a step, it has its parent's past, up to the first step that its skips change."""
-        parted = self._log.parted
-        return parted[1] - 1 if parted and self.attempt <= parted[0] else STEP_MAX
 
     @property
     def _has_stepped(self) -> bool:

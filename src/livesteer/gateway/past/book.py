@@ -12,11 +12,12 @@ from typing import TYPE_CHECKING, Any
 from msgspec import Struct
 
 from livesteer.gateway.past.bearings import Bearings
-from livesteer.gateway.run_state import RunState
+from livesteer.gateway.past.coverage import Cover, Coverage
 from livesteer.model.entries import ALARM, BACKLOG_MAX, FORGET, GROUP, ORDER_KINDS, RECORD, Command, Outcome
 from livesteer.model.orders import Order, Orders
 from livesteer.past import spans
 from livesteer.wire import codec
+from livesteer.wire.api import Seen
 
 if TYPE_CHECKING:
     from livesteer.log import CommandLog
@@ -43,35 +44,33 @@ class Placed(Struct):
 
 
 class Book:
-    def __init__(self, log: CommandLog, run_state: RunState, bearings: Bearings) -> None:
+    def __init__(self, log: CommandLog, bearings: Bearings, coverage: Coverage) -> None:
         self.commands: dict[int, Command] = {}
         self.by_name: dict[str, list[Placed]] = {}  # all that have had each name, the oldest first
         self.firings: dict[int, list[int]] = {}  # for an alarm's index, the entries which say that it has fired
-        self._log, self._run_state, self._bearings = log, run_state, bearings
+        self._log, self._bearings, self._coverage = log, bearings, coverage
         self._repeated = 0  # The entries up to this one may have been applied only by an earlier attempt.
         self._placed = 0  # how many of `log.with_orders` have had their outcomes read
         self._read = 0
         self._forks: tuple[int, ...] = ()
         self._lock = asyncio.Lock()
 
-    def in_force(self, kind: str) -> list[Placed]:
-        standing = [next((it for it in named if not self.has_ended(it)), None) for named in self.by_name.values()]
+    def in_force(self, kind: str, seen: int = 0) -> list[Placed]:
+        """As the run has them or, if that is later, as the entry `seen` has left them."""
+        standing = [next((it for it in named if not self.has_ended(it, seen)), None) for named in self.by_name.values()]
         return [it for it in standing if it and it.command.name == kind]
 
-    def has_ended(self, placed: Placed) -> bool:
+    def has_ended(self, placed: Placed, seen: int = 0) -> bool:
         """An attempt that repeats the log has the order in force until it comes to the entry that ended it."""
-        return placed.ended_step is not None and self.has_come_to(placed.ended_by, placed.ended_step)
+        return placed.ended_step is not None and self.counts(placed.ended_by, placed.ended_step, seen)
 
-    def has_come_to(self, index: int, step: int) -> bool:
-        """Whether the run holds the entry that was applied at that step. A resume may have yet to repeat it."""
-        log, run_state = self._log, self._run_state
-        if index > self._repeated:
+    def counts(self, index: int, step: int, seen: int = 0) -> bool:
+        """Whether a list shows the entry that was applied at that step, to a reader who has seen the entry `seen`."""
+        if index > self._repeated or (index <= seen and index not in self._log.skipping):
             return True
-        if run_state.is_current:
-            return index <= run_state.applied
-        return log.last_step is None or step <= log.last_step or self._bearings.attempt < log.attempt
+        return self._coverage.of(self._coverage.run, Seen(0, step, index)) is Cover.WHOLE
 
-    async def brought_up_to_date(self, noted: Orders) -> Orders:
+    async def brought_up_to_date(self, noted: Orders, seen: int) -> Orders:
         """The store's copy of the ranks' list lacks the last commands if the gateways died with the run."""
         log, orders = self._log, noted.copy()
         known = max([0, log.saved - BACKLOG_MAX, *[it.index for it in (*noted.live.values(), *noted.ended.values())]])
@@ -79,7 +78,7 @@ class Book:
         commands = {it.index: _decode_command(it.body) for it in entries}
         indices = [index for index, it in commands.items() if not it.key and it.name in ORDER_KINDS]
         for it in await _fetch(log.outcomes, indices):
-            if it.status == "applied" and self.has_come_to(it.index, it.step):
+            if it.status == "applied" and self.counts(it.index, it.step, seen):
                 orders.apply(it.index, commands[it.index], it.step)
         return orders
 

@@ -6,7 +6,6 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -16,6 +15,7 @@ from livesteer.gateway.past.alarms import Alarms
 from livesteer.gateway.past.bearings import Bearings
 from livesteer.gateway.past.book import Book, Placed
 from livesteer.gateway.past.collector import Collector
+from livesteer.gateway.past.coverage import Coverage
 from livesteer.gateway.past.finishing import LEFT_OUT, Finisher
 from livesteer.gateway.recorder import Recorder
 from livesteer.model.cluster import Cluster
@@ -59,7 +59,8 @@ class Past:
         self._hear_nodes = hear_nodes
         self.copies = Copies(cluster, index, folder, is_from_start=not log.with_orders)
         self.bearings = Bearings(log, self._run_state, self.copies)
-        self._book = Book(log, self._run_state, self.bearings)
+        self.coverage = Coverage(log, self._run_state, self.bearings)
+        self._book = Book(log, self.bearings, self.coverage)
         self.put, self.get = self.copies.put, self.copies.get
         self._finisher = Finisher(self._book, self._run_state, lambda *seen: self._alarms.notice(*seen))
         self.collector = Collector(index, children, self._run_state, self.copies, self._finisher.finish)
@@ -118,10 +119,6 @@ class Past:
         is_due = self._has_records and run_state.published and self._collected != (run_state.attempt, run_state.heard)
         return {"the records": ""} if is_due else {}
 
-    def has_happened(self, attempt: int, step: int) -> bool:
-        """Whether that step leads to the newest attempt. A resume or a branch may have gone back behind it."""
-        return step <= dict(self.bearings.lineage).get(attempt, -math.inf)
-
     def problems(self) -> list[str]:
         run_state = self._run_state
         is_cut_off = run_state.settled and run_state.published and not (run_state.is_whole or self._log.sealed)
@@ -151,11 +148,17 @@ class Past:
         if isinstance(request, api.ListAlarms):
             log = self._log
             has_ended = log.sealed or (reach.has_ended and reach.attempt > log.last_old_attempt * bool(log.branch))
-            alarms = await self._alarms.describe(partial(self._subject, reach), has_ended)
+            listed = [(it, self._subject(reach, it)) for it in self._book.in_force(ALARM, request.seen.index)]
+            alarms = await self._alarms.describe(listed, has_ended)
             step = min(max([it.step for it in alarms if it.step is not None], default=-1), self._run_state.reached)
             return api.AlarmList(request.id, alarms, api.Seen(self._run_state.attempt, step))
         placed, earlier = self._find(request)
         subject, args = self._subject(reach, placed), placed.command.args
+        if isinstance(request, api.ReadSeries) and (attempt := request.attempt) is not None:
+            if not 0 < attempt <= self._log.attempt:
+                raise BadRequest(f"the run has had the attempts 1 to {self._log.attempt}, not {attempt}")
+            owed = subject.owed if attempt == reach.attempt else Owed()  # Nothing says how far an earlier one came.
+            subject = subject._replace(lineage=self.bearings.lineage_of(attempt, attempt), owed=owed)
         question = api.Question(args["object"], args["view"], args["args"])
         async with self._reading:
             if isinstance(request, api.ReadRecorded):
@@ -166,25 +169,26 @@ class Past:
         found.earlier = earlier
         return found
 
-    async def listed(self) -> Orders:
+    async def listed(self, seen: int = 0) -> Orders:
         """The ranks' list or, with no ranks, the store's and what the log has confirmed since."""
         if self._run_state.published:
             return self.bearings.orders
         await self._book.follow_log()
-        return await self._book.brought_up_to_date(self.bearings.orders)
+        return await self._book.brought_up_to_date(self.bearings.orders, seen)
 
-    async def orders(self) -> tuple[list[Order], list[Order]]:
+    async def orders(self, seen: int) -> tuple[list[Order], list[Order]]:
         """Those in force, and the records and alarms that have been forgotten. It needs no rank."""
         await self._catch_up()
         await self._book.follow_log()
-        book, listed = self._book, await self.listed()
+        book, listed = self._book, await self.listed(seen)
         logged = sorted([it for named in book.by_name.values() for it in named], key=lambda it: it.index)
         live = list(listed.live.values())
         if not self.bearings.orders.revision:  # The store has no list, so only the log's last orders are in that.
             others = [it for it in live if it.kind not in (RECORD, ALARM)]
             live = sorted([*others, *[it.as_order() for it in logged if not it.ended_by]], key=lambda it: it.index)
         stops = {it.index: it.stopped_step for it in (*listed.live.values(), *listed.ended.values())}
-        return live, [replace(it.as_order(), stopped_step=stops.get(it.index)) for it in logged if book.has_ended(it)]
+        ended = [it for it in logged if book.has_ended(it, seen)]
+        return live, [replace(it.as_order(), stopped_step=stops.get(it.index)) for it in ended]
 
     @property
     def _has_records(self) -> bool:
@@ -222,7 +226,7 @@ class Past:
             (request.until_step, None) if isinstance(request, api.ReadSeries) else (request.at_step, request.at_time)
         )
         begun = [it for it in named if (step is None or it.step <= step) and (time is None or not it.time > time)]
-        if not request.order and len(begun) > 1 and not self._book.has_come_to(begun[-1].index, begun[-1].step):
+        if not request.order and len(begun) > 1 and not self._book.counts(begun[-1].index, begun[-1].step):
             raise Unavailable(
                 f"the resumed run has yet to reach step {begun[-1].step}, where the newest record named "
                 f"{request.name!r} begins; wait for that, or give one of the orders {indices[-8:]} as order"
