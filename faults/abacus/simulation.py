@@ -122,7 +122,7 @@ class Abacus:
             if value % shapes.REJECTED_EVERY == 0 and value % comm.size == comm.rank:
                 raise ValueError("one rank objects")
 
-        @target.command(check=check)
+        @target.command(check=check, cost_s=0.01)
         def fold(target: Any, value: float, region: livesteer.Region) -> int:
             """The result depends on the order of the commands, and on how often each has run."""
             chosen, load = shapes.inside(name, self.step, region.bounds)[self._bound[name]], target.edit("load")

@@ -25,6 +25,7 @@ from saltmarsh.turns import FOR_EVER, Timetable
 from saltmarsh.views import SPEED
 
 CREATED_GAUGE_IDS = 1_000_000  # plus the command's index, for a gauge that is given no id
+COMMAND_S = 0.01  # A small run's command takes so long. A larger run's cost is learned from the first call.
 REFINES_PER_STEP = 3  # each may take a regrid
 RIDE_STEPS_MAX = 8  # with regrids this close together, a small refine waits for the next and costs none of its own
 # The coast is invented. West of Greenwich, no longitude of it can be mistaken for one of its own coordinates.
@@ -165,7 +166,7 @@ class Steered:
         )
 
     def _declare_water_commands(self, model: Model) -> None:
-        @self._water.command(effects=("regrid",))
+        @self._water.command(effects=("regrid",), cost_s=COMMAND_S)
         def refine(
             target: livesteer.Mesh,
             region: Region,
@@ -183,18 +184,18 @@ class Steered:
                 self._refinements.append((region, levels, hold_steps))
             return model.hold(region, hold_steps)
 
-        @self._water.command
+        @self._water.command(cost_s=COMMAND_S)
         def release(target: livesteer.Mesh, region: Region) -> int:
             """Let a refined region coarsen again."""
             return model.release(region, with_siblings=self._steering.log_format >= 4)
 
-        @self._water.command(effects=("dt",))
+        @self._water.command(effects=("dt",), cost_s=COMMAND_S)
         def reset(target: livesteer.Mesh, region: Region) -> int:
             """Put the level and the velocity in a region back to their initial values."""
             with self._changing():
                 return model.reset(region)
 
-        @self._water.command
+        @self._water.command(cost_s=0)
         def upheaval(
             target: livesteer.Mesh,
             fraction: Annotated[float, Param(low=0, high=1)] = 0.15,
@@ -218,7 +219,7 @@ class Steered:
             if id not in model.gauges.all_ids:
                 raise ValueError(f"there is no gauge {id}; the view `layout` lists them")
 
-        @self._gauges.command(check=check_new)
+        @self._gauges.command(check=check_new, cost_s=COMMAND_S)
         def create(
             target: livesteer.Points, at: Point, id: Annotated[int | None, Param(low=0, high=2**53)] = None
         ) -> int:
@@ -228,7 +229,7 @@ class Steered:
             with self._changing():
                 return model.gauges.create(at, id_for(id), model.step)
 
-        @self._gauges.command(check=check_known)
+        @self._gauges.command(check=check_known, cost_s=COMMAND_S)
         def delete(target: livesteer.Points, id: int) -> int:
             """Remove a gauge and its record."""
             with self._changing():

@@ -9,7 +9,7 @@ from livesteer.model.errors import SteeringError
 from tests.races.support import steer
 from tests.races.test_accounts import Binding, allowance_of, share_of_binding
 from tests.races.test_commands import Heavy
-from tests.races.test_dear_commands import SMALL, Toiling, applied, schedule
+from tests.races.test_dear_commands import SMALL, Toiling, applied, schedule, time_as_cheap
 from tests.races.test_drift import APART, Swaying
 from tests.simulator.toy import Toy
 from tests.support import unmet
@@ -110,21 +110,21 @@ def test_commands_that_have_piled_up_are_acked_within_a_second_of_the_healing(bo
 
 
 def test_a_series_of_a_dear_handler_that_has_never_run_is_within_the_budget(boot):
-    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2}), **SMALL)
+    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2, "declared_s": None}), **SMALL)
     world.run(1)
     schedule(world.user("ann"), "compute", range(200, 1000, 40))
     world.run(25)
     assert world.job.ranks[0].spent.total() < 0.05 * 25 + 0.2
 
 
-def test_two_actions_of_a_dear_handler_that_has_never_run_both_run_and_are_charged_to_their_user(boot):
-    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 2.0}), **SMALL)
+def test_a_series_of_a_handler_that_has_grown_dear_runs_whole_and_is_charged_to_its_user(boot):
+    world = boot(toy=type("Dear", (Toiling,), {"cost_s": 0.2}), **SMALL)
     world.run(1)
-    user = world.user("ann").ready()
-    schedule(user, "compute", steps := (200, 960))
+    time_as_cheap(world, user := world.user("ann").ready(), "compute")
+    schedule(user, "compute", steps := range(200, 1000, 40))
     world.run(26)
     assert list(world.job.ranks[0].spent) == list(steps)
-    assert user.call(lambda run: run.status()).held_back["user"] > 2.0 * len(steps) / 0.05 / 2
+    assert user.call(lambda run: run.status()).held_back["user"] > 0.2 * len(steps) / 0.05 / 2
     assert applied(user, "set", timeout_s=1, gain=2)
     assert [it.status for it in schedule(user, "set", [10**6], gain=3)] == ["applied"]
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 from collections import Counter
 from contextlib import suppress
+from functools import partial
 from random import Random
 
 import pytest
@@ -24,17 +25,18 @@ SMALL = {"nodes": 2, "ranks": 2, "stations": 1, "step_s": 0.025, "unevenness": 0
 class Toiling(Toy):
     """Each of its commands takes `cost_s` in another way. `spent` has the seconds, by step."""
 
-    cost_s = 0.015
+    cost_s, declared_s = 0.015, 0.01
 
     def declare(self):
         super().declare()
         self.spent, self.effects, self.pauses, apply = Counter(), frozenset(), [], self.steering.apply
         knobs = self.steering.parameters("knobs", gain=livesteer.Param(1.0))
-        knobs.command(lambda target: self._spend(computing=True), name="compute")
-        knobs.command(lambda target: self._spend(computing=False), name="wait")
-        knobs.command(self._sweep, name="sweep")
+        command = partial(knobs.command, cost_s=self.declared_s)
+        command(lambda target: self._spend(computing=True), name="compute")
+        command(lambda target: self._spend(computing=False), name="wait")
+        command(self._sweep, name="sweep")
         for name in ("react", "respond", "respond_on_one", "redo"):
-            knobs.command(lambda target: None, name=name, effects=(name,))
+            command(lambda target: None, name=name, effects=(name,))
         self.steering.react("react", lambda: self._spend(computing=True))
         self.steering.apply = lambda step, **last: setattr(self, "effects", apply(step, step / 10, **last))
 
@@ -84,6 +86,16 @@ def applied(user, name, timeout_s=10.0, **args):
         return await (await run["knobs"].command(name, timeout=timeout_s, **args)).wait(10)
 
     return user.call(send).status == "applied"
+
+
+def time_as_cheap(world, user, name, **args):
+    """Have the command timed while it takes next to nothing, so that its schedules are accepted."""
+    for rank in world.job.ranks:
+        rank.cost_s = 1e-5
+    assert applied(user, name, **args)
+    for rank in world.job.ranks:
+        del rank.cost_s
+        rank.spent.clear()
 
 
 def keep_sending(user, name, **args):

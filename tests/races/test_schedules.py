@@ -31,7 +31,7 @@ class Gated(Gauged):
             if self.rank == 3 and by < 0:
                 raise ValueError("it can only widen")
 
-        @gate.command(check=wide_enough)
+        @gate.command(check=wide_enough, cost_s=0.01)
         def widen(target, by: float):
             target["opening"] += by
 

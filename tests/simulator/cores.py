@@ -161,8 +161,8 @@ class Costly(Toy):
         super().declare()
         costs = self.costs = self.job.world.costs
         self.mesh["level"] = self._fetch
-        self.mesh.command(lambda _: self.process.compute(costs.command_s), name="churn")
-        self.mesh.command(lambda _: None, name="refine", effects=("remesh",))
+        self.mesh.command(lambda _: self.process.compute(costs.command_s), name="churn", cost_s=0.01)
+        self.mesh.command(lambda _: None, name="refine", effects=("remesh",), cost_s=0.01)
         self.steering.react("remesh", lambda: self.process.compute(costs.regrid_s))
 
     def _fetch(self) -> Any:

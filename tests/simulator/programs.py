@@ -175,10 +175,10 @@ class Solver:
         self._take_patches(saved)
         self._lay_out()
         row["level"] = lambda: self._shown("level")
-        row.command(self._stir, name="stir")
-        row.command(self._stir, name="stir_if_fit", check=self._check_fit)
-        row.command(self._stir, name="refine", effects=("regrid",))
-        row.command(self._stumble, name="stumble")
+        row.command(self._stir, name="stir", cost_s=0.01)
+        row.command(self._stir, name="stir_if_fit", check=self._check_fit, cost_s=0.01)
+        row.command(self._stir, name="refine", effects=("regrid",), cost_s=0.01)
+        row.command(self._stumble, name="stumble", cost_s=0.01)
         if self.program.hears_edits:
             row.on_edit = self._hear_edit
 
@@ -264,15 +264,15 @@ class Solver:
         knobs = self._knobs = self.steering.parameters(
             "knobs", effects=("dt",), gain=livesteer.Param(0), tide=livesteer.Param(0.0)
         )
-        knobs.command(lambda target: None, name="renew_later", effects=("renew",))
-        knobs.command(lambda target: self._renew(), name="renew_now")
+        knobs.command(lambda target: None, name="renew_later", effects=("renew",), cost_s=0.01)
+        knobs.command(lambda target: self._renew(), name="renew_now", cost_s=0.01)
 
     def _holds_pond(self) -> bool:
         return self._renewals % self._size == self._rank
 
     def _declare_passing(self, depth: float) -> None:
         self._tally = self.steering.parameters("tally", count=livesteer.Param(0), rain=livesteer.Param(0.0))
-        self._tally.command(self._count, name="count", check=self._check_count)
+        self._tally.command(self._count, name="count", check=self._check_count, cost_s=0.01)
         if self._holds_pond():
             self._depth = np.full((1, 1, 1), float(depth))
             pond = self.steering.mesh(

@@ -43,7 +43,9 @@ class _Object:
     def set_rows(self, ids: Any, positions: Any) -> None:
         self.places = [position[0] for position in positions]
 
-    def command(self, handler: Callable[..., Any], name: str, check: Any = None, effects: Any = ()) -> None:
+    def command(
+        self, handler: Callable[..., Any], name: str, check: Any = None, effects: Any = (), cost_s: float = 0
+    ) -> None:
         self.handlers[name] = handler
         self.checks[name] = check
 

@@ -156,9 +156,9 @@ class Toy:
         self._level: Any = None
         self.mesh["level"] = lambda: self._level
         self.mesh.view("census", f"{__name__}:Census")
-        self.mesh.command(self._stir, name="stir")
-        self.mesh.command(self._stir, name="stir_checked", check=self._check)
-        self.mesh.command(self._stir, name="stir_last", effects=("regrid",))
+        self.mesh.command(self._stir, name="stir", cost_s=0.01)
+        self.mesh.command(self._stir, name="stir_checked", check=self._check, cost_s=0.01)
+        self.mesh.command(self._stir, name="stir_last", effects=("regrid",), cost_s=0.01)
         self.steering.react("regrid", lambda: None)
 
     def between_steps(self) -> None:

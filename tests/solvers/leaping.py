@@ -9,7 +9,7 @@ steering = livesteer.attach()
 tally = steering.parameters("tally", level=livesteer.Param(0.0))
 
 
-@tally.command
+@tally.command(cost_s=0.01)
 def note(target):
     pass
 

@@ -63,6 +63,8 @@ class BodyEncoder:
         command = self._command(call, request.uploads)
         if not command.key and command.name in ORDER_KINDS:
             command = orders.admit(self._run_state, command)
+        if not command.key and command.name == SCHEDULE:
+            self._bills.check_debt(user, command.parts[0])
         command = replace(command, format=FORMAT)
         command = replace(command, user=user, client=request.client, seq=request.seq, logged_at=time.time())
         body = codec.encode(replace(command, after_step=self._run_state.step_to_follow(request.seen)))
@@ -143,7 +145,7 @@ class BodyEncoder:
         if not schedule.action.object and schedule.action.command != GROUP:
             raise BadRequest("only a command of an object, or a group of those, can be scheduled")
         action = self._command(schedule.action, [])
-        cost_us = self._bills.action_us(self._bills.guess(action))
+        cost_us = self._bills.action_us(action)
         return Command("", SCHEDULE, moment, parts=(replace(action, cost_us=cost_us),))
 
 

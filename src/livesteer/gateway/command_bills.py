@@ -28,6 +28,8 @@ from livesteer.gateway.command_kinds import Guess, guess
 from livesteer.gateway.run_state import RunState
 from livesteer.model.cluster import Cluster
 from livesteer.model.entries import BACKLOG_MAX, RAN, SCHEDULE, SCHEDULES_MAX, Command
+from livesteer.model.errors import Overloaded
+from livesteer.model.spec import name_in
 from livesteer.wire.receipts import ACTIONS, SERIES, Receipt
 
 # Seconds of the whole budget. At the default, one user may be 125 ms of commands ahead of it, and 500 ms of dear ones.
@@ -38,7 +40,8 @@ _RESPENT = 0.75  # of what is paid off for a connection that has no room
 _SMALL_S, _FIRST_SCALE = 0.001, 3.0
 _SCALE_DOUBT_S = 0.001  # The scale counts as if so much more had been measured at 1.
 _MISLED = 2.0  # A weight is replaced if it was learned from a charge that proves so many times too high.
-_UNTIMED_ACTION_S = 0.01  # A schedule can't wait until the simulation's own code has been timed.
+_UNTIMED_ACTION_S = 0.01  # A built-in command with effects is priced so until it has been timed.
+_DEBT_S_MAX = DEAR_DEPTH_S  # Schedules alone never hold their user back for so long, and actions that overrun do.
 _KINDS_MAX = 1024
 
 
@@ -79,7 +82,7 @@ class CommandBills:
     def job(self, caller: Caller, guess: Guess) -> Job:
         """Schedules come a thousand at a time. So they hold up no other command, and may run as far ahead as dear ones.
 
-        A user who owes for dear work can still make them, at the pace of the budget.
+        A user who owes for dear work can still schedule built-in commands, at the pace of the budget.
         """
         job = Job(caller.user, caller, guess.kind, guess.cost_s, warm_up_s=math.inf)
         if guess.kind == SCHEDULE:
@@ -106,10 +109,31 @@ class CommandBills:
     def is_timed(self, guess: Guess) -> bool:
         return self.scheduler.weights.get(guess.kind, guess.cost_s) is not None
 
-    def action_us(self, guess: Guess) -> int:
-        """What a scheduled action is expected to take, by which all ranks decide alike whether it fits the budget."""
-        weight_s = self.scheduler.weights.get(guess.kind, guess.cost_s)
-        return math.ceil(1e6 * (max(guess.cost_s, _UNTIMED_ACTION_S * guess.opaque) if weight_s is None else weight_s))
+    def action_us(self, action: Command) -> int:
+        """What a scheduled action is expected to take, by which all ranks decide alike whether it fits the budget.
+
+        It is 0 if the action calls a handler that has neither been timed nor declared its cost.
+        """
+        guess = self.guess(action)
+        if (cost_s := self.scheduler.weights.get(guess.kind, guess.cost_s)) is not None:
+            return math.ceil(1e6 * cost_s) or 1
+        if action.parts:
+            parts_us = [self.action_us(it) for it in action.parts]
+            return sum(parts_us) if all(parts_us) else 0
+        if action.stock:
+            return math.ceil(1e6 * max(guess.cost_s, _UNTIMED_ACTION_S * guess.opaque))
+        declared_s = self._run_state.specs[name_in(action.key)].commands[action.name].cost_s
+        return 0 if declared_s is None else math.ceil(1e6 * max(guess.cost_s, declared_s))
+
+    def check_debt(self, user: str, action: Command) -> None:
+        """Raises if the action would run the solver's code, and its user's earlier work has overrun the budget."""
+        self.earn(self._clock())
+        if self.guess(action).opaque and (wait_s := self.scheduler.dear_wait_s(user) - _DEBT_S_MAX) > 0:
+            raise Overloaded(
+                f"{user}'s earlier commands or scheduled actions have taken more than the budget, so no more can be "
+                f"scheduled for {math.ceil(wait_s)} s or more; cancel waiting actions, or raise the budget",
+                wait_s,
+            )
 
     def at_one_step(self, kind: Hashable) -> int:
         """How many of this kind have lately applied together."""

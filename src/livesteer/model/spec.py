@@ -72,6 +72,7 @@ class CommandSpec(Struct, frozen=True):
     checked: bool = False
     stock: bool = False
     doc: str = ""
+    cost_s: float | None = None  # The solver says that one call takes so long, with its reactions.
 
 
 class ViewSpec(Struct, frozen=True):

@@ -170,7 +170,8 @@ int livesteer_release(void *data);
 
 /* ---- Commands ---- */
 
-/* `check` may be NULL. If it fails on any rank, no rank runs `handler`. */
+/* `check` may be NULL. If it fails on any rank, no rank runs `handler`.
+ * `options` may give `effects`, `doc`, and `cost_s`, which is how many seconds a call takes. */
 int livesteer_command(const char *object, const char *name, const char *params, const char *options,
                       livesteer_callback handler, livesteer_callback check, void *data);
 /* Runs `reaction` straight after a command with this effect, up to `per_step` times a step. Collective.

@@ -10,7 +10,7 @@ from operator import sub
 from msgspec.structs import replace
 
 from livesteer.budget import clock
-from livesteer.budget.controller import TARGET, Controller
+from livesteer.budget.controller import Controller
 from livesteer.budget.laps import Laps
 from livesteer.budget.reading import Signals, Spent
 from livesteer.budget.rhythm import BALLOTS_SHARE, PERIOD_S, STARTING_PERIODS, Rhythm
@@ -21,7 +21,6 @@ from livesteer.rank.node import Node
 
 _BALLOTS = 12  # in a period, if they fit; settling the accounts takes as long as five
 _LANE_TURN_S = 3.0
-_ACTIONS_FLOOR = 0.6  # of the budget is left for scheduled actions, however much upkeep takes
 
 
 class Accounts:
@@ -111,10 +110,9 @@ class Accounts:
             dear_meetings=rhythm.meetings.are_dear,
             backlogged=self.has_backlog and rhythm.slows_backlog,
         )
-        budget, clock_s = controller.allowance.budget, controller.allowance.clock_s
-        spare = max(TARGET * budget - controller.recent.upkeep, _ACTIONS_FLOOR * budget)
+        budget = controller.allowance.budget
         drifts = self.pace.drifts or reading.timing_s > 2 * BALLOTS_SHARE * budget * reading.elapsed_s
-        self.pace = Pace(budget, rhythm.step_s, spare, clock_s, self.pace.met_s + reading.met_s, drifts)
+        self.pace = Pace(budget, rhythm.step_s, drifts)
         # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
         period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
         period_s = period_s if reading.signals.watched else PERIOD_S

@@ -57,7 +57,6 @@ from livesteer.model.spec import name_in
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.collectives.comm import Counting, Timed
 from livesteer.rank.collectives.failures import Failures
-from livesteer.rank.commands.action_debts import ActionDebts
 from livesteer.rank.commands.applier import STAGED_FORMAT, VETTED_FORMAT, Applier, Arrays
 from livesteer.rank.commands.firings import Firings
 from livesteer.rank.commands.outcomes import Outcomes, is_so_anywhere
@@ -65,7 +64,7 @@ from livesteer.rank.commands.overruns import Stopwatch, runs_handler
 from livesteer.rank.commands.pauses import Pauses
 from livesteer.rank.commands.plans import Plans
 from livesteer.rank.commands.reactions import Reactions
-from livesteer.rank.commands.schedules import Moment, Pace, Schedules, sets_parameters
+from livesteer.rank.commands.schedules import Moment, Pace, Schedules
 from livesteer.rank.commands.timeline import Timeline
 from livesteer.rank.commands.verdicts import Result, refusal
 from livesteer.rank.log.deletions import Deletions
@@ -140,7 +139,6 @@ class Commands:
             self.orders.begin_attempt(self._attempt, max(resumed.attempt, 1), resumed.step)
         self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
-        self.debts = ActionDebts(self._comm)
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
         self._plans_time: float | None = None  # This was the least of the ranks' times at `_plans_step`.
         self._plans_step = -math.inf
@@ -463,7 +461,6 @@ class Commands:
 
     def _run_batch(self, last: int, allowed_s: float = math.inf) -> None:
         ledger = self.ledger
-        self.debts.begin_batch(self.pace)
         ledger.batches += 1
         self.changes += 1
         self._reactions.begin_batch()
@@ -697,7 +694,6 @@ class Commands:
         if "at_time" in schedule.args or self.timed:  # All ranks must come to the same answer.
             first, before = self.timeline.least_first_and_before()
         overload = self._schedules.overload(schedule, first, before, self.timeline.step, self.pace)
-        overload = overload or self.debts.objection(schedule)
         if refused := self._applier.vet_action(action.parts or (action,), overload):
             return refused
         self._schedules.add(index, schedule)
@@ -822,24 +818,10 @@ class Commands:
         return self._schedules.due(self.timeline.now) if self._schedules.waiting else ()
 
     def _run_actions(self, moment: Moment | None = None) -> None:
+        """Their schedules were confirmed, so they run whatever they cost."""
         for index in self._schedules.due(moment) if moment else self._due_actions():
             if schedule := self._schedules.remove(index):
-                self._run_if_afforded(index, schedule)
-        self.debts.compare()
-
-    def _run_if_afforded(self, index: int, schedule: Command) -> None:
-        (action,) = schedule.parts
-        if self._reactions.owed:
-            self._react_to_series(action)
-        rides_on_series = sets_parameters(action) and self._reactions.are_owed(action.effects)
-        if rides_on_series or index in self._repeats.actions:  # A repeat must end as it did before.
-            self._run_action(index, schedule)
-        elif reason := self.debts.objection(schedule):
-            self._outcomes.note_action(index, refusal(Cause.SCHEDULE, reason))
-        else:
-            self.debts.begin()
-            self._run_action(index, schedule)
-            self.debts.end(schedule)
+                self._run_action(index, schedule)
 
     def _run_action(self, index: int, schedule: Command) -> None:
         saved = self._repeats.actions.get(index)

@@ -13,6 +13,7 @@ from livesteer.budget.controller import RECENT_S, TARGET
 from livesteer.model.entries import SCHEDULES_MAX, Command
 
 _ROUNDING, _SINGLE_ROUNDING, _OF_A_STEP = 1e-9, 2**-21, 1e-3
+_PRICED_FORMAT = 6  # From this format on, an action has no price only if the cost of one of its handlers is unknown.
 _AHEAD_STEPS = 40  # long steps hold few actions, whose costs vary widely
 
 
@@ -51,10 +52,6 @@ class Pace(NamedTuple):
 
     budget: float = 0.0
     step_s: float = 0.0  # from one boundary to the next
-    spare: float = 0.0  # the share of step time that actions may take
-    # Totals for the attempt: the time that has passed, and the lead that ranks have lost by meeting for commands.
-    clock_s: float = 0.0
-    met_s: float = 0.0
     drifts: bool = False  # True once ranks have lost much by meeting to compare their model times.
 
     @property
@@ -65,6 +62,13 @@ class Pace(NamedTuple):
 
 def sets_parameters(action: Command) -> bool:
     return action.stock and "field" not in action.args if action.key else all(map(sets_parameters, action.parts))
+
+
+def _unpriced_handlers(schedule: Command) -> set[str]:
+    """They go by name alone, since many objects may share one handler."""
+    if schedule.parts[0].cost_us or schedule.format < _PRICED_FORMAT:
+        return set()
+    return {it.name for it in schedule.of_objects if not it.stock}
 
 
 class Schedules:
@@ -94,6 +98,8 @@ class Schedules:
 
         An action can't wait for credit, so those that come close together may be only a few seconds ahead of it.
         """
+        if pace.budget and (reason := self._second_trial(schedule)):
+            return reason
         most_s = pace.ahead_s
         cost_s = schedule.parts[0].cost_us / 1e6
         if not (pace.budget and pace.step_s and cost_s) or self._cost_us / 1e6 + cost_s <= most_s:
@@ -128,6 +134,18 @@ class Schedules:
                     f"{1e3 * cost_s:.1f} ms, which allows one in {cost_s / income:.2g} s; "
                     "space them out, send such a command once so that it is timed, or raise the budget"
                 )
+        return ""
+
+    def _second_trial(self, schedule: Command) -> str:
+        """A handler whose cost is unknown may take any time, so only one of its actions may wait at a time."""
+        if names := _unpriced_handlers(schedule):
+            for index, other in self.waiting.items():
+                if shared := names & _unpriced_handlers(other):
+                    return (
+                        f"{min(shared)!r} has not been timed, and command {index} has already scheduled it, so the "
+                        "budget can't promise another; send it once so that it is timed, wait until that action has "
+                        "run, or declare the handler's cost_s in the solver"
+                    )
         return ""
 
     def may_overload(self, pace: Pace) -> bool:

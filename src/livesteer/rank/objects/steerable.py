@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import inspect
 from collections.abc import Callable, Sequence
+from numbers import Real
 from typing import Any, ClassVar, NamedTuple, Protocol
 
 import numpy as np
@@ -18,6 +19,8 @@ from livesteer.model.spec import CommandSpec, ObjectSpec, as_decoded
 from livesteer.rank.bindings.binding import Bindings
 from livesteer.rank.objects.declare import check_importable, declaring
 from livesteer.views import describe, stock_views
+
+_COST_S_MAX = 86_400
 
 
 class Handler(NamedTuple):
@@ -73,16 +76,21 @@ class Steerable:
         name: str | None = None,
         effects: Sequence[str] = (),
         check: Callable[..., Any] | None = None,
+        cost_s: float | None = None,
     ) -> Any:
         """Declare a command, as a decorator. Its parameters are those of the handler, after the target.
 
         The handler runs on every rank that has the object, and may return how many pieces it touched there.
         `check` takes the same arguments and runs first; if it raises on any rank, no rank applies the command.
+        `cost_s` is how long a call takes, with its reactions. It prices schedules until the command has been timed.
+        Without it, only one call can be scheduled at a time until then.
         """
+        if cost_s is not None and not (isinstance(cost_s, Real) and 0 <= float(cost_s) <= _COST_S_MAX):
+            raise UsageError(f"cost_s must be a number of seconds from 0 to {_COST_S_MAX}, not {brief(cost_s)}")
 
         def declare(handler: Callable[..., int | None]) -> Callable[..., int | None]:
             declared, doc = params.declare(handler), inspect.getdoc(handler) or ""
-            command = CommandSpec(declared, effects, checked=check is not None, doc=doc)  # type: ignore[arg-type]
+            command = CommandSpec(declared, effects, check is not None, doc=doc, cost_s=cost_s)  # type: ignore[arg-type]
             with declaring(f"a command of {self.spec.name}"):
                 called = name or handler.__name__
             for function in filter(None, (handler, check)):
