@@ -1,5 +1,6 @@
 """The pyAMReX example, against AMReX's own arrays. It runs only where pyAMReX is installed: see the example."""
 
+import subprocess
 import sys
 from importlib.util import find_spec
 
@@ -42,3 +43,9 @@ def test_views_and_commands_follow_amrexs_regrids(start_cluster, tmp_path, monke
     for step, expected in ((refined.step - 1, False), (refined.step, True)):
         level, x0, y0, x1, y1 = record[f"layout{step}"].T
         assert ((level == 1) & (x0 <= 12) & (x1 > 12) & (y0 <= 12) & (y1 > 12)).any() == expected
+
+
+def test_the_checking_mode_finds_no_breach(monkeypatch):
+    monkeypatch.setenv("LIVESTEER_CHECK", "1")
+    done = subprocess.run([sys.executable, EXAMPLES / "amrex/lamp.py", "40"], capture_output=True, text=True)
+    assert done.returncode == 0 and "found no breach in 40 steps" in done.stderr, done.stderr

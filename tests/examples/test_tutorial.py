@@ -72,6 +72,15 @@ def test_the_tutorial_runs_as_written(tmp_path):
             assert b"Livesteer" in page.read()
 
 
+def test_the_tutorials_checked_run_passes_until_a_line_is_deleted(tmp_path):
+    (tmp_path / "examples").mkdir()
+    for deleted, expected in (("", "found no breach in 50 steps"), ("steering.writing(u)", "(found after step 2)")):
+        (tmp_path / "examples/stencil.py").write_text(STENCIL.read_text().replace(deleted, ""))
+        command = ["bash", "-ec", blocks("tutorial.md", "sh check")]
+        done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
+        assert bool(done.returncode) == bool(deleted) and expected in done.stderr, done.stderr
+
+
 def test_run_finds_a_module_beside_the_script_and_can_stay(tmp_path):
     command = ["livesteer", "run", "--stay", "--", "python", EXAMPLES / "anuga/river.py", "2"]
     with in_a_terminal(command, tmp_path, 0) as screen, livesteer.connect(tmp_path / "run", timeout=60) as run:

@@ -13,7 +13,7 @@ import numpy as np
 from livesteer.model.errors import UsageError
 from livesteer.model.remote import Remote
 from livesteer.rank.bindings.binding import is_same
-from livesteer.rank.checking.findings import Contract, Findings
+from livesteer.rank.checking.findings import Contract, Findings, calmly
 from livesteer.rank.objects.objects import Fielded, Mesh, Steerable
 from livesteer.rank.objects.parameters import Parameters
 from livesteer.rank.objects.sweep import interior
@@ -86,12 +86,14 @@ class Handlers:
         self.count += 1
         edits: list[_Edit] = []
         self._edits = edits
+        has_failed = True
         try:
             result = handler()
+            has_failed = False
         finally:
             self._edits = None
             for snapshot in before:
-                self._check_edits(name, snapshot, edits)
+                calmly(self._check_edits, name, snapshot, edits, has_failed)
         edited = [Snapshot(*it).cells.tobytes() for it in dict.fromkeys([it[:2] for it in edits])]
         place = f"{name} {self._place()}"
         key = f"{place} {sum([it.startswith(place) for it in self._runs])}"
@@ -123,10 +125,11 @@ class Handlers:
         owners = [it for it in self._objects if isinstance(it, Parameters)]
         return codec.encode([it.digest_of(name) for it in owners for name in it.values])
 
-    def _check_edits(self, name: str, before: Snapshot, edits: list[_Edit]) -> None:
-        """A read-only field may be a diagnostic that follows the others, and so may a getter's new copy."""
+    def _check_edits(self, name: str, before: Snapshot, edits: list[_Edit], has_failed: bool) -> None:
+        """A getter may refill a read-only field from others, or from the solver's own variables, which is sound."""
         owner, field = before.owner, before.field
-        if not (owner.stored[field].writable or field in owner.static) or isinstance(before.values, Remote):
+        may_follow = not (owner.stored[field].writable or field in owner.static)
+        if (may_follow and edits) or isinstance(before.values, Remote):
             return
         if not (after := before.again()) or not is_same(before.values, after.values):
             return
@@ -138,7 +141,10 @@ class Handlers:
                 return
         if len(rows):
             evidence = owner.misfit(field, f"was written by the handler of {name} with no edit of row {rows[0]}")
-            self._findings.note(Contract.WRITES_THROUGH_EDIT, str(evidence))
+            if may_follow and not has_failed:
+                self._findings.hint(Contract.WRITES_THROUGH_EDIT, name, str(evidence))
+            else:
+                self._findings.note(Contract.WRITES_THROUGH_EDIT, str(evidence))
 
 
 class Traces:

@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 import logging
+from collections.abc import Callable
 from enum import Enum
 from typing import Any
 
+from livesteer._native import without_traps
 from livesteer.model.errors import UsageError
+from livesteer.model.stacks import quietly
 from livesteer.rank.collectives.comm import Communicator, from_first
 from livesteer.rank.collectives.exchange import exchange
 from livesteer.wire import codec
@@ -95,3 +98,8 @@ class Findings:
         """All ranks' names, sorted. Collective."""
         names = sorted(self.gather(dict.fromkeys(own)))
         return list(codec.decode(self.comm.broadcast(codec.encode(names), 0)))
+
+
+def calmly(check: Callable[..., None], *arguments: Any) -> None:
+    """A solver may trap floating-point errors, which a check of its NaNs must not set off."""
+    without_traps(quietly, (check, *arguments))

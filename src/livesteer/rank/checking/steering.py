@@ -9,13 +9,11 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from livesteer._native import without_traps
 from livesteer.model.errors import UsageError
 from livesteer.model.spec import ObjectSpec
-from livesteer.model.stacks import quietly
 from livesteer.rank.checking import objects
 from livesteer.rank.checking.commands import Handlers, Traces
-from livesteer.rank.checking.findings import Contract, Findings
+from livesteer.rank.checking.findings import Contract, Findings, calmly
 from livesteer.rank.checking.loans import Loans
 from livesteer.rank.collectives.comm import Communicator
 from livesteer.rank.commands.undo import _row_numbers
@@ -108,7 +106,7 @@ class CheckedSteering(Steering):
     def apply(self, step: int, time: float | None = None, *, last: bool = False) -> frozenset[str]:
         if self._is_checking():
             self._findings.meet(f"apply({step}{', last=True' * bool(last)})")
-            _calmly(self._publisher.traces.check, self._own(Fielded))
+            calmly(self._publisher.traces.check, self._own(Fielded))
         self._findings.step = step
         try:
             return super().apply(step, time, last=last)
@@ -120,7 +118,7 @@ class CheckedSteering(Steering):
             self._findings.meet(f"publish({step})")
             if step == self.step:
                 with self._publisher.bindings:
-                    _calmly(self._check_step)
+                    calmly(self._check_step)
                 self._findings.raise_any()
         return super().publish(step, time, *arguments, **options)
 
@@ -175,8 +173,3 @@ class CheckedSteering(Steering):
         objects.check_parameters(findings, self._own(Parameters), self._forced)
         self._publisher.handlers.compare()
         self._checked_steps += 1
-
-
-def _calmly(check: Callable[..., None], *arguments: Any) -> None:
-    """A solver may trap floating-point errors, which a check of its NaNs must not set off."""
-    without_traps(quietly, (check, *arguments))
