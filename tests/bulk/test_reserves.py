@@ -43,7 +43,7 @@ class Node:
         self._path = folder / "rank-1-0"
         self.reader = RankReader(self._path, 0)
         frames = SimpleNamespace(attempt=1, readers=[self.reader])
-        self.reserves = Reserves(frames, SimpleNamespace(shared=True, allocated=lambda: None))
+        self.reserves = Reserves(frames, SimpleNamespace(shared=True, allocated=lambda: None), folder)
         self._publisher, self.step = Publisher(self.writer), 0
         spec = spatial_spec("dust", "points", (0, 0, 1, 1), {"a": livesteer.Field(dtype="u1")}, None)
         self._points = Points(spec, 0, self._publisher)
@@ -185,7 +185,7 @@ class HeldBack:
         frames.scan()
         self.go, self.asks, self.spec, self.counters = threading.Event(), asyncio.Queue(), spec, Counter()
         self.answerer = SimpleNamespace(lost=0)
-        self.reserves = Reserves(frames, SimpleNamespace(shared=True, allocated=lambda: self.go.wait()))
+        self.reserves = Reserves(frames, SimpleNamespace(shared=True, allocated=lambda: self.go.wait()), folder)
         self.single_frame = SingleFrame(frames, self.answerer)
         self.holds = Holds("node", frames, meter, self.reserves, self.single_frame)
         run_state = SimpleNamespace(spec=lambda _: spec, vitals=meter, regular=True, mark=1, lasting=1, step=1)

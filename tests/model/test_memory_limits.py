@@ -27,7 +27,11 @@ def test_a_limit_on_the_whole_job_counts_and_its_cache_does_not(
     (tmp_path / "proc/self/cgroup").write_text(membership)
     for group, most in (("job", 9000), ("job/step", unlimited)):
         (folder := tmp_path / "sys/fs/cgroup" / mount / group).mkdir(parents=True)
-        for name, text in ((limit, most), (used, 5000), ("memory.stat", f"anon 4000\n{cache} 1000")):
+        for name, text in (
+            (limit, most),
+            (used, 5000),
+            ("memory.stat", f"anon 4000\n{cache} 600\n{cache.replace('inactive', 'active')} 400"),
+        ):
             (folder / name).write_text(f"{text}\n")
     assert available_bytes(tmp_path) == 5000
 

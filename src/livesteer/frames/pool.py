@@ -20,6 +20,7 @@ import math
 import os
 from collections import defaultdict
 from contextlib import suppress
+from pathlib import Path
 from time import monotonic, thread_time
 from typing import Any, cast
 from weakref import WeakSet, WeakValueDictionary, finalize
@@ -27,7 +28,7 @@ from weakref import WeakSet, WeakValueDictionary, finalize
 import numpy as np
 
 from livesteer._native import SMALL_BYTES, Kept, Lender, Slot, guard_forks
-from livesteer.frames import copying, edits
+from livesteer.frames import copying, edits, room
 from livesteer.frames.arena import HUGE_BYTES, Arena, address_of
 from livesteer.frames.control import (
     CONTROL_BYTES,
@@ -48,6 +49,7 @@ _IDLE_S_MIN = 1.0  # It doubles whenever a large buffer has to get its pages bac
 _IDLE_S_MAX = 16.0
 _IDLE_FRAMES = 32
 _KINDS_MAX = 256
+_WATCH_S = 2.0  # between looks at the job's memory, which are too slow to repeat at every step
 _RECORDED_BYTES_MIN = 1 << 19  # a smaller array is copied whole as quickly
 _RECORDS_MAX = 32
 _PINNED_RECORDS_MAX = 2 * _RECORDS_MAX  # of one size, beside PINNED_MAX, since a single frame may need that many
@@ -85,7 +87,7 @@ class Pool(Lender):
     After `close`, the solver may write to the arrays that it still has.
     """
 
-    def __init__(self, fd: int, control: Control, kept: Kept) -> None:
+    def __init__(self, fd: int, control: Control, kept: Kept, folder: Path) -> None:
         self.kept = kept
         self.lent: dict[int, Buffer] = {}  # by the identity of the array
         self.stand_ins: WeakValueDictionary[int, np.ndarray] = WeakValueDictionary()  # for in-place ones, with no room
@@ -93,7 +95,8 @@ class Pool(Lender):
         self._control, self._ints = control, control.ints
         self._pins = control.pins
         self.editions = control.editions
-        self._arena = Arena(fd, writable=True)
+        self._arena, self._folder = Arena(fd, writable=True), folder
+        self._watch_at = self._short_until = 0.0
         self._free: defaultdict[int, list[Buffer]] = defaultdict(list)
         self._reserves: dict[int, list[Buffer]] = {}
         self._kinds: dict[tuple[Any, Any], tuple[tuple[int, ...], np.dtype, int, int]] = {}  # as `_weigh` found
@@ -207,6 +210,17 @@ class Pool(Lender):
             )
             self._trimmed, self._trimmed_at = self.kept.newest, now
 
+    def give_way(self) -> None:
+        """Now and then, see whether the job needs the memory that frames hold. If so, they lose all but the pinned."""
+        if (now := monotonic()) < self._watch_at:
+            return
+        self._watch_at = now + _WATCH_S
+        free = [it for some in (*self._free.values(), *self._reserves.values()) for it in some]
+        large = [it for it in free if self._control.pages[it.slot] > room.SMALL_BYTES and not self._is_pinned(it.slot)]
+        if large and room.is_short(self._folder, room.FOR_KEEPING):
+            self.withdraw(*large)
+            self._give_up(large)
+
     def _is_pinned(self, slot: int) -> bool:
         return bool(until := self._pins[slot]) and until > monotonic()
 
@@ -259,6 +273,10 @@ class Pool(Lender):
                 buffer = self._reclaim(buffer, needed) or self._call_up(buffer, needed)
             if buffer.committed < size:
                 self._grow(buffer, size)
+        except room.NoRoom:  # A job may have room for one frame but not for two, so the newest replaces the others.
+            older = [it for it in buffer.free if not _is_named(it, (max(needed, default=0),)) and pins[it.slot] < now]
+            if (buffer := max([buffer, *older], key=lambda it: it.committed)).committed < size:
+                raise
         finally:
             self.allocating_s += thread_time() - started
         return buffer
@@ -266,13 +284,20 @@ class Pool(Lender):
     def _grow(self, buffer: Buffer, size: int) -> None:
         pages, arena = self._control.pages, self._arena
         wanted = pages[buffer.slot] if pages[buffer.slot] >= size else min(buffer.span, size + size // 32)
-        if not arena.has_room(wanted - pages[buffer.slot]):
+        lacking = wanted - pages[buffer.slot]
+        is_short = lacking > room.SMALL_BYTES and monotonic() < self._short_until
+        if is_short or not arena.has_room(lacking):
             self._give_up([it for free in self._free.values() if free is not buffer.free for it in free])
-            if not arena.has_room(wanted - pages[buffer.slot]):
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            if is_short or not arena.has_room(lacking):
+                raise room.NoRoom if is_short else OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         if buffer.generation and not buffer.committed and size > HUGE_BYTES:
             self._idle_s = min(2 * self._idle_s, _IDLE_S_MAX)
-        committed = pages[buffer.slot] = arena.commit(buffer.offset, buffer.committed, wanted)
+        try:
+            with room.room_for(self._folder, lacking, room.FOR_FRAMES):
+                committed = pages[buffer.slot] = arena.commit(buffer.offset, buffer.committed, wanted)
+        except room.NoRoom:
+            self._short_until = monotonic() + _WATCH_S
+            raise
         if committed > len(buffer.memory):  # mapping it again costs a fault for each page, so leave some room
             buffer.memory = arena.map(buffer.offset, min(buffer.span, committed + committed // 2))
             self._loans[2 * buffer.slot] = address_of(buffer.memory)

@@ -60,7 +60,7 @@ class FrameWriter:
             raise
         self.offers = memoryview(bytearray(8 * OFFERS)).cast("d")
         kept = self._kept = Kept(self.control.ints, self.control.ring, self.control.generations, self.offers)
-        self.pool = Pool(self._fd, self.control, kept)
+        self.pool = Pool(self._fd, self.control, kept, folder)
         self.ints, self.floats = self.control.ints, self.control.floats
         self.prove, self.sit_out = kept.prove, kept.sit_out
         self._heads: list[Buffer | None] = [None] * FRAME_RING  # each row's header has a buffer of its own

@@ -10,19 +10,22 @@ from pathlib import Path
 
 import psutil
 
-# By the controllers that /proc/self/cgroup names: the mount, the limit, the use, and the key of reclaimable cache.
+# By the controllers that /proc/self/cgroup names: the mount, the limit, the use, and the prefix in memory.stat.
 _FILES = {
-    "": ("", "memory.max", "memory.current", "inactive_file"),
-    "memory": ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file"),
+    "": ("", "memory.max", "memory.current", ""),
+    "memory": ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
 }
 
 
 def available_bytes(root: Path = Path("/")) -> int:
     """The least that the machine, this process's control group and the groups above it have left."""
-    return max(min([psutil.virtual_memory().available, *_left_in_groups(root)]), 0)
+    return max(min(limits(root))[0], 0)
 
 
-def _left_in_groups(root: Path) -> Iterator[int]:
+def limits(root: Path = Path("/")) -> Iterator[tuple[int, int]]:
+    """How many bytes each of those has left, and has in all. The cache of files counts as left."""
+    machine = psutil.virtual_memory()
+    yield machine.available, machine.total
     with suppress(OSError):
         for line in (root / "proc/self/cgroup").read_text().splitlines():
             _, controllers, own = line.split(":", 2)
@@ -30,12 +33,14 @@ def _left_in_groups(root: Path) -> Iterator[int]:
                 mount, *names = _FILES[controller]
                 for group in (Path(own), *Path(own).parents):
                     with suppress(OSError, ValueError):  # no such group in this container, or a limit of "max"
-                        yield _left(root / "sys/fs/cgroup" / mount / group.relative_to("/"), *names)
+                        yield _limit(root / "sys/fs/cgroup" / mount / group.relative_to("/"), *names)
 
 
-def _left(group: Path, limit: str, used: str, cache: str) -> int:
+def _limit(group: Path, limit: str, used: str, prefix: str) -> tuple[int, int]:
+    most = int((group / limit).read_text())
     figures = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
-    return int((group / limit).read_text()) - int((group / used).read_text()) + int(figures.get(cache, 0))
+    cache = sum([int(figures.get(f"{prefix}{it}_file", 0)) for it in ("active", "inactive")])
+    return most - int((group / used).read_text()) + cache, most
 
 
 def memory_file(name: str) -> int:

@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import contextlib
+import logging
+from math import inf
 from pathlib import Path
+from time import monotonic
 
 from livesteer._native import arrive
 from livesteer.frames import standing
@@ -14,6 +17,10 @@ from livesteer.frames.writer import FrameWriter
 from livesteer.model.catalogue import Catalogue
 from livesteer.rank.standing import StandingQuestions
 from livesteer.wire import codec
+
+_UNSEEN_S = 10.0
+_UNSEEN = "no agent has found rank 0, so the run is not steered. Start one, and let it share %s with the ranks"
+logger = logging.getLogger(__name__)
 
 
 class Node:
@@ -32,6 +39,7 @@ class Node:
         self.ints = board.ints
         self._words = self.outbox.ints
         self._finished = board.finished
+        self._warn_at = monotonic() + _UNSEEN_S
         self._folder.ring(newcomer=True)
 
     @property
@@ -43,8 +51,13 @@ class Node:
         return self._attempt
 
     def follow_agent(self) -> bool:
-        """True if the rank has moved to other files."""
+        """Call it a few times a second. True if the rank has moved to other files."""
         board = self.board
+        with self._writer.pool:
+            self._writer.pool.give_way()
+        if self._rank == 0 and not self.ints[PLACES] and monotonic() > self._warn_at:
+            self._warn_at = inf
+            logger.warning(_UNSEEN, self._folder.path.parent)
         self._writer.follow_agent(self._move)
         return self.board is not board
 

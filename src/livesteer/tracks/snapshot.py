@@ -14,10 +14,11 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from livesteer.frames.room import FOR_REQUESTS, room_for
 from livesteer.model.entries import TRACK
 from livesteer.model.spec import ObjectSpec
 from livesteer.model.view import Plan, View
-from livesteer.tracks.tiles import Tiles
+from livesteer.tracks.tiles import BLANK, Tiles, bytes_of
 from livesteer.wire import codec
 
 AT_REST = -1  # in place of a gateway's number
@@ -69,7 +70,9 @@ def write(path: Path, account: Account, tiles: Tiles) -> None:
     head, draft = codec.encode(account), path.with_name(f"draft-{path.name}")
     path.unlink(missing_ok=True)
     try:
-        with draft.open("wb") as file:
+        # The tiles that it holds are copied twice: to join them, and then into the file.
+        size = int(2 * bytes_of((tiles.rows, tiles.columns)) * (tiles.states != BLANK).mean())
+        with room_for(path.parent, size, FOR_REQUESTS), draft.open("wb") as file:
             file.writelines([*tiles.part(), head, _SIZE.pack(len(head))])
         draft.replace(path)
     except OSError:

@@ -17,6 +17,7 @@ import google_crc32c
 import numpy as np
 
 from livesteer.agent.bulk.pacing import Pacer
+from livesteer.frames.room import FOR_REQUESTS, room_for
 from livesteer.model.entries import Blob
 from livesteer.model.errors import Unavailable
 from livesteer.wire import blobs, bulk
@@ -54,6 +55,11 @@ class BlobFile:
 
     def receive(self, stream: socket.socket) -> None:
         """Take the bytes from `have` on. Ranks can see the file once this has returned."""
+        with room_for(self._path.parent, self.size - self.have, FOR_REQUESTS):
+            self._fill(stream)
+        self._finish(stream)
+
+    def _fill(self, stream: socket.socket) -> None:
         block, room = np.empty(_BLOCK_BYTES, np.uint8), 0
         with self._grown:
             self._open()
@@ -70,7 +76,6 @@ class BlobFile:
                 self.have, self._crc, room = self.have + len(part), crc, room - len(part)
                 if self.have % self._batch_bytes < len(part):
                     self._grown.notify_all()
-        self._finish(stream)
 
     def serve(self, offset: int, stream: socket.socket) -> None:
         with self._grown:

@@ -32,6 +32,7 @@ from livesteer.model.errors import BadRequest, SteeringError
 from livesteer.views.gather import KEEP, PIN
 from livesteer.wire import api, bulk, link, secure
 from livesteer.wire.bulk_port import StreamThreads, Work, lower_priority, read_opening
+from livesteer.wire.public import is_loopback
 from livesteer.wire.splice import PageSender
 
 STREAMS_MAX = 64
@@ -56,7 +57,7 @@ class BulkPort:
     ) -> None:
         self._cluster, self._node = cluster, node
         self._pacer = pacer = Pacer(meter)
-        self.holds = Holds(node, frames, meter, Reserves(frames, pacer), SingleFrame(frames, answerer))
+        self.holds = Holds(node, frames, meter, Reserves(frames, pacer, folder), SingleFrame(frames, answerer))
         self._fetcher = BlobFetcher(cluster, node, folder, frames, stager, Pacer(meter, uploads=True))
         self._threads = StreamThreads(STREAMS_MAX)
         answerer.services.update({PIN: self.holds.pin, KEEP: self.holds.keep})
@@ -67,7 +68,7 @@ class BulkPort:
             logger.warning("waiting: there is no route to any gateway or to this node's station")
             await asyncio.sleep(1.0)
         keys, advertised = secure.tree_keys(self._cluster), f"[{host}]" if ":" in host else host
-        for port in (*(() if ipaddress.ip_address(host).is_loopback else PORTS), 0):
+        for port in (*(() if is_loopback(host) else PORTS), 0):
             try:
                 self._server = secure.listen_for_streams(keys, f"{advertised}:{port}", listen, self._open)
                 break
@@ -199,8 +200,10 @@ def _own_host(cluster: Cluster, node: str, listen: str | None) -> str | None:
     hosts = []
     for peer in (*(place.tree for place in cluster.gateways), cluster.parents(node)[0]):
         with contextlib.suppress(OSError):
-            family, kind, _, _, address = socket.getaddrinfo(*split_address(peer), type=socket.SOCK_DGRAM)[0]
+            name, port = split_address(peer)
+            family, kind, _, _, address = socket.getaddrinfo(name, port, type=socket.SOCK_DGRAM)[0]
             with socket.socket(family, kind) as probe:
                 probe.connect(address)
-                hosts.append(probe.getsockname()[0])
-    return min(hosts, key=lambda host: ipaddress.ip_address(host).is_loopback, default=None)
+                # A name that gives only loopback here is this machine's, and the other nodes can use it.
+                hosts.append(probe.getsockname()[0] if secure.host_to_bind(name) else name)
+    return min(hosts, key=is_loopback, default=None)

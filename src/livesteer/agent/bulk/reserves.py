@@ -9,6 +9,7 @@ import logging
 import threading
 from collections import defaultdict
 from collections.abc import Iterable
+from pathlib import Path
 from time import monotonic
 
 from livesteer.agent.bulk.pacing import Pacer
@@ -18,6 +19,7 @@ from livesteer.frames.arena import HUGE_BYTES, Arena
 from livesteer.frames.control import span_of
 from livesteer.frames.head import Ref
 from livesteer.frames.reader import RankReader
+from livesteer.frames.room import FOR_FRAMES, room_for
 from livesteer.wire.bulk_port import lower_priority
 
 Refs = Iterable[tuple[RankReader, Ref]]
@@ -30,8 +32,8 @@ logger = logging.getLogger(__name__)
 class Reserves:
     """Used on the loop. One thread at a time fills reserves, at the bulk account's expense."""
 
-    def __init__(self, frames: NodeFrames, pacer: Pacer) -> None:
-        self._frames, self._pacer = frames, pacer
+    def __init__(self, frames: NodeFrames, pacer: Pacer, folder: Path) -> None:
+        self._frames, self._pacer, self._folder = frames, pacer, folder
         self._thread: threading.Thread | None = None
         self._job: Short = []
         self._until = self._failed_until = 0.0
@@ -69,10 +71,11 @@ class Reserves:
         try:
             for reader, slot, size in short:
                 arena, pages = Arena(reader.fd, writable=False), reader.control.pages
-                while (have := pages[slot]) < size and monotonic() < self._until:
-                    end = min(have - have % HUGE_BYTES + HUGE_BYTES, size)
-                    pages[slot] = max(arena.commit(reader.control.offsets[slot], have, end), pages[slot])
-                    self._pacer.allocated()
+                with room_for(self._folder, size - pages[slot], FOR_FRAMES):
+                    while (have := pages[slot]) < size and monotonic() < self._until:
+                        end = min(have - have % HUGE_BYTES + HUGE_BYTES, size)
+                        pages[slot] = max(arena.commit(reader.control.offsets[slot], have, end), pages[slot])
+                        self._pacer.allocated()
         except OSError as error:
             logger.info("gathers go ahead with no buffers in reserve: %s", error)
             self._failed_until = monotonic() + _LEASE_S

@@ -20,6 +20,7 @@ from pathlib import Path
 
 import numpy as np
 
+from livesteer.frames.room import FOR_REQUESTS, room_for
 from livesteer.model.entries import Blob
 from livesteer.rank.collectives.comm import Communicator
 
@@ -85,7 +86,8 @@ class ArrayRelay:
         if not holds and self._path and self._comm.rank != holder:
             try:
                 self._file = FileIO(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+")
-                os.posix_fallocate(self._file.fileno(), 0, self._starts[-1])
+                with room_for(self._path.parent, self._starts[-1], FOR_REQUESTS):
+                    os.posix_fallocate(self._file.fileno(), 0, self._starts[-1])
             except OSError:
                 self._close()
         self._comm.minimum(is_ready := np.array([float(holds or bool(self._file))]))

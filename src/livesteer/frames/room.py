@@ -1,0 +1,65 @@
+"""Keeps a node's copies in shared memory within the job's memory limit, and the machine's.
+
+The kernel charges those pages to the job. At the limit it kills a process, usually a rank, and gives no error.
+So copies leave a margin free: a tenth of the limit, or four times the size of the node's folder if that is less.
+
+All of a node's ranks allocate at the same boundary, and none may wait for a lock. So each first leaves a claim, an
+empty file of the size that it wants, and then counts all the claims. Whoever looks last sees the others'.
+"""
+
+from __future__ import annotations
+
+import errno
+import os
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from livesteer.model.memory import limits
+
+# Shares of the margin. Frames stop first, then are given up, and that leaves room for uploads and tracks' snapshots.
+FOR_FRAMES, FOR_KEEPING, FOR_REQUESTS = 1.0, 0.5, 0.25
+SMALL_BYTES = 256 << 10  # Headers and tables of up to this size are always allowed.
+_CLAIM_S = 30.0  # An older claim is a dead process's, or is no longer wanted.
+
+
+class NoRoom(OSError):
+    def __init__(self) -> None:
+        super().__init__(errno.ENOMEM, "the job is too near its memory limit")
+
+
+def is_short(folder: Path, share: float, claimed: int = 0) -> bool:
+    """Whether less than this share of the margin would be left, once all claims were met."""
+    held, since = 0, time.time() - _CLAIM_S
+    with suppress(FileNotFoundError):
+        for entry in list(os.scandir(folder)):
+            with suppress(FileNotFoundError):
+                status = entry.stat(follow_symlinks=False)
+                held += 512 * status.st_blocks
+                claimed += status.st_size if entry.name.startswith("claim-") and status.st_mtime > since else 0
+    # The limits are read last, so they include the pages of any claim that had gone by then.
+    return any([left - claimed < share * min(limit / 10, 4 * (held + claimed)) for left, limit in limits()])
+
+
+@contextmanager
+def room_for(folder: Path, size: int, share: float) -> Iterator[None]:
+    """Allocate so many bytes inside this. It raises NoRoom if the job can't spare them.
+
+    A request's claim stays after a refusal, so that the ranks give up their frames before it is tried again.
+    """
+    if size <= SMALL_BYTES:
+        yield
+        return
+    claim, unlisted = folder / f"claim-{threading.get_native_id()}", size
+    with suppress(OSError), claim.open("wb") as file:  # The folder may have been removed.
+        unlisted -= file.truncate(size)
+    refused = is_short(folder, share, unlisted)
+    try:
+        if refused:
+            raise NoRoom
+        yield
+    finally:
+        if not (refused and share == FOR_REQUESTS):
+            claim.unlink(missing_ok=True)

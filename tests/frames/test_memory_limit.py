@@ -1,0 +1,149 @@
+"""Copies in shared memory stay within the job's memory limit. The limits are made up, and count real pages."""
+
+import os
+import random
+import sys
+import threading
+from contextlib import suppress
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from livesteer import Unavailable
+from livesteer.agent.bulk.blob_file import BlobFile
+from livesteer.frames import pool, room
+from livesteer.model.entries import Blob
+from livesteer.tracks import snapshot
+from livesteer.tracks.tiles import USED, Tiles
+from tests.frames.job import held_bytes
+from tests.frames.scene import Scene, field
+from tests.support import ROOT, wait_until
+
+MIB = 1 << 20
+LIMIT, MARGIN = 200 * MIB, 20 * MIB
+
+
+@pytest.fixture
+def job(tmp_path, monkeypatch):
+    """`used` is what the solver takes."""
+    job = SimpleNamespace(used=0, folder=tmp_path / "node")
+    job.folder.mkdir(0o700)
+    job.left = lambda: LIMIT - job.used - held_bytes(job.folder)
+    monkeypatch.setattr(room, "limits", lambda: [(job.left(), LIMIT)])
+    monkeypatch.setattr(pool, "_WATCH_S", 0.0)
+    return job
+
+
+def private(scene):
+    """A step of a solver whose field of 12 MiB is in its own memory."""
+    scene.step += 1
+    level = np.full(scene.shape, float(scene.step))
+    scene.water["level"] = lambda: level
+    scene.prove()
+    return scene.publish(lasting=True)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_ranks_that_allocate_at_once_are_counted_together(job, seed):
+    sizes, granted = random.Random(seed).choices(range(8 * MIB, 24 * MIB, MIB), k=8), []
+    job.used, all_have_asked = 120 * MIB, threading.Barrier(8)
+
+    def allocate(size):
+        with suppress(room.NoRoom), room.room_for(job.folder, size, room.FOR_FRAMES):
+            granted.append(size)
+            return all_have_asked.wait()  # None has its pages yet.
+        all_have_asked.wait()
+
+    threads = [threading.Thread(target=allocate, args=[it]) for it in sizes]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert sum(sizes) > job.left() - MARGIN >= sum(granted) and not os.listdir(job.folder)
+
+
+def test_a_dead_ranks_claim_runs_out(job):
+    with (claim := job.folder / "claim-1").open("wb") as file:
+        file.truncate(LIMIT)
+    assert room.is_short(job.folder, room.FOR_FRAMES)
+    os.utime(claim, (0, 0))
+    assert not room.is_short(job.folder, room.FOR_FRAMES)
+
+
+def test_a_job_that_is_nearly_full_still_keeps_frames_that_are_small_beside_what_is_left(job, tmp_path, monkeypatch):
+    monkeypatch.setattr(room, "limits", lambda: [(5 << 30, 256 << 30)])
+    scene = Scene(tmp_path, cells=512)
+    assert all(private(scene) for _ in range(4))
+
+
+def test_with_room_for_one_frame_the_newest_is_kept_and_with_none_the_cause_is_named(job, tmp_path):
+    scene = Scene(tmp_path, cells=512)
+    job.used = LIMIT - held_bytes(job.folder) - MARGIN - 6 * MIB
+    assert private(scene) is None and "memory limit" in scene.frames.problem()
+    job.used -= 12 * MIB
+    for _ in range(12):
+        assert (field(private(scene), "level") == scene.step).all() and job.left() >= MARGIN
+    assert not scene.frames.problem()
+
+
+def test_frames_give_way_to_a_solver_that_grows_and_to_a_request_that_waits(job, tmp_path):
+    scene = Scene(tmp_path, cells=512)
+    bare = held_bytes(job.folder)
+
+    def fill():
+        job.used = 0
+        assert all(private(scene) for _ in range(4))
+        scene.writer.pool.give_way()
+        assert held_bytes(job.folder) > bare + 24 * MIB
+
+    fill()
+    job.used = job.left() - MARGIN // 4
+    scene.writer.pool.give_way()
+    assert held_bytes(job.folder) < bare + MIB and (scene.water["bed"] == -1).all()
+
+    fill()
+    job.used = job.left() - MARGIN
+    with pytest.raises(room.NoRoom), room.room_for(job.folder, 30 * MIB, room.FOR_REQUESTS):
+        pass
+    scene.writer.pool.give_way()
+    with room.room_for(job.folder, 30 * MIB, room.FOR_REQUESTS):
+        assert job.left() > 30 * MIB
+
+
+def test_uploads_and_snapshots_of_tracks_are_refused_before_they_take_a_page(job):
+    job.used, tiles = LIMIT - 16 * MIB, Tiles("max", (1024, 1024))
+    tiles.states[:] = USED
+    with pytest.raises(OSError, match="memory limit"):
+        snapshot.write(job.folder / "track", snapshot.Account(1), tiles)
+    with pytest.raises(OSError, match="memory limit"):
+        BlobFile(Blob(param="values", digest="d" * 64, dtype="|u1", shape=(16 * MIB,)), job.folder, None).receive(None)
+    assert not held_bytes(job.folder)
+
+
+def test_a_run_near_its_limit_is_still_steered(start_cluster, tmp_path, monkeypatch):
+    def use(count):
+        (tmp_path / "draft").write_text(str(count))
+        (tmp_path / "draft").replace(tmp_path / "used")
+
+    def gathered():
+        with suppress(Unavailable):
+            return [run["sea"].gather("h").value]
+
+    use(165)  # Each rank's copy would fit by itself, but not all three.
+    monkeypatch.setenv("PYTHONPATH", str(ROOT))
+    command = [sys.executable, ROOT / "tests/solvers/limited.py", tmp_path]
+    cluster = start_cluster(nodes=1, ranks=3, mpi=True, command=command, settings={"budget": 0.5}, wait=False)
+    folder = cluster.cluster.node_dir(cluster.cluster.nodes[0])
+    with cluster.connect(timeout=60) as run:
+        wait_until(lambda: "memory limit" in str(run.status().problems), 60.0)
+        assert run["sea"].add("h", 2.0).wait().status == "applied"
+        assert (reply := run["sea"].min("h")).value == 2 and not reply.missing
+        assert held_bytes(folder) <= (200 - 165) * MIB - MARGIN
+
+        use(135)  # One frame fits, but not two.
+        assert (wait_until(gathered, 120.0)[0] == 2).all() and held_bytes(folder) <= (200 - 135) * MIB - MARGIN
+
+        use(175)
+        wait_until(lambda: held_bytes(folder) < 16 * MIB, 60.0)
+        assert (reply := run["sea"].max("h")).value == 2 and not reply.missing
