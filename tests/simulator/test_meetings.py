@@ -142,12 +142,11 @@ def test_meetings_for_a_series_are_shown_and_do_not_lengthen_the_ballots():
 
 
 REACTING = unmet("bug 1001: ranks meet after each reaction, to learn whether it has raised")
-LEVEL = unmet("bug 1001: while a series is level, ranks meet to learn whether any has assigned to its parameter")
 
 
 @pytest.mark.parametrize(
     "place",
-    [("sea", "tide"), pytest.param(("bed", "depth"), marks=REACTING), pytest.param(("sea", "tide", 1), marks=LEVEL)],
+    [("sea", "tide"), pytest.param(("bed", "depth"), marks=REACTING), ("sea", "tide", 1)],
 )
 def test_a_series_fits_the_budget(place):
     with following(*place) as (world, _):

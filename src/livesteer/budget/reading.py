@@ -74,5 +74,4 @@ class Reading(NamedTuple):
     actions_s: float = 0.0  # the part of the commands' time that scheduled actions took, which no gateway can pace
     met_s: float = 0.0  # With no `agree`: the part of the commands' time that ranks have lost by meeting for them.
     met_s_max: float = 0.0  # The most that they can have lost by that, if the solver also makes them meet.
-    timing_s: float = 0.0  # What they have lost by meeting to compare model times, which is part of upkeep.
     drift_lost: float = 0.0  # And the share of its time that the run has lost in waits for ballots, over many periods.

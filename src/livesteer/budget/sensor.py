@@ -269,9 +269,7 @@ class Sensor(Sums):
         times = ballot_s, frame_s, copy_s, fetch_s, drift, drift_s_max
         reading = Reading(self.elapsed_s, self.steps, self._ballots, spent, signals, *times)
         if not in_step:
-            reading = reading._replace(
-                met_s=met_s, met_s_max=met_s_max, timing_s=with_timing_s - by_drift_s, drift_lost=self._drift_lost
-            )
+            reading = reading._replace(met_s=met_s, met_s_max=met_s_max, drift_lost=self._drift_lost)
         self._cast_steps -= self.steps
         self.steps = self._ballots = 0
         self.elapsed_s = self._delay_s = self.most_s = 0.0

@@ -13,7 +13,7 @@ from livesteer.budget import clock
 from livesteer.budget.controller import Controller
 from livesteer.budget.laps import Laps
 from livesteer.budget.reading import Signals, Spent
-from livesteer.budget.rhythm import BALLOTS_SHARE, PERIOD_S, STARTING_PERIODS, Rhythm
+from livesteer.budget.rhythm import PERIOD_S, STARTING_PERIODS, Rhythm
 from livesteer.budget.sensor import Sensor
 from livesteer.frames import board, outbox
 from livesteer.rank.commands.schedules import Pace
@@ -110,9 +110,7 @@ class Accounts:
             dear_meetings=rhythm.meetings.are_dear,
             backlogged=self.has_backlog and rhythm.slows_backlog,
         )
-        budget = controller.allowance.budget
-        drifts = self.pace.drifts or reading.timing_s > 2 * BALLOTS_SHARE * budget * reading.elapsed_s
-        self.pace = Pace(budget, rhythm.step_s, drifts)
+        self.pace = Pace(controller.allowance.budget, rhythm.step_s)
         # A run that nobody is using has budget to spare, and should change its lane soon when somebody does.
         period_s = min(max(_BALLOTS * reading.elapsed_s / reading.ballots, PERIOD_S), 2 * PERIOD_S)
         period_s = period_s if reading.signals.watched else PERIOD_S

@@ -140,8 +140,7 @@ class Commands:
         self.pauses = Pauses(comm, bool(opening.cluster and opening.cluster.allow_pause), self._attempt)
         self._schedules = Schedules({index: it for index, it in resumed.schedules.items() if index not in dropped})
         self._plans = Plans(comm, self.targets, self.incarnations, resumed.plans)
-        self._plans_time: float | None = None  # This was the least of the ranks' times at `_plans_step`.
-        self._plans_step = -math.inf
+        self._plans_step = -math.inf  # The series have been read at this step.
         self.deletions = Deletions(comm, source.lookout, resumed)
         # These of the checkpoint's have yet to be held against what was deleted after it.
         self._inherited = self._waiting(but={*script.skipped, *opening.revise})
@@ -211,7 +210,7 @@ class Commands:
         """Whether the ranks compare their model times at each boundary."""
         return self._schedules.timed
 
-    def react(self, effect: str, reaction: Callable[[], None], per_step: int) -> None:
+    def react(self, effect: str, reaction: Callable[[], str | None], per_step: int) -> None:
         self._reactions.by_effect[effect] = reaction, per_step
         self.habits = crc_hqx(codec.encode(sorted((name, it[1]) for name, it in self._reactions.by_effect.items())), 0)
 
@@ -371,7 +370,7 @@ class Commands:
         steps = self._repeats.steps
         self._revise_actions(self.timeline.step + 1)
         self.timeline.finish()
-        self._plans.clock.finish()
+        self._plans.times.finish()
         self._fates.write(self.timeline.time)
         if (steps or (self._sealer.sealed and ledger.pending)) and self._comm.rank == 0:
             logger.warning(
@@ -715,24 +714,28 @@ class Commands:
         columns = command.args | dict(uploaded)
         first = replace(command.parts[0], format=command.format)
         plan = Plan(first, np.asarray(columns["times"]).tobytes(), np.asarray(columns["values"]).tobytes())
-        if self._plans_step != self.timeline.step:
-            self._time_plans()
-        if self._plans_time is None:
+        self._plans_step = self.timeline.step
+        if (time := self._plans.times.least((None, self._given_time))[1]) is None:
             return refusal(Cause.SCHEDULE, NEEDS_TIME)
         if refused := self._applier.vet_action(command.parts, self._plans.objection(plan)):
             return refused
         self._plans.add(index, plan)
-        return self._move_plan(index, self._plans_time, anyway=True)
+        return self._move_plan(index, time, anyway=True)
 
-    def _time_plans(self) -> bool:
-        self._plans_step = self.timeline.step
-        time = None if self.timeline.untimed_call else self.timeline.time
-        self._plans_time, is_assigned = self._plans.compare(time, self.pace.drifts)
-        return is_assigned
+    @property
+    def _given_time(self) -> float | None:
+        return None if self.timeline.untimed_call else self.timeline.time
+
+    def _level_plans(self) -> None:
+        """Give all ranks the same values of series that each has read by its own clock. Collective."""
+        if (time := self._plans.meet(self._given_time)) is not None:
+            for index in sorted(self._plans.unsettled):
+                self._move_plan(index, time, anyway=True)
 
     def _follow_plans(self) -> None:
-        is_assigned = self._time_plans()
-        if self._plans_time is None:
+        self._plans_step = self.timeline.step
+        time = self._plans.read_time((self.timeline.time_before, self._given_time), self.solver_agrees)
+        if time is None:
             return
         self._applier.begin_batch(several=False)
         self.applying = True
@@ -740,7 +743,7 @@ class Commands:
             for index in list(self._plans.running):
                 self._acting = index
                 self._reactions.owes = self._plans.running[index].command.format >= WHOLE_FORMAT
-                self._move_plan(index, self._plans_time, is_assigned)
+                self._move_plan(index, time, anyway=bool(self._plans.unsettled))
         finally:
             self.applying = self._reactions.owes = False
             self._acting = 0
@@ -765,6 +768,8 @@ class Commands:
 
     def _cancel(self, index: int, has_applied: bool) -> Result:
         """`has_applied` says that it did in an earlier attempt."""
+        if self._plans.are_apart and index in self._plans.running:
+            self._level_plans()
         if (has_applied or index in self._plans.running) and self._plans.remove(index):
             return Result("applied", True)
         saved = self._repeats.actions.pop(index, None)

@@ -1,11 +1,16 @@
-"""The series that parameters follow. All ranks hold the same plans, and read them by one `SeriesClock`."""
+"""The series that parameters follow. All ranks hold the same plans.
+
+Ranks' clocks may round apart. Those of a solver that calls `agree` meet at every step, and read each series at the
+least of their times. A meeting would cost other solvers the lead that their ranks have, so each rank reads by its own
+time, in a replay too. A series then has its effects at every step, so that no clock can make those differ, and the
+ranks meet only where one ends.
+"""
 
 from __future__ import annotations
 
 import math
 from bisect import bisect_right
 from collections.abc import Container, Mapping
-from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,14 +18,14 @@ from msgspec.structs import replace
 from livesteer.model.entries import PLAN_POINTS_MAX, RAN, WHOLE_FORMAT, Cause, Command, Plan
 from livesteer.model.spec import name_in
 from livesteer.rank.collectives.comm import Communicator
-from livesteer.rank.commands.series_clock import SeriesClock
+from livesteer.rank.collectives.model_times import ModelTimes, Times
 from livesteer.rank.commands.verdicts import Result
 from livesteer.rank.objects.parameters import Parameters
 from livesteer.rank.objects.steerable import Steerable
 
 POINTS_MAX = 4 * PLAN_POINTS_MAX  # in all, since every rank and checkpoint holds them
 RUNNING_MAX = 256
-_POINTS_AHEAD = 256  # A turn is looked for among so many.
+OWN_CLOCKS_FORMAT = 6  # Series of earlier formats are always read at the least time.
 
 
 def value_at(plan: Plan, time: float) -> float:
@@ -34,16 +39,8 @@ def value_at(plan: Plan, time: float) -> float:
     return min(value, end) if start < end else max(value, end)
 
 
-def stretch_at(plan: Plan, time: float) -> tuple[bool, float]:
-    """Whether the series is rising or falling just after this time, and a time until which it goes on as it does."""
-    times, values = np.frombuffer(plan.times), np.frombuffer(plan.values)
-    after = int(times.searchsorted(time, "right"))
-    if not 0 < after < len(times):
-        return False, math.inf if after else float(times[0])
-    ahead = values[after - 1 : after + _POINTS_AHEAD]
-    ways = (ahead[1:] > ahead[:-1]).astype(int) - (ahead[1:] < ahead[:-1])
-    alike = int(np.argmax(ways != ways[0])) or len(ways)
-    return bool(ways[0]), float(times[after - 1 + alike])
+def _end_of(plan: Plan) -> float:
+    return memoryview(plan.times).cast("d")[-1]
 
 
 class Plans:
@@ -61,8 +58,10 @@ class Plans:
     ) -> None:
         self.held = dict(sorted(saved.items()))  # by index
         self.running = {index: it for index, it in self.held.items() if it.times}
-        self.clock = SeriesClock(comm, self._next_turn)
-        self._unsettled: set[int] = set()  # These are new, or some rank's solver has just assigned their parameters.
+        self.are_apart = False  # True if each rank has last read them at its own time.
+        self.times = ModelTimes(comm)
+        self._comm = comm
+        self.unsettled: set[int] = set()  # Some rank's parameter may not have the value that these last gave it here.
         self._targets = targets
         self._incarnations = incarnations
 
@@ -81,11 +80,11 @@ class Plans:
             if it.command.key != f"{(name := name_in(it.command.key))}#{self._incarnations.get(name, 0)}":
                 self.remove(at)  # Its object has been deleted.
         self.held[index] = self.running[index] = plan
-        self._unsettled.add(index)
-        self.clock.meet_next()
+        self.unsettled.add(index)
 
     def remove(self, index: int) -> bool:
-        self.running.pop(index, None)
+        if plan := self.running.pop(index, None):
+            self._let_differ(plan, False)
         return self.held.pop(index, None) is not None
 
     def note_run(self, command: Command, result: Result) -> None:
@@ -97,36 +96,51 @@ class Plans:
             if part.stock:
                 self._end_those_of(part)
 
-    def compare(self, time: float | None, may_part: bool) -> tuple[float | None, bool]:
-        """The time to go by, and whether the solver has assigned to a parameter that follows a series. Collective."""
-        indices = sorted(self.running)
-        time, assigned = self.clock.read(time, [self._is_assigned(self.running[it]) for it in indices], may_part)
-        self._unsettled = set(compress(indices, assigned))
-        return time, bool(self._unsettled)
+    def read_time(self, own: Times, solver_agrees: bool) -> float | None:
+        """The time to go by at this step. Collective. It is None on all ranks if they have met, and one has none."""
+        plans = self.running.values()
+        if not solver_agrees and all([it.command.format >= OWN_CLOCKS_FORMAT for it in plans]):
+            end = min([_end_of(it) for it in plans])
+            judged = self.times.compare(own, end)[1]
+            if judged is None or not judged >= end:
+                self._note_reading(True, set(self.running))
+                return math.nan if own[1] is None else own[1]
+        return self.meet(own[1])
+
+    def meet(self, time: float | None) -> float | None:
+        """The least of the ranks' times. Collective. It also finds which series are `unsettled`."""
+        votes = [time if time is not None and time == time else -math.inf]
+        for index in (indices := sorted(self.running)):
+            (value,) = (plan := self.running[index]).command.args.values()
+            votes += [-self._is_assigned(plan), value, -value]
+        self._comm.minimum(least := np.array(votes, np.float64))
+        rows = zip(indices, least[1:].reshape(-1, 3).tolist(), strict=True)
+        self._note_reading(False, {index for index, (assigned, low, high) in rows if assigned or low != -high})
+        return None if least[0] == -math.inf else least.item(0)
 
     def move(self, index: int, time: float, anyway: bool) -> Command | None:
-        """The `set` that brings a plan's parameter to this time, if its value changes."""
+        """The `set` that brings a plan's parameter to this time, if its value changes. NaN keeps the value."""
         plan = self.running[index]
         ((name, before),) = plan.command.args.items()
-        value = value_at(plan, time)
-        has_stood = value == before and index not in self._unsettled
-        if time >= memoryview(plan.times).cast("d")[-1] and (has_stood or plan.command.format < WHOLE_FORMAT):
+        value = value_at(plan, time) if time == time else before
+        has_stood = value == before and index not in self.unsettled
+        if time >= _end_of(plan) and (has_stood or plan.command.format < WHOLE_FORMAT):
             plan.times = plan.values = b""
             del self.running[index]
-        # Ranks must have the same effects even if their clocks have just parted.
-        if value == before and not (anyway or self.clock.has_gone_on_alone):
+        if value == before and not anyway:
             return None
         plan.command = replace(plan.command, args={name: value})
         return plan.command
 
-    def _next_turn(self, time: float) -> float:
-        turn = math.inf
+    def _note_reading(self, are_apart: bool, unsettled: set[int]) -> None:
+        self.are_apart, self.unsettled = are_apart, unsettled
         for plan in self.running.values():
-            changes, until = stretch_at(plan, time)
-            if not changes:
-                return time
-            turn = min(turn, until)
-        return turn
+            self._let_differ(plan, are_apart)
+
+    def _let_differ(self, plan: Plan, may_differ: bool) -> None:
+        key, name = plan.place
+        if isinstance(target := self._targets.get(key), Parameters):
+            target.let_differ(name, may_differ)
 
     def _is_assigned(self, plan: Plan) -> bool:
         key, name = plan.place

@@ -19,7 +19,7 @@ from livesteer.rank.commands.plans import RUNNING_MAX
 
 class Reactions:
     def __init__(self, failures: Failures, effects: set[str]) -> None:
-        self.by_effect: dict[str, tuple[Callable[[], None], int]] = {}  # Each has so many turns in a step.
+        self.by_effect: dict[str, tuple[Callable[[], str | None], int]] = {}  # Each has so many turns in a step.
         self.effects = effects  # The solver has yet to be given these.
         self.is_exhausted = False  # True if some reaction has had all its turns in this batch.
         self.ignores_stop = False  # True while a command is repeated after which an earlier attempt went on.
@@ -69,7 +69,8 @@ class Reactions:
                 reaction, per_step = self.by_effect[effect]
                 error = error or ""
                 try:
-                    reaction()
+                    lost = reaction()  # A write that has not reached the solver fails the command, and the job goes on.
+                    error = error or lost or ""
                 except BaseException as failure:
                     self._failures.hold(failure)
                     self._failures.watch(describe(failure))

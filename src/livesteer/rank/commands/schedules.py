@@ -52,7 +52,6 @@ class Pace(NamedTuple):
 
     budget: float = 0.0
     step_s: float = 0.0  # from one boundary to the next
-    drifts: bool = False  # True once ranks have lost much by meeting to compare their model times.
 
     @property
     def ahead_s(self) -> float:

@@ -42,6 +42,7 @@ class Parameters(Steerable):
         self._declared = spec.params  # in which arrays still have their types
         self._array_names = [name for name, param in spec.params.items() if param.type == "array"]
         self._typed: set[str] = set()
+        self._differing: set[str] = set()
         self._doubts = 0  # how often a command has assigned a withheld value, which makes the ranks compare anew
         self._unlike: dict[str, bool] = {}  # of those that differed: whether they still may
         self.keeps_chosen_types = True  # not in a run whose earlier checkpoints don't say who chose them
@@ -130,8 +131,15 @@ class Parameters(Steerable):
     def digests(self) -> dict[str, int]:
         """32 bits for each value, as it was when it was assigned. A change within an array is not seen."""
         for name in self.values.keys() - self._digests.keys():
-            self._digests[name] = self.digest_of(name)
+            self._digests[name] = 0 if name in self._differing else self.digest_of(name)
         return self._digests
+
+    def let_differ(self, name: str, may_differ: bool) -> None:
+        """Ranks don't compare a value for as long as each reads it from a series by its own clock."""
+        if may_differ != (name in self._differing):
+            self._differing ^= {name}
+            self._digests.pop(name, None)
+            self._digest = None
 
     def digest_of(self, name: str) -> int:
         value = self.values[name]
